@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.ruthven</groupId>
+    <artifactId>ruthven</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>ruthven-csv</artifactId>
+  <description>The reader behind every CSV input</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.ruthven</groupId>
+    <artifactId>ruthven</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>ruthven-fix-gateway</artifactId>
+  <description>FIX drop copy to fills</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.ruthven</groupId>
+      <artifactId>ruthven-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.ruthven</groupId>
+      <artifactId>ruthven-csv</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>

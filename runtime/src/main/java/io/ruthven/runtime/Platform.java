@@ -1,0 +1,25 @@
+package io.ruthven.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * The source of all nondeterminism except files. Code that runs on a platform never blocks to wait for another thread:
+ * it passes a callback. An exception that escapes a task or a handler is fatal to the whole platform.
+ */
+public interface Platform extends AutoCloseable {
+    Clock getClock();
+
+    /** Returns a thread-safe generator, which is cryptographically strong in production. */
+    RandomGenerator getRandom();
+
+    /** Starts a loop that polls for {@code spinNs} after its last event before it blocks. */
+    EventLoop startEventLoop(String name, long spinNs);
+
+    /** Starts threads for file I/O or computation. A pool with one thread runs its tasks in submission order. */
+    Executor startWorkerPool(String name, int threadCount);
+
+    /** Stops every thread and closes every socket. Tasks submitted afterwards are dropped. */
+    @Override
+    void close();
+}

@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.ruthven</groupId>
+    <artifactId>ruthven</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>ruthven-storage</artifactId>
+  <description>The log and sealed files, behind a file system interface</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.ruthven</groupId>
+      <artifactId>ruthven-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.ruthven</groupId>
+      <artifactId>ruthven-consensus</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>
