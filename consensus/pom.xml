@@ -8,4 +8,12 @@
   </parent>
   <artifactId>ruthven-consensus</artifactId>
   <description>Raft without I/O</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.ruthven</groupId>
+      <artifactId>ruthven-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,0 +1,25 @@
+package io.ruthven.consensus;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import java.util.List;
+
+/**
+ * The consensus state in a checkpoint. It depends on the log alone, so it is identical on all replicas.
+ *
+ * @param index the last entry that the checkpoint includes
+ * @param term the term of that entry
+ * @param joins the latest JOIN of each voter at or below {@code index}, ordered by node ID
+ */
+public record CheckpointMetadata(long index, long term, List<Incarnation> joins) {
+    /** Describes the empty state before the first entry. */
+    public static final CheckpointMetadata INITIAL = new CheckpointMetadata(0, 0, List.of());
+
+    public void encode(ByteWriter writer) {
+        writer.writeLong(index).writeLong(term).writeList(joins, Incarnation::encode);
+    }
+
+    public static CheckpointMetadata decode(ByteReader reader) {
+        return new CheckpointMetadata(reader.readLong(), reader.readLong(), reader.readList(Incarnation::decode));
+    }
+}
