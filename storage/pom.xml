@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.ruthven</groupId>
+      <artifactId>ruthven-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.ruthven</groupId>
       <artifactId>ruthven-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -23,6 +28,11 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

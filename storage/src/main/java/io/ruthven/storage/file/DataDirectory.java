@@ -1,0 +1,36 @@
+package io.ruthven.storage.file;
+
+import java.util.List;
+
+/**
+ * The files of one replica, named {@code subdirectory/file}. Thread-safe. An I/O error is an {@link
+ * java.io.UncheckedIOException}.
+ */
+public interface DataDirectory extends AutoCloseable {
+    /** Creates an empty file, replacing any file with that name. Only {@link #renameFile} makes a name durable. */
+    DataFile createFile(String name);
+
+    /**
+     * Opens an existing file for reading and writing. The handle stays valid when the file is renamed.
+     *
+     * @throws CorruptFileException if the file does not exist
+     */
+    DataFile openFile(String name);
+
+    boolean hasFile(String name);
+
+    /** Returns the full names of the files in {@code subdirectory}, in ascending order. */
+    List<String> listFiles(String subdirectory);
+
+    /** Renames atomically and durably, replacing any file named {@code targetName}. */
+    void renameFile(String sourceName, String targetName);
+
+    /** Deletes the file durably, if it exists. */
+    void deleteFile(String name);
+
+    long getFreeBytes();
+
+    /** Closes every open file and releases the directory. */
+    @Override
+    void close();
+}

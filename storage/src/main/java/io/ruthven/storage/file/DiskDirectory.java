@@ -1,0 +1,200 @@
+package io.ruthven.storage.file;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A directory on a real file system, locked against other processes. Uses direct I/O where it is supported. */
+public final class DiskDirectory implements DataDirectory {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskDirectory.class);
+
+    private final Path root;
+    private final FileChannel lockChannel;
+    private final Set<OpenOption> openOptions;
+    private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
+
+    private DiskDirectory(Path root, FileChannel lockChannel, Set<OpenOption> openOptions) {
+        this.root = root;
+        this.lockChannel = lockChannel;
+        this.openOptions = openOptions;
+    }
+
+    /**
+     * Creates the directory if it is missing and locks it.
+     *
+     * @throws UncheckedIOException if another process holds the lock
+     */
+    public static DiskDirectory open(Path path) {
+        Path root = path.toAbsolutePath();
+        try {
+            createDirectories(root);
+            Path lockPath = root.resolve("lock");
+            // Closing any descriptor of a file releases its POSIX lock, so the probe precedes the lock.
+            Set<OpenOption> openOptions = probeOpenOptions(lockPath);
+            return new DiskDirectory(root, acquireLock(lockPath), openOptions);
+        } catch (IOException e) {
+            throw describeFailure("open data directory", root, e);
+        }
+    }
+
+    @Override
+    public DataFile createFile(String name) {
+        Path path = root.resolve(name);
+        try {
+            createDirectories(getParent(path));
+            Files.deleteIfExists(path);
+            Files.createFile(path);
+        } catch (IOException e) {
+            throw describeFailure("create", path, e);
+        }
+        return openFile(name);
+    }
+
+    @Override
+    public DataFile openFile(String name) {
+        Path path = root.resolve(name);
+        try {
+            DiskFile file = new DiskFile(name, path, FileChannel.open(path, openOptions), openFiles::remove);
+            openFiles.add(file);
+            return file;
+        } catch (NoSuchFileException e) {
+            throw new CorruptFileException(name, "is missing");
+        } catch (IOException e) {
+            throw describeFailure("open", path, e);
+        }
+    }
+
+    @Override
+    public boolean hasFile(String name) {
+        return Files.isRegularFile(root.resolve(name));
+    }
+
+    @Override
+    public List<String> listFiles(String subdirectory) {
+        Path path = root.resolve(subdirectory);
+        try (Stream<Path> files = Files.list(path)) {
+            return files.map(file -> subdirectory + "/" + file.getFileName())
+                    .sorted()
+                    .toList();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        } catch (IOException e) {
+            throw describeFailure("list", path, e);
+        }
+    }
+
+    @Override
+    public void renameFile(String sourceName, String targetName) {
+        Path source = root.resolve(sourceName);
+        Path target = root.resolve(targetName);
+        try {
+            createDirectories(getParent(target));
+            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+            syncDirectory(getParent(target));
+            if (!getParent(source).equals(getParent(target))) {
+                syncDirectory(getParent(source));
+            }
+        } catch (IOException e) {
+            throw describeFailure("rename", source, e);
+        }
+    }
+
+    @Override
+    public void deleteFile(String name) {
+        Path path = root.resolve(name);
+        try {
+            if (Files.deleteIfExists(path)) {
+                syncDirectory(getParent(path));
+            }
+        } catch (IOException e) {
+            throw describeFailure("delete", path, e);
+        }
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return root.toFile().getUsableSpace();
+    }
+
+    @Override
+    public void close() {
+        openFiles.forEach(DiskFile::close);
+        try {
+            lockChannel.close();
+        } catch (IOException e) {
+            throw describeFailure("unlock", root, e);
+        }
+    }
+
+    static UncheckedIOException describeFailure(String operation, Path path, IOException cause) {
+        return new UncheckedIOException("cannot " + operation + " " + path + ": " + cause.getMessage(), cause);
+    }
+
+    private static Set<OpenOption> probeOpenOptions(Path path) {
+        try {
+            // A static reference to this JDK-specific option causes a compiler warning that cannot be suppressed.
+            OpenOption direct = (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+            FileChannel.open(path, CREATE, WRITE, direct).close();
+            long alignment = Files.getFileStore(path).getBlockSize();
+            if (DataFile.BLOCK_BYTES % alignment != 0) {
+                throw new IOException("the block size is " + alignment);
+            }
+            return Set.of(READ, WRITE, direct);
+        } catch (IOException | ReflectiveOperationException | UnsupportedOperationException e) {
+            LOG.warn("Direct I/O is unavailable in {} ({}); using the page cache", getParent(path), e.getMessage());
+            return Set.of(READ, WRITE);
+        }
+    }
+
+    private static FileChannel acquireLock(Path path) throws IOException {
+        FileChannel channel = FileChannel.open(path, CREATE, WRITE);
+        boolean locked;
+        try {
+            locked = channel.tryLock() != null;
+        } catch (OverlappingFileLockException e) {
+            locked = false;
+        }
+        if (!locked) {
+            channel.close();
+            throw new IOException("another process is using it");
+        }
+        return channel;
+    }
+
+    private static void createDirectories(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            createDirectories(getParent(directory));
+            Files.createDirectories(directory);
+            syncDirectory(getParent(directory));
+        }
+    }
+
+    private static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static Path getParent(Path path) {
+        return Objects.requireNonNull(path.getParent());
+    }
+}

@@ -1,0 +1,96 @@
+package io.ruthven.storage.file;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/** A file of a {@link DiskDirectory}. Copies through a per-thread buffer with the alignment that direct I/O needs. */
+final class DiskFile implements DataFile {
+    private static final int MAX_TRANSFER_BYTES = 1 << 20;
+    private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER = ThreadLocal.withInitial(
+            () -> ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
+
+    private final String name;
+    private final Path path;
+    private final FileChannel channel;
+    private final Consumer<DiskFile> closeListener;
+
+    DiskFile(String name, Path path, FileChannel channel, Consumer<DiskFile> closeListener) {
+        this.name = name;
+        this.path = path;
+        this.channel = channel;
+        this.closeListener = closeListener;
+    }
+
+    @Override
+    public long getSize() {
+        try {
+            return channel.size() / BLOCK_BYTES * BLOCK_BYTES;
+        } catch (IOException e) {
+            throw DiskDirectory.describeFailure("read the size of", path, e);
+        }
+    }
+
+    @Override
+    public void read(long fileOffset, byte[] target, int offset, int length) {
+        ByteBuffer buffer = ALIGNED_BUFFER.get();
+        try {
+            for (int done = 0; done < length; ) {
+                buffer.clear().limit(Math.min(length - done, MAX_TRANSFER_BYTES));
+                int byteCount = channel.read(buffer, fileOffset + done);
+                if (byteCount <= 0 || byteCount % BLOCK_BYTES != 0) {
+                    throw new CorruptFileException(name, "is shorter than " + (fileOffset + length) + " bytes");
+                }
+                buffer.get(0, target, offset + done, byteCount);
+                done += byteCount;
+            }
+        } catch (IOException e) {
+            throw DiskDirectory.describeFailure("read", path, e);
+        }
+    }
+
+    @Override
+    public void write(long fileOffset, byte[] source, int offset, int length) {
+        ByteBuffer buffer = ALIGNED_BUFFER.get();
+        try {
+            for (int done = 0; done < length; ) {
+                buffer.clear()
+                        .put(source, offset + done, Math.min(length - done, MAX_TRANSFER_BYTES))
+                        .flip();
+                done += channel.write(buffer, fileOffset + done);
+            }
+        } catch (IOException e) {
+            throw DiskDirectory.describeFailure("write", path, e);
+        }
+    }
+
+    @Override
+    public void sync() {
+        try {
+            channel.force(false);
+        } catch (IOException e) {
+            throw DiskDirectory.describeFailure("sync", path, e);
+        }
+    }
+
+    @Override
+    public void truncate(long size) {
+        try {
+            channel.truncate(size);
+        } catch (IOException e) {
+            throw DiskDirectory.describeFailure("truncate", path, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        closeListener.accept(this);
+        try {
+            channel.close();
+        } catch (IOException e) {
+            throw DiskDirectory.describeFailure("close", path, e);
+        }
+    }
+}

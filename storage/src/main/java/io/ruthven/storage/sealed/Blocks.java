@@ -1,0 +1,67 @@
+package io.ruthven.storage.sealed;
+
+import io.ruthven.protocol.Bytes;
+import io.ruthven.storage.file.CorruptFileException;
+import io.ruthven.storage.file.DataFile;
+import io.ruthven.storage.file.UnsupportedFormatException;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/**
+ * The block format: a zero-padded payload at offset 0, then u16 payload length, u8 type, u8 format version and u32
+ * checksum. The checksum includes the block's index, so a block at a wrong offset is invalid.
+ */
+public final class Blocks {
+    public static final int BLOCK_BYTES = DataFile.BLOCK_BYTES;
+    public static final int PAYLOAD_BYTES = BLOCK_BYTES - 8;
+
+    static final byte DATA = 1;
+    static final byte FOOTER = 2;
+
+    private static final byte FORMAT_VERSION = 1;
+    private static final int LENGTH_OFFSET = PAYLOAD_BYTES;
+    private static final int TYPE_OFFSET = PAYLOAD_BYTES + 2;
+    private static final int VERSION_OFFSET = PAYLOAD_BYTES + 3;
+    private static final int CHECKSUM_OFFSET = PAYLOAD_BYTES + 4;
+
+    private Blocks() {}
+
+    /** Returns the payload length of the verified block that starts at {@code offset}. */
+    public static int getPayloadLength(byte[] buffer, int offset) {
+        return Bytes.getUnsignedShort(buffer, offset + LENGTH_OFFSET);
+    }
+
+    static void writeTrailer(byte[] buffer, int offset, int payloadLength, byte type, long blockIndex) {
+        Arrays.fill(buffer, offset + payloadLength, offset + PAYLOAD_BYTES, (byte) 0);
+        Bytes.putShort(buffer, offset + LENGTH_OFFSET, payloadLength);
+        buffer[offset + TYPE_OFFSET] = type;
+        buffer[offset + VERSION_OFFSET] = FORMAT_VERSION;
+        Bytes.putInt(buffer, offset + CHECKSUM_OFFSET, computeChecksum(buffer, offset, blockIndex));
+    }
+
+    static void verifyBlock(byte[] buffer, int offset, byte type, long blockIndex, String fileName) {
+        int version = Byte.toUnsignedInt(buffer[offset + VERSION_OFFSET]);
+        if (version == 0
+                || Bytes.getInt(buffer, offset + CHECKSUM_OFFSET) != computeChecksum(buffer, offset, blockIndex)) {
+            throw new CorruptFileException(fileName, "fails the checksum of block " + blockIndex);
+        }
+        if (version != FORMAT_VERSION) {
+            throw new UnsupportedFormatException(fileName, version, FORMAT_VERSION);
+        }
+        if (buffer[offset + TYPE_OFFSET] != type || getPayloadLength(buffer, offset) > PAYLOAD_BYTES) {
+            throw new CorruptFileException(fileName, "has a wrong type or length in block " + blockIndex);
+        }
+    }
+
+    /** Adds a block to the order-dependent checksum of a whole file. */
+    static long extendFileChecksum(long fileChecksum, byte[] buffer, int offset) {
+        long blockChecksum = Integer.toUnsignedLong(Bytes.getInt(buffer, offset + CHECKSUM_OFFSET));
+        return (Long.rotateLeft(fileChecksum, 29) ^ blockChecksum) * 0x9E3779B97F4A7C15L;
+    }
+
+    private static int computeChecksum(byte[] buffer, int offset, long blockIndex) {
+        CRC32C crc = new CRC32C();
+        crc.update(buffer, offset, CHECKSUM_OFFSET);
+        return (int) crc.getValue() ^ ((int) blockIndex * 0x9E3779B1);
+    }
+}

@@ -1,0 +1,27 @@
+package io.ruthven.storage.sealed;
+
+/** The layout of a data directory. A file is named by a zero-padded number, so names sort numerically. */
+public final class SealedFileNames {
+    public static final String CHECKPOINTS = "checkpoints";
+    public static final String HISTORY = "history";
+    public static final String INDEX = "index";
+
+    /** Holds files that are still being written. Its contents are deleted at start-up. */
+    public static final String SCRATCH = "scratch";
+
+    private static final int DIGIT_COUNT = 18;
+
+    private SealedFileNames() {}
+
+    public static String formatName(String subdirectory, long number) {
+        String digits = Long.toString(number);
+        return subdirectory + "/" + "0".repeat(Math.max(0, DIGIT_COUNT - digits.length())) + digits;
+    }
+
+    /** Returns the number in a result of {@link #formatName}, or -1 for any other name. */
+    public static long parseNumber(String name) {
+        String digits = name.substring(name.indexOf('/') + 1);
+        boolean valid = digits.length() == DIGIT_COUNT && digits.chars().allMatch(c -> c >= '0' && c <= '9');
+        return valid ? Long.parseLong(digits) : -1;
+    }
+}
