@@ -1,0 +1,74 @@
+package io.ruthven.state.history;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An append-only log of opaque records with an exact index on their keys.
+ *
+ * <p>One thread owns an instance, and every returned future completes on that thread. Only {@link #hashKey} and {@link
+ * #openCursor} are thread-safe. A {@code hash} parameter is the {@link #hashKey} of the key beside it. Trade dates are
+ * integers that increase with time.
+ */
+public interface FillHistory {
+    int MAX_KEY_BYTES = 255;
+
+    /** The limit on the key and the value of one record together. */
+    int MAX_RECORD_BYTES = 4000;
+
+    /** Sets the secret seed of {@link #hashKey}. It cannot change once a record with a key exists. */
+    void setHashSeed(long seed);
+
+    long hashKey(byte[] key, int offset, int length);
+
+    /** Loads the index memory of the first {@code count} hashes with overlapping cache misses. Best for 32 to 256. */
+    void prefetch(long[] hashes, int count);
+
+    /**
+     * Returns false if no record has a key with this hash. Reads memory only. False positives differ between replicas,
+     * so no result may depend on a true value.
+     */
+    boolean mayContain(long hash);
+
+    /**
+     * Returns the record with this key, or null if there is none in an open trade date. The result is valid until the
+     * next call on this history. Blocks for a disk read only if {@link #mayContain} is true and the record is not
+     * cached; an absent key costs no more than {@link #mayContain}.
+     */
+    @Nullable
+    HistoryRecord find(long hash, byte[] key, int offset, int length);
+
+    /**
+     * Does {@link #find} without blocking, over the records appended so far. The future is already complete if no disk
+     * read is needed. The caller may reuse {@code key} at once and keep the result. The record stays cached briefly.
+     */
+    CompletableFuture<Optional<HistoryRecord>> findAsync(long hash, byte[] key, int offset, int length);
+
+    /**
+     * Appends a record. Positions never decrease and exceed the last sealed one. A key is unique among all records; a
+     * record with {@code keyLength} 0 is not indexed, and its {@code hash} is ignored.
+     */
+    void append(
+            long position,
+            int tradeDate,
+            long hash,
+            byte[] key,
+            int keyOffset,
+            int keyLength,
+            byte[] value,
+            int valueOffset,
+            int valueLength);
+
+    /** Ends the open segment, which may be empty, at {@code position}. The future completes once it is durable. */
+    CompletableFuture<Void> seal(long position);
+
+    /** Hides the records of dates before {@code tradeDate} from {@link #find} and frees their index memory. */
+    void closeDatesBefore(int tradeDate);
+
+    /**
+     * Returns the records from {@code firstPosition} to {@code lastPosition} inclusive, all of which the owner must have
+     * appended. The cursor reads from disk, so it belongs on a worker thread.
+     */
+    HistoryCursor openCursor(long firstPosition, long lastPosition);
+}

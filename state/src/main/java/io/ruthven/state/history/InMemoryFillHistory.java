@@ -1,0 +1,118 @@
+package io.ruthven.state.history;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The reference implementation, for tests: it keeps every record on the heap and checks the caller's obligations. */
+public final class InMemoryFillHistory implements FillHistory {
+    private static final long FNV_PRIME = 0x100000001B3L;
+
+    private final List<HistoryRecord> records = new ArrayList<>();
+    private final Map<ByteBuffer, HistoryRecord> recordsByKey = new HashMap<>();
+    private final Set<Long> hashes = new HashSet<>();
+    private volatile long seed;
+    private long minNextPosition;
+    private int firstOpenDate = Integer.MIN_VALUE;
+
+    @Override
+    public void setHashSeed(long seed) {
+        if (seed != this.seed && !hashes.isEmpty()) {
+            throw new IllegalStateException("the hash seed cannot change after the first keyed record");
+        }
+        this.seed = seed;
+    }
+
+    @Override
+    public long hashKey(byte[] key, int offset, int length) {
+        long hash = seed;
+        for (int i = offset; i < offset + length; i++) {
+            hash = (hash ^ key[i]) * FNV_PRIME;
+        }
+        return hash;
+    }
+
+    @Override
+    public void prefetch(long[] hashes, int count) {}
+
+    @Override
+    public boolean mayContain(long hash) {
+        return hashes.contains(hash);
+    }
+
+    @Override
+    public @Nullable HistoryRecord find(long hash, byte[] key, int offset, int length) {
+        requireHash(hash, key, offset, length);
+        HistoryRecord record = recordsByKey.get(ByteBuffer.wrap(key, offset, length));
+        return record != null && record.getTradeDate() >= firstOpenDate ? record : null;
+    }
+
+    @Override
+    public CompletableFuture<Optional<HistoryRecord>> findAsync(long hash, byte[] key, int offset, int length) {
+        return CompletableFuture.completedFuture(Optional.ofNullable(find(hash, key, offset, length)));
+    }
+
+    @Override
+    public synchronized void append(
+            long position,
+            int tradeDate,
+            long hash,
+            byte[] key,
+            int keyOffset,
+            int keyLength,
+            byte[] value,
+            int valueOffset,
+            int valueLength) {
+        if (position < minNextPosition || keyLength > MAX_KEY_BYTES || keyLength + valueLength > MAX_RECORD_BYTES) {
+            throw new IllegalArgumentException("invalid record: position " + position + " (minimum " + minNextPosition
+                    + "), keyLength " + keyLength + ", valueLength " + valueLength);
+        }
+        byte[] bytes = new byte[keyLength + valueLength];
+        System.arraycopy(key, keyOffset, bytes, 0, keyLength);
+        System.arraycopy(value, valueOffset, bytes, keyLength, valueLength);
+        HistoryRecord record = new HistoryRecord().wrap(position, tradeDate, bytes, 0, keyLength, valueLength);
+        if (keyLength > 0) {
+            requireHash(hash, key, keyOffset, keyLength);
+            if (recordsByKey.putIfAbsent(ByteBuffer.wrap(bytes, 0, keyLength), record) != null) {
+                throw new IllegalArgumentException("the record at position " + position + " repeats a key");
+            }
+            hashes.add(hash);
+        }
+        records.add(record);
+        minNextPosition = position;
+    }
+
+    @Override
+    public CompletableFuture<Void> seal(long position) {
+        minNextPosition = position + 1;
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void closeDatesBefore(int tradeDate) {
+        firstOpenDate = Math.max(firstOpenDate, tradeDate);
+    }
+
+    @Override
+    public synchronized HistoryCursor openCursor(long firstPosition, long lastPosition) {
+        Iterator<HistoryRecord> range = records.stream()
+                .filter(record -> record.getPosition() >= firstPosition && record.getPosition() <= lastPosition)
+                .toList()
+                .iterator();
+        return () -> range.hasNext() ? range.next() : null;
+    }
+
+    private void requireHash(long hash, byte[] key, int offset, int length) {
+        if (hash != hashKey(key, offset, length)) {
+            throw new IllegalArgumentException("hash " + hash + " is not the hash of the key");
+        }
+    }
+}
