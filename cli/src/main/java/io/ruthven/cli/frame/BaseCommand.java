@@ -1,0 +1,66 @@
+package io.ruthven.cli.frame;
+
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** A command that prints one result. An exception becomes an error message through {@link ErrorReporter}. */
+@Command(sortOptions = false, abbreviateSynopsis = true)
+public abstract class BaseCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--json", description = "Print the result as one JSON object.")
+    private boolean json;
+
+    private boolean resultPrinted;
+
+    protected abstract ExitStatus runCommand() throws Exception;
+
+    @Override
+    public final Integer call() throws Exception {
+        return runCommand().getCode();
+    }
+
+    /** Prints {@code result} as JSON with {@code --json}, else as aligned text. */
+    protected final void printResult(JsonObject result) {
+        printResult(result, out -> TextPrinter.printObject(out, result));
+    }
+
+    /** Prints {@code result} as JSON with {@code --json}, else calls {@code textPrinter} with standard output. */
+    protected final void printResult(JsonObject result, Consumer<PrintWriter> textPrinter) {
+        PrintWriter out = getCommandLine().getOut();
+        resultPrinted = true;
+        if (json) {
+            result.writeJson(out);
+        } else {
+            textPrinter.accept(out);
+        }
+        if (out.checkError()) {
+            throw new CommandFailedException("cannot write the result to standard output");
+        }
+    }
+
+    /** Prints one line on standard error. Thread-safe. */
+    protected final void printMessage(String message) {
+        getCommandLine().getErr().println(message);
+    }
+
+    /** Starts a progress counter on standard error; {@code unit} names what it counts, such as "rows loaded". */
+    protected final Progress startProgress(String unit) {
+        return new Progress(unit, this::printMessage, System::nanoTime);
+    }
+
+    boolean isResultPrinted() {
+        return resultPrinted;
+    }
+
+    private CommandLine getCommandLine() {
+        return spec.commandLine();
+    }
+}

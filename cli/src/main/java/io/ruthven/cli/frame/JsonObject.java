@@ -1,0 +1,97 @@
+package io.ruthven.cli.frame;
+
+import io.ruthven.client.file.OutputFile;
+import java.io.IOException;
+import java.io.Writer;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * A command's result, with fields in insertion order. It uses Jackson's streaming layer alone, because initializing
+ * data binding takes longer than most commands do.
+ */
+public final class JsonObject {
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+            .build();
+
+    private final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+
+    /**
+     * Sets a field. Null, booleans, integers, doubles, {@link JsonObject} and {@link Iterable} map to their JSON types.
+     * Everything else is a string: a {@link BigDecimal} in plain notation without trailing fractional zeros, an enum
+     * constant in lower case, and other values through {@code toString}.
+     */
+    public JsonObject put(String name, @Nullable Object value) {
+        fields.put(name, value);
+        return this;
+    }
+
+    /** Sets every field of {@code other}. */
+    public JsonObject putAll(JsonObject other) {
+        fields.putAll(other.fields);
+        return this;
+    }
+
+    /** Writes this object as one line and flushes {@code writer}. */
+    public void writeJson(Writer writer) {
+        writeLine(FACTORY.createGenerator(ObjectWriteContext.empty(), writer));
+    }
+
+    /** Writes this object to {@code file}, which appears complete or not at all. */
+    public void writeFile(Path file) throws IOException {
+        OutputFile.writeFile(file, output -> writeLine(FACTORY.createGenerator(ObjectWriteContext.empty(), output)));
+    }
+
+    Map<String, @Nullable Object> getFields() {
+        return fields;
+    }
+
+    static String formatScalar(Object value) {
+        if (value instanceof BigDecimal decimal) {
+            return decimal.stripTrailingZeros().toPlainString();
+        }
+        if (value instanceof Enum<?> constant) {
+            return constant.name().toLowerCase(Locale.ROOT);
+        }
+        return value.toString();
+    }
+
+    private void writeLine(JsonGenerator generator) {
+        try (generator) {
+            writeValue(generator, this);
+            generator.writeRaw('\n');
+        }
+    }
+
+    private static void writeValue(JsonGenerator generator, @Nullable Object value) {
+        if (value == null) {
+            generator.writeNull();
+        } else if (value instanceof Integer || value instanceof Long) {
+            generator.writeNumber(((Number) value).longValue());
+        } else if (value instanceof Double number) {
+            generator.writeNumber(number);
+        } else if (value instanceof Boolean flag) {
+            generator.writeBoolean(flag);
+        } else if (value instanceof JsonObject object) {
+            generator.writeStartObject();
+            object.fields.forEach((name, field) -> writeValue(generator.writeName(name), field));
+            generator.writeEndObject();
+        } else if (value instanceof Iterable<?> elements && !(value instanceof Path)) {
+            generator.writeStartArray();
+            elements.forEach(element -> writeValue(generator, element));
+            generator.writeEndArray();
+        } else {
+            generator.writeString(formatScalar(value));
+        }
+    }
+}

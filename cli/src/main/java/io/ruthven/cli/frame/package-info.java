@@ -1,0 +1,8 @@
+/**
+ * What all commands share: options, result printing, progress, exit statuses and error reporting. Used from the
+ * command's thread unless a class says otherwise.
+ */
+@NullMarked
+package io.ruthven.cli.frame;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,12 @@
+package io.ruthven.csv;
+
+/** Unreadable, invalid or ambiguous CSV input. The message names the file and, where known, line, field and value. */
+public final class CsvException extends RuntimeException {
+    public CsvException(String message) {
+        super(message);
+    }
+
+    CsvException(String message, Throwable cause) {
+        super(message, cause);
+    }
+}
