@@ -1,0 +1,202 @@
+package io.ruthven.runtime.nio;
+
+import io.ruthven.runtime.Agent;
+import io.ruthven.runtime.Connection;
+import io.ruthven.runtime.ConnectionHandler;
+import io.ruthven.runtime.EventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.SelectableChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A selector thread. Submitting a task costs a system call only while the thread is blocked. */
+final class NioEventLoop implements EventLoop {
+    private static final long NS_PER_MS = 1_000_000;
+    private static final long SHRINK_INTERVAL_NS = 10_000 * NS_PER_MS;
+    private static final Runnable END_OF_BATCH = () -> {};
+
+    private final NioPlatform platform;
+    private final long spinNs;
+    private final Selector selector;
+    private final Consumer<SelectionKey> dispatcher = this::dispatchKey;
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean blocked = new AtomicBoolean();
+
+    private final PriorityQueue<Timer> timers = new PriorityQueue<>();
+    private final List<Agent> agents = new ArrayList<>();
+    private final ArrayDeque<NioConnection> connectionsToFlush = new ArrayDeque<>();
+    private long timerCount;
+
+    private record Timer(long deadlineNs, long sequence, Runnable task) implements Comparable<Timer> {
+        @Override
+        public int compareTo(Timer other) {
+            return Long.signum(
+                    deadlineNs != other.deadlineNs ? deadlineNs - other.deadlineNs : sequence - other.sequence);
+        }
+    }
+
+    NioEventLoop(NioPlatform platform, long spinNs) {
+        this.platform = platform;
+        this.spinNs = spinNs;
+        try {
+            this.selector = Selector.open();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (platform.isClosed()) {
+            return;
+        }
+        tasks.add(task);
+        if (blocked.get() && blocked.compareAndSet(true, false)) {
+            wakeUp();
+        }
+    }
+
+    @Override
+    public void schedule(long delayNs, Runnable task) {
+        timers.add(new Timer(System.nanoTime() + delayNs, timerCount++, task));
+    }
+
+    @Override
+    public void addAgent(Agent agent) {
+        execute(() -> agents.add(agent));
+    }
+
+    @Override
+    public void listen(InetSocketAddress address, Function<Connection, ConnectionHandler> handlerFactory) {
+        execute(Listener.bind(this, address, handlerFactory)::startAccepting);
+    }
+
+    @Override
+    public Connection connect(InetSocketAddress address, ConnectionHandler handler) {
+        return NioConnection.connect(this, address, handler);
+    }
+
+    NioPlatform getPlatform() {
+        return platform;
+    }
+
+    SelectionKey registerChannel(SelectableChannel channel, int operations, Object attachment)
+            throws ClosedChannelException {
+
+        return channel.register(selector, operations, attachment);
+    }
+
+    void scheduleFlush(NioConnection connection) {
+        connectionsToFlush.add(connection);
+    }
+
+    void wakeUp() {
+        selector.wakeup();
+    }
+
+    void run() {
+        try (selector) {
+            runUntilClosed();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void runUntilClosed() throws IOException {
+        schedule(SHRINK_INTERVAL_NS, this::shrinkBuffers);
+        long lastEventNs = System.nanoTime();
+        boolean mayBlock = false;
+        while (!platform.isClosed()) {
+            boolean hadEvent = (mayBlock ? selectBlocking() : selector.selectNow(dispatcher)) > 0;
+            hadEvent |= runTasks();
+            long nowNs = System.nanoTime();
+            runTimers(nowNs);
+            boolean hasWork = pollAgents();
+            flushConnections();
+            // A timer does not start a spin: an idle replica has nothing but timers.
+            if (hadEvent || hasWork) {
+                lastEventNs = nowNs;
+            }
+            mayBlock = !hasWork && connectionsToFlush.isEmpty() && nowNs - lastEventNs >= spinNs;
+        }
+    }
+
+    private int selectBlocking() throws IOException {
+        long delayNs = timers.element().deadlineNs() - System.nanoTime();
+        // A submitter adds and then reads the flag; this thread sets the flag and then reads the queue.
+        blocked.set(true);
+        if (delayNs <= 0 || !tasks.isEmpty() || platform.isClosed()) {
+            blocked.set(false);
+            return selector.selectNow(dispatcher);
+        }
+        int keyCount = selector.select(dispatcher, (delayNs + NS_PER_MS - 1) / NS_PER_MS);
+        blocked.set(false);
+        return keyCount;
+    }
+
+    private void dispatchKey(SelectionKey key) {
+        if (blocked.get()) {
+            blocked.set(false);
+        }
+        if (key.attachment() instanceof NioConnection connection) {
+            connection.onReady(key);
+        } else {
+            ((Listener) key.attachment()).acceptConnection(key);
+        }
+    }
+
+    /** Runs the tasks that are queued now. Tasks that they submit wait one iteration, so sockets cannot starve. */
+    private boolean runTasks() {
+        if (tasks.isEmpty()) {
+            return false;
+        }
+        tasks.add(END_OF_BATCH);
+        for (Runnable task = tasks.remove(); task != END_OF_BATCH; task = tasks.remove()) {
+            task.run();
+        }
+        return true;
+    }
+
+    private void runTimers(long nowNs) {
+        long firstNewSequence = timerCount;
+        while (timers.element().deadlineNs() - nowNs <= 0 && timers.element().sequence() < firstNewSequence) {
+            timers.remove().task().run();
+        }
+    }
+
+    private boolean pollAgents() {
+        boolean hasWork = false;
+        for (int index = 0; index < agents.size(); index++) {
+            hasWork |= agents.get(index).poll();
+        }
+        return hasWork;
+    }
+
+    private void flushConnections() {
+        for (int count = connectionsToFlush.size(); count > 0; count--) {
+            connectionsToFlush.remove().finishIteration();
+        }
+    }
+
+    /** Always reschedules itself, so the timer queue is never empty. */
+    private void shrinkBuffers() {
+        for (SelectionKey key : selector.keys()) {
+            if (key.isValid() && key.attachment() instanceof NioConnection connection) {
+                connection.shrinkBuffers();
+            }
+        }
+        schedule(SHRINK_INTERVAL_NS, this::shrinkBuffers);
+    }
+}
