@@ -35,6 +35,9 @@ public interface Connection {
 
     String describePeer();
 
+    /** Returns true after {@link #close} or {@link ConnectionHandler#onClosed}. */
+    boolean isClosed();
+
     /** Flushes what the socket accepts and closes it. The handler receives no further calls. */
     void close();
 }

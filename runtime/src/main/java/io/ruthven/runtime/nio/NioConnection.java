@@ -132,6 +132,11 @@ final class NioConnection implements Connection {
     }
 
     @Override
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    @Override
     public void close() {
         flush();
         closeSocket();

@@ -25,6 +25,8 @@ import java.util.function.Function;
 final class NioEventLoop implements EventLoop {
     private static final long NS_PER_MS = 1_000_000;
     private static final long SHRINK_INTERVAL_NS = 10_000 * NS_PER_MS;
+
+    @SuppressWarnings("UnnecessaryLambda") // A sentinel, compared by identity.
     private static final Runnable END_OF_BATCH = () -> {};
 
     private final NioPlatform platform;

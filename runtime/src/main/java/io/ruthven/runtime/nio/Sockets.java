@@ -39,7 +39,12 @@ final class Sockets {
                 channel.connect(resolveAddress(address, tls != null));
             }
             TcpTransport tcp = new TcpTransport(channel);
-            return tls == null ? tcp : new TlsTransport(tcp, tls.createEngine(), accepted == null);
+            if (tls == null) {
+                return tcp;
+            }
+            boolean isClient = accepted == null;
+            return new TlsTransport(
+                    tcp, isClient ? tls.createClientEngine(address) : tls.createServerEngine(), isClient);
         } catch (IOException e) {
             platform.closeChannel(channel);
             throw e;

@@ -1,9 +1,11 @@
 package io.ruthven.runtime.nio;
 
+import java.net.InetSocketAddress;
 import javax.net.ssl.SSLEngine;
 
-/** Creates the engine of each connection. Never called on an event loop, so it may read credentials from files. */
-@FunctionalInterface
+/** Creates the engine of each connection. Never called on an event loop. */
 public interface TlsEngineFactory {
-    SSLEngine createEngine();
+    SSLEngine createClientEngine(InetSocketAddress server);
+
+    SSLEngine createServerEngine();
 }
