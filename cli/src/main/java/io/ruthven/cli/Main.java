@@ -1,8 +1,11 @@
 package io.ruthven.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ruthven.cli.frame.Durations;
 import io.ruthven.cli.frame.ErrorReporter;
 import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
