@@ -110,6 +110,10 @@ public final class ByteReader {
         return (int) value;
     }
 
+    public <E extends Enum<E>> E readEnum(E[] constants) {
+        return constants[readVarInt(constants.length - 1)];
+    }
+
     public UUID readUuid() {
         return new UUID(readLong(), readLong());
     }

@@ -97,6 +97,12 @@ public final class ByteWriter {
         return writeVarLong(Bytes.encodeZigzag(value));
     }
 
+    /** Writes the ordinal, so the order of the constants is part of the format. */
+    @SuppressWarnings("EnumOrdinal")
+    public ByteWriter writeEnum(Enum<?> value) {
+        return writeVarLong(value.ordinal());
+    }
+
     public ByteWriter writeUuid(UUID value) {
         return writeLong(value.getMostSignificantBits()).writeLong(value.getLeastSignificantBits());
     }
