@@ -1,0 +1,8 @@
+package io.ruthven.protocol.command;
+
+/** A booking issued by an administrator. Its identity comes from {@link FillId#ofBackOffice}. */
+public sealed interface BackOfficeBooking extends Booking permits OpeningPosition, Adjustment, Transfer, Expiry, Split {
+    int instrumentId();
+
+    String reason();
+}

@@ -1,0 +1,29 @@
+package io.ruthven.protocol.command;
+
+import io.ruthven.protocol.ByteWriter;
+
+/** Writes the length prefix of a command after its body, without a temporary buffer. */
+final class CommandFraming {
+    private CommandFraming() {}
+
+    /** Reserves a one-byte prefix and returns its offset. */
+    static int beginCommand(ByteWriter writer, CommandType type) {
+        int start = writer.getLength();
+        writer.writeShort(type.getCode() << Byte.SIZE);
+        return start;
+    }
+
+    static void endCommand(ByteWriter writer, int start) {
+        int length = writer.getLength() - start - 1;
+        if (length <= Byte.MAX_VALUE) {
+            writer.getArray()[start] = (byte) length;
+            return;
+        }
+        int prefixLength = (Integer.SIZE - Integer.numberOfLeadingZeros(length) + 6) / 7;
+        writer.reserve(prefixLength);
+        System.arraycopy(writer.getArray(), start + 1, writer.getArray(), start + prefixLength, length);
+        writer.setLength(start);
+        writer.writeVarLong(length);
+        writer.setLength(start + prefixLength + length);
+    }
+}

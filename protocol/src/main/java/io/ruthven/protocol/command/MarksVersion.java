@@ -1,0 +1,113 @@
+package io.ruthven.protocol.command;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * A named, immutable set of marks and exchange rates. The marks stay encoded, at about 6 bytes each, because a replica
+ * holds many versions.
+ *
+ * @param checksum SHA-256 of the chunks' SHA-256 digests, in hexadecimal
+ */
+public record MarksVersion(String name, String checksum, List<Chunk> chunks, List<ExchangeRate> exchangeRates) {
+    /** An encoded list of marks in ascending order of instrument ID. */
+    public record Chunk(byte[] bytes, byte[] digest, int markCount, int firstInstrumentId, int lastInstrumentId) {
+        public static Chunk of(List<Mark> marks) {
+            byte[] bytes = new ByteWriter().writeList(marks, Mark::encode).toByteArray();
+            return new Chunk(
+                    bytes,
+                    createDigest().digest(bytes),
+                    marks.size(),
+                    marks.get(0).instrumentId(),
+                    marks.get(marks.size() - 1).instrumentId());
+        }
+
+        public List<Mark> decodeMarks() {
+            return new ByteReader(bytes).readList(Mark::decode);
+        }
+
+        public void encode(ByteWriter writer) {
+            writer.writeRaw(bytes, 0, bytes.length);
+        }
+
+        public static Chunk decode(ByteReader reader) {
+            List<Mark> marks = reader.readList(Mark::decode);
+            if (marks.isEmpty()) {
+                throw new MalformedDataException("marks chunk is empty");
+            }
+            return of(marks);
+        }
+    }
+
+    /** Creates a version from marks and rates in any order. Throws {@link InvalidCommandException} for a repeated key. */
+    public static MarksVersion of(String name, Collection<Mark> marks, Collection<ExchangeRate> exchangeRates) {
+        List<Mark> sorted = marks.stream()
+                .sorted(Comparator.comparingInt(Mark::instrumentId))
+                .toList();
+        Fields.checkAscending(sorted);
+        List<Chunk> chunks = new ArrayList<>();
+        for (int start = 0; start < sorted.size(); start += MarksChunk.MAX_MARK_COUNT) {
+            chunks.add(Chunk.of(sorted.subList(start, Math.min(sorted.size(), start + MarksChunk.MAX_MARK_COUNT))));
+        }
+        Set<ExchangeRate> rates =
+                new TreeSet<>(Comparator.comparing(ExchangeRate::fromCurrency).thenComparing(ExchangeRate::toCurrency));
+        for (ExchangeRate rate : exchangeRates) {
+            if (!rates.add(rate)) {
+                throw new InvalidCommandException(
+                        "exchange rate from " + rate.fromCurrency() + " to " + rate.toCurrency() + " is repeated");
+            }
+        }
+        return ofChunks(name, chunks, List.copyOf(rates));
+    }
+
+    public static MarksVersion ofChunks(String name, List<Chunk> chunks, List<ExchangeRate> exchangeRates) {
+        MessageDigest digest = createDigest();
+        chunks.forEach(chunk -> digest.update(chunk.digest()));
+        return new MarksVersion(name, HexFormat.of().formatHex(digest.digest()), List.copyOf(chunks), exchangeRates);
+    }
+
+    public int getMarkCount() {
+        return chunks.stream().mapToInt(Chunk::markCount).sum();
+    }
+
+    /** Returns all marks in ascending order of instrument ID. */
+    public List<Mark> decodeMarks() {
+        return chunks.stream().flatMap(chunk -> chunk.decodeMarks().stream()).toList();
+    }
+
+    /** Returns the commands that load this version. The last one must apply after all the others. */
+    public List<Command> toCommands() {
+        List<Command> commands = new ArrayList<>();
+        for (Chunk chunk : chunks) {
+            commands.add(new MarksChunk(name, checksum, commands.size(), chunk.decodeMarks()));
+        }
+        commands.add(new CommitMarks(name, checksum, getMarkCount(), exchangeRates));
+        return commands;
+    }
+
+    public void encode(ByteWriter writer) {
+        writer.writeString(name).writeList(chunks, Chunk::encode).writeList(exchangeRates, ExchangeRate::encode);
+    }
+
+    public static MarksVersion decode(ByteReader reader) {
+        return ofChunks(reader.readString(), reader.readList(Chunk::decode), reader.readList(ExchangeRate::decode));
+    }
+
+    private static MessageDigest createDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform provides SHA-256", e);
+        }
+    }
+}

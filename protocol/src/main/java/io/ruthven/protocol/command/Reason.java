@@ -1,0 +1,71 @@
+package io.ruthven.protocol.command;
+
+import io.ruthven.protocol.MalformedDataException;
+import java.util.Locale;
+
+/** Why a command has its status. The declaration order is the wire code, so new constants go last. */
+public enum Reason {
+    NONE(""),
+    PENDING("the amendment takes effect when its original arrives"),
+    MALFORMED("the command does not follow its format"),
+    FORBIDDEN("the principal's role or sources do not allow the command"),
+    TIMEOUT("no result arrived before the timeout"),
+    NO_QUORUM("no leader with a majority is reachable"),
+    OVERLOADED("the cluster is shedding load"),
+    DISK_FULL("the cluster is near its disk limit"),
+    MEMORY_FULL("the cluster is near its memory limit"),
+    CLIENT_CLOSED("the client was closed before a result arrived"),
+    DATE_CLOSED("the trade date is closed"),
+    CONTENTS_DIFFER("the identity was first applied with other contents"),
+    GROUP_PARTLY_BOOKED("only some members of the group are already booked"),
+    REPEATED_GROUP_MEMBER("two members of the group have the same identity"),
+    UNKNOWN_ACCOUNT("the account is not defined"),
+    UNKNOWN_INSTRUMENT("the instrument is not defined"),
+    ZERO_QUANTITY("the quantity is zero"),
+    EXCESS_DECIMALS("a number has more decimals than the instrument's scale"),
+    OVERFLOW("a quantity would exceed 64 bits or a cash amount 128 bits"),
+    ORIGINAL_DATE_CLOSED("the original's trade date is closed; book an adjustment"),
+    ORIGINAL_BEFORE_SPLIT_OR_EXPIRY("the original precedes a split or expiry; book an adjustment"),
+    TOO_MANY_PENDING("the limit of pending amendments is reached"),
+    PENDING_NOT_FOUND("no pending amendment has this identity"),
+    ROW_HAS_BALANCE("the row already carries a balance from an earlier date"),
+    INSTRUMENT_HAS_POSITIONS("multiplier, scales and currency cannot change once an instrument has positions"),
+    MARKS_INCOMPLETE("the staged marks do not match the count and checksum; load them again"),
+    UNKNOWN_MARKS_VERSION("the marks version is not loaded"),
+    UNSUPPORTED_VERSION("the format version is not supported"),
+    CUT_NOT_FOUND("no cut was taken at this position"),
+    CUT_EXPIRED("the cut was released"),
+    DATE_HAS_NO_FILLS("the trade date has no fills; confirm to proceed"),
+    CLOSES_SEVERAL_DATES("more than one open date would be closed; confirm to proceed"),
+    END_OF_DAY_NOT_PINNED("the trade date has no pinned cut"),
+    ARCHIVE_INCOMPLETE("a date to be closed has a booking after the archived position");
+
+    private static final Reason[] VALUES = values();
+
+    private final String description;
+
+    Reason(String description) {
+        this.description = description;
+    }
+
+    public static Reason fromCode(int code) {
+        if (code < 0 || code >= VALUES.length) {
+            throw new MalformedDataException("unknown reason " + code);
+        }
+        return VALUES[code];
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    public int getCode() {
+        return ordinal();
+    }
+
+    /** Returns the name used in JSON and CSV output, which is empty for {@link #NONE}. */
+    public String getLabel() {
+        return this == NONE ? "" : name().toLowerCase(Locale.ROOT);
+    }
+
+    public String getDescription() {
+        return description;
+    }
+}

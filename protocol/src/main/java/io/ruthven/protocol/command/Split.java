@@ -1,0 +1,40 @@
+package io.ruthven.protocol.command;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+
+/** Multiplies every account's quantity of an instrument by {@code numerator / denominator}. Cash is unchanged. */
+public record Split(FillId id, int instrumentId, int numerator, int denominator, String reason)
+        implements BackOfficeBooking {
+
+    public Split {
+        Fields.checkBackOfficeSource(id);
+        Fields.checkId("instrument_id", instrumentId);
+        Fields.checkId("numerator", numerator);
+        Fields.checkId("denominator", denominator);
+        Fields.checkReason(reason);
+    }
+
+    @Override
+    public CommandType getType() {
+        return CommandType.SPLIT;
+    }
+
+    @Override
+    public void encodeBody(ByteWriter writer) {
+        id.encode(writer);
+        writer.writeVarLong(instrumentId);
+        writer.writeVarLong(numerator);
+        writer.writeVarLong(denominator);
+        writer.writeString(reason);
+    }
+
+    static Split decodeBody(ByteReader reader) {
+        return new Split(
+                FillId.decode(reader),
+                reader.readVarInt(Integer.MAX_VALUE),
+                reader.readVarInt(Integer.MAX_VALUE),
+                reader.readVarInt(Integer.MAX_VALUE),
+                reader.readString());
+    }
+}
