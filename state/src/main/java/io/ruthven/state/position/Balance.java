@@ -1,0 +1,8 @@
+package io.ruthven.state.position;
+
+/**
+ * The unscaled contents of one row.
+ *
+ * @param firstTradeDate the lowest trade date of any delta that the row has received
+ */
+public record Balance(long quantity, long cashHigh, long cashLow, int firstTradeDate) {}

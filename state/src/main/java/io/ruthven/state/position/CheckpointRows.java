@@ -1,0 +1,97 @@
+package io.ruthven.state.position;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.Bytes;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.cut.RowCodec;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/**
+ * The rows of a checkpoint: length-prefixed blocks, then a length of zero. A block holds a row count, the first trade
+ * dates as (date delta, run length) pairs, and the rows in the encoding of a cut.
+ */
+final class CheckpointRows {
+    private static final int MAX_BLOCK_BYTES = 1 << 20;
+
+    private CheckpointRows() {}
+
+    static void write(PositionSnapshot snapshot, OutputStream output) throws IOException {
+        long totalRowCount = snapshot.getRowCount();
+        long[] dates = new long[(int) Math.min(RowCodec.CHUNK_ROW_COUNT, totalRowCount)];
+        RowBatch rows = new RowBatch(dates.length);
+        ByteWriter block = new ByteWriter();
+        for (long firstRow = 0; firstRow < totalRowCount; firstRow += dates.length) {
+            int rowCount = (int) Math.min(dates.length, totalRowCount - firstRow);
+            rows.clear();
+            snapshot.mergeRows(firstRow, rowCount, (slab, base, slot, runLength) -> {
+                System.arraycopy(slab, Page.getDateOffset(base, slot), dates, rows.getRowCount(), runLength);
+                rows.addRows(slab, base + slot, Page.getValueOffset(base, slot), runLength);
+            });
+            block.clear();
+            block.writeInt(0).writeVarLong(rowCount);
+            writeDates(dates, rowCount, block);
+            RowCodec.encodeRows(rows, block);
+            Bytes.putInt(block.getArray(), 0, block.getLength() - Integer.BYTES);
+            output.write(block.getArray(), 0, block.getLength());
+        }
+        output.write(new byte[Integer.BYTES]);
+    }
+
+    static void read(InputStream input, PositionStore store) throws IOException {
+        RowBatch rows = new RowBatch();
+        ByteWriter block = new ByteWriter();
+        for (int length = readLength(input); length != 0; length = readLength(input)) {
+            block.reserve(length);
+            ByteReader reader = new ByteReader(block.getArray(), 0, input.readNBytes(block.getArray(), 0, length));
+            int[] dates = readDates(reader, reader.readVarInt(RowCodec.CHUNK_ROW_COUNT));
+            RowCodec.decodeRows(reader, dates.length, rows);
+            reader.requireEnd();
+            for (int row = 0; row < dates.length; row++) {
+                store.addDelta(
+                        rows.getAccountId(row),
+                        rows.getInstrumentId(row),
+                        dates[row],
+                        rows.getQuantity(row),
+                        rows.getCashHigh(row),
+                        rows.getCashLow(row));
+            }
+        }
+    }
+
+    private static int readLength(InputStream input) throws IOException {
+        int length = new ByteReader(input.readNBytes(Integer.BYTES)).readInt();
+        if (length < 0 || length > MAX_BLOCK_BYTES) {
+            throw new MalformedDataException("row block length " + length + " is outside 0 to " + MAX_BLOCK_BYTES);
+        }
+        return length;
+    }
+
+    private static void writeDates(long[] dates, int rowCount, ByteWriter writer) {
+        long previousDate = 0;
+        for (int start = 0; start < rowCount; ) {
+            int end = start + 1;
+            while (end < rowCount && dates[end] == dates[start]) {
+                end++;
+            }
+            writer.writeSignedVarLong(dates[start] - previousDate).writeVarLong(end - start);
+            previousDate = dates[start];
+            start = end;
+        }
+    }
+
+    private static int[] readDates(ByteReader reader, int rowCount) {
+        int[] dates = new int[rowCount];
+        int date = 0;
+        for (int row = 0; row < rowCount; ) {
+            date += (int) reader.readSignedVarLong();
+            for (int runLength = reader.readVarInt(rowCount - row); runLength > 0; runLength--) {
+                dates[row++] = date;
+            }
+        }
+        return dates;
+    }
+}

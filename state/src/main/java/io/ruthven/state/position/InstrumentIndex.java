@@ -1,0 +1,81 @@
+package io.ruthven.state.position;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * The accounts of one shard that have a row in each instrument, so that an expiry or a split does not scan the table.
+ * An open-addressing map holds the head of one linked list per instrument. Not thread-safe.
+ */
+final class InstrumentIndex {
+    private static final int BLOCK_BITS = 16;
+    private static final int BLOCK_LENGTH = 1 << BLOCK_BITS;
+
+    /** Instrument ID in the high half and the index of its newest node in the low half; 0 is an empty slot. */
+    private long[] heads = new long[8];
+
+    /** Nodes: account ID in the high half and the index of the next node in the low half. Index 0 ends a list. */
+    private long[][] blocks = {new long[8]};
+
+    private int instrumentCount;
+    private int nodeCount = 1;
+
+    void addRow(int accountId, int instrumentId) {
+        int slot = findSlot(instrumentId);
+        long previousHead = heads[slot];
+        heads[slot] = pack(instrumentId, appendNode(pack(accountId, (int) previousHead)));
+        if (previousHead == 0 && ++instrumentCount > heads.length / 2) {
+            growHeads();
+        }
+    }
+
+    int[] findAccounts(int instrumentId) {
+        IntStream.Builder accountIds = IntStream.builder();
+        for (int index = (int) heads[findSlot(instrumentId)]; index != 0; ) {
+            long node = blocks[index >>> BLOCK_BITS][index % BLOCK_LENGTH];
+            accountIds.add(getId(node));
+            index = (int) node;
+        }
+        return accountIds.build().toArray();
+    }
+
+    private int findSlot(int instrumentId) {
+        int mask = heads.length - 1;
+        int slot = IdHash.hash(instrumentId) & mask;
+        while (heads[slot] != 0 && getId(heads[slot]) != instrumentId) {
+            slot = (slot + 1) & mask;
+        }
+        return slot;
+    }
+
+    private void growHeads() {
+        long[] oldHeads = heads;
+        heads = new long[oldHeads.length * 2];
+        for (long head : oldHeads) {
+            if (head != 0) {
+                heads[findSlot(getId(head))] = head;
+            }
+        }
+    }
+
+    private int appendNode(long node) {
+        int blockIndex = nodeCount >>> BLOCK_BITS;
+        int offset = nodeCount % BLOCK_LENGTH;
+        if (blockIndex == blocks.length) {
+            blocks = Arrays.copyOf(blocks, blockIndex + 1);
+            blocks[blockIndex] = new long[BLOCK_LENGTH];
+        } else if (offset == blocks[blockIndex].length) {
+            blocks[blockIndex] = Arrays.copyOf(blocks[blockIndex], offset * 2);
+        }
+        blocks[blockIndex][offset] = node;
+        return nodeCount++;
+    }
+
+    private static long pack(int id, int nodeIndex) {
+        return (long) id << Integer.SIZE | nodeIndex;
+    }
+
+    private static int getId(long packed) {
+        return (int) (packed >>> Integer.SIZE);
+    }
+}

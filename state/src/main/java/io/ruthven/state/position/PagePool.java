@@ -1,0 +1,136 @@
+package io.ruthven.state.position;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Allocates the pages of one shard and recycles them once no snapshot can see them, so copy-on-write creates no garbage.
+ *
+ * <p>Each snapshot ends an epoch. A page of the live table is visible to exactly the open snapshots whose epoch is at
+ * least the epoch in which the page was allocated.
+ */
+final class PagePool {
+    /** Keeps a slab and its array header just within 4 MiB, a whole number of heap regions. */
+    private static final int MAX_PAGES_PER_SLAB = ((4 << 20) - 64) / (Page.LENGTH * Long.BYTES);
+
+    /** Keeps the pages of one snapshot from being recycled. */
+    static final class Pin {
+        private final long epoch;
+        /** Pairs of page ID and allocation epoch, for replaced pages that no newer snapshot sees. */
+        private final LongStack retiredPages = new LongStack();
+
+        private volatile boolean released;
+
+        private Pin(long epoch) {
+            this.epoch = epoch;
+        }
+
+        /** May be called on any thread. */
+        void release() {
+            released = true;
+        }
+    }
+
+    private final LongStack freePages = new LongStack();
+    private final List<Pin> pins = new ArrayList<>();
+    private long[][] slabs = new long[0][];
+    private long epoch = 1;
+    private long newestPinnedEpoch;
+
+    long[] getSlab(int pageId) {
+        return slabs[Page.getSlabIndex(pageId)];
+    }
+
+    /** Returns the current slabs. Growth replaces the array, so a snapshot may keep it. */
+    long[][] getSlabs() {
+        return slabs;
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    boolean isPinned(long allocationEpoch) {
+        return allocationEpoch <= newestPinnedEpoch;
+    }
+
+    /** Returns a page with arbitrary contents. */
+    int allocatePage() {
+        if (freePages.isEmpty()) {
+            addSlab();
+        }
+        return (int) freePages.pop();
+    }
+
+    /** Takes back a pinned page that the live table has replaced with a copy. */
+    void retirePage(int pageId, long allocationEpoch) {
+        retirePage(pageId, allocationEpoch, pins.size() - 1);
+    }
+
+    private void retirePage(int pageId, long allocationEpoch, int pinIndex) {
+        if (pinIndex >= 0 && allocationEpoch <= pins.get(pinIndex).epoch) {
+            LongStack retiredPages = pins.get(pinIndex).retiredPages;
+            retiredPages.push(pageId);
+            retiredPages.push(allocationEpoch);
+        } else {
+            freePages.push(pageId);
+        }
+    }
+
+    Pin pinPages() {
+        newestPinnedEpoch = epoch++;
+        Pin pin = new Pin(newestPinnedEpoch);
+        pins.add(pin);
+        return pin;
+    }
+
+    /** Frees the pages that only released snapshots could see. */
+    void reclaimPages() {
+        for (int index = pins.size() - 1; index >= 0; index--) {
+            if (pins.get(index).released) {
+                LongStack retiredPages = pins.remove(index).retiredPages;
+                while (!retiredPages.isEmpty()) {
+                    long allocationEpoch = retiredPages.pop();
+                    retirePage((int) retiredPages.pop(), allocationEpoch, index - 1);
+                }
+            }
+        }
+        newestPinnedEpoch = pins.isEmpty() ? 0 : pins.get(pins.size() - 1).epoch;
+    }
+
+    long getAllocatedBytes() {
+        return Arrays.stream(slabs).mapToLong(slab -> slab.length).sum() * Long.BYTES;
+    }
+
+    private void addSlab() {
+        int slabIndex = slabs.length;
+        int pageCount =
+                slabIndex == 0 ? 1 : Math.min(MAX_PAGES_PER_SLAB, 4 * slabs[slabIndex - 1].length / Page.LENGTH);
+        slabs = Arrays.copyOf(slabs, slabIndex + 1);
+        slabs[slabIndex] = new long[pageCount * Page.LENGTH];
+        for (int index = pageCount - 1; index >= 0; index--) {
+            freePages.push(Page.getId(slabIndex, index));
+        }
+    }
+
+    private static final class LongStack {
+        private long[] values = new long[4];
+        private int size;
+
+        boolean isEmpty() {
+            return size == 0;
+        }
+
+        void push(long value) {
+            if (size == values.length) {
+                values = Arrays.copyOf(values, size * 2);
+            }
+            values[size++] = value;
+        }
+
+        long pop() {
+            return values[--size];
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package io.ruthven.state.position;
+
+import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.cut.RowKey;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All positions, sharded by account. One thread, the sequencer, calls it. Every read and snapshot sees exactly the
+ * deltas added before the call, so a caller that reads between commands observes one log position across all shards.
+ *
+ * <p>Callbacks run on the thread that drains a shard, which is a worker or the sequencer itself inside a later call.
+ * They must only pass their result to another executor, and must not call this class.
+ */
+public final class PositionStore {
+    private final Shard[] shards;
+
+    /** {@code workers} drains the shards; {@code Runnable::run} gives a synchronous store. */
+    public PositionStore(PositionSettings settings, Executor workers) {
+        shards = new Shard[settings.shardCount()];
+        Arrays.setAll(shards, index -> new Shard(settings, workers));
+    }
+
+    /** Loads exactly the bytes that {@link PositionSnapshot#writeTo} wrote, with any shard count. */
+    public static PositionStore readFrom(InputStream input, PositionSettings settings, Executor workers)
+            throws IOException {
+        PositionStore store = new PositionStore(settings, workers);
+        CheckpointRows.read(input, store);
+        return store;
+    }
+
+    /**
+     * Adds unscaled quantity and 128-bit cash to a row, which is created if it is missing. Both IDs are positive, and
+     * the caller has excluded overflow. Allocates nothing.
+     */
+    public void addDelta(int accountId, int instrumentId, int tradeDate, long quantity, long cashHigh, long cashLow) {
+        getShard(accountId).addDelta(RowKey.pack(accountId, instrumentId), tradeDate, quantity, cashHigh, cashLow);
+    }
+
+    /** Returns one row, or null if it does not exist. Drains the shard on the calling thread. */
+    public @Nullable Balance findBalance(int accountId, int instrumentId) {
+        return getShard(accountId).queryNow(table -> table.findBalance(RowKey.pack(accountId, instrumentId)));
+    }
+
+    /** Returns, in ascending order, the accounts that have a row in an instrument. Drains every shard. */
+    public int[] findAccounts(int instrumentId) {
+        return Arrays.stream(shards)
+                .map(shard -> shard.queryNow(table -> table.findAccounts(instrumentId)))
+                .flatMapToInt(Arrays::stream)
+                .sorted()
+                .toArray();
+    }
+
+    /** Passes the rows of one account within an inclusive instrument range to {@code callback}, which owns them. */
+    public void readRows(int accountId, int firstInstrumentId, int lastInstrumentId, Consumer<RowBatch> callback) {
+        getShard(accountId).submitMarker(table -> {
+            RowBatch rows = new RowBatch();
+            if (accountId > 0 && firstInstrumentId >= 0 && firstInstrumentId <= lastInstrumentId) {
+                table.copyRange(
+                        RowKey.pack(accountId, firstInstrumentId), RowKey.pack(accountId, lastInstrumentId), rows);
+            }
+            callback.accept(rows);
+        });
+    }
+
+    /** Queues one marker per shard and returns at once. The receiver of the snapshot must close it. */
+    public CompletableFuture<PositionSnapshot> takeSnapshot() {
+        CompletableFuture<PositionSnapshot> snapshot = new CompletableFuture<>();
+        ShardSnapshot[] shardSnapshots = new ShardSnapshot[shards.length];
+        AtomicInteger remainingCount = new AtomicInteger(shards.length);
+        for (int index = 0; index < shards.length; index++) {
+            int shardIndex = index;
+            shards[index].submitMarker(table -> {
+                shardSnapshots[shardIndex] = table.takeSnapshot();
+                if (remainingCount.decrementAndGet() == 0) {
+                    snapshot.complete(new PositionSnapshot(shardSnapshots));
+                }
+            });
+        }
+        return snapshot;
+    }
+
+    /** Returns the row count without the rows of queued deltas. May be called on any thread. */
+    public long estimateRowCount() {
+        return Arrays.stream(shards).mapToLong(Shard::getRowCount).sum();
+    }
+
+    /** Returns the bytes of all pages: live, pinned by snapshots, and free. Drains every shard. */
+    long measurePageBytes() {
+        return Arrays.stream(shards)
+                .mapToLong(shard -> shard.queryNow(table -> table.getPool().getAllocatedBytes()))
+                .sum();
+    }
+
+    private Shard getShard(int accountId) {
+        return shards[(int) (((long) IdHash.hash(accountId) * shards.length) >>> 31)];
+    }
+}

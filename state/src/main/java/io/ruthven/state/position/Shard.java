@@ -1,0 +1,137 @@
+package io.ruthven.state.position;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * One {@link PositionTable} behind an ordered queue. The sequencer is the only producer. Whichever thread holds the
+ * table's monitor is the consumer: normally a worker, and the sequencer when it needs an exact value or the ring is
+ * full. Progress therefore never depends on a worker being scheduled.
+ */
+final class Shard {
+    private static final int DELTA_LENGTH = 5;
+
+    /** An action that must see exactly the first {@code deltaCount} deltas. */
+    private record Marker(long deltaCount, Consumer<PositionTable> action) {}
+
+    private final PositionTable table = new PositionTable();
+    private final long[] ring;
+    private final int capacity;
+    private final int batchSize;
+    private final Executor workers;
+    private final Queue<Marker> markers = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean scheduled = new AtomicBoolean();
+    private final Runnable drainTask = this::drainOnWorker;
+
+    // Sequencer only. The volatile counters are touched once per batch, not once per delta.
+    private long producedCount;
+    private long batchEnd;
+
+    private volatile long publishedCount;
+    private volatile long consumedCount;
+    private volatile int rowCount;
+
+    Shard(PositionSettings settings, Executor workers) {
+        this.workers = workers;
+        capacity = settings.queueCapacity();
+        batchSize = settings.batchSize();
+        ring = new long[capacity * DELTA_LENGTH];
+        batchEnd = batchSize;
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    void addDelta(long key, int tradeDate, long quantity, long cashHigh, long cashLow) {
+        int offset = getOffset(producedCount);
+        ring[offset] = key;
+        ring[offset + 1] = tradeDate;
+        ring[offset + 2] = quantity;
+        ring[offset + 3] = cashHigh;
+        ring[offset + 4] = cashLow;
+        if (++producedCount == batchEnd) {
+            endBatch();
+        }
+    }
+
+    /** Runs {@code action} later, on the consumer, after the deltas added so far and before any later one. */
+    void submitMarker(Consumer<PositionTable> action) {
+        publishedCount = producedCount;
+        markers.add(new Marker(producedCount, action));
+        scheduleWorker();
+    }
+
+    /** Drains the queue on the calling sequencer thread and evaluates {@code query}. */
+    <T> T queryNow(Function<PositionTable, T> query) {
+        publishedCount = producedCount;
+        synchronized (table) {
+            drainQueue(producedCount);
+            return query.apply(table);
+        }
+    }
+
+    private void endBatch() {
+        publishedCount = producedCount;
+        batchEnd += batchSize;
+        scheduleWorker();
+        if (batchEnd - consumedCount > capacity) {
+            synchronized (table) {
+                drainQueue(batchEnd - capacity);
+            }
+        }
+    }
+
+    private void scheduleWorker() {
+        if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
+            workers.execute(drainTask);
+        }
+    }
+
+    private void drainOnWorker() {
+        do {
+            while (hasWork()) {
+                synchronized (table) {
+                    drainQueue(Math.min(publishedCount, consumedCount + batchSize));
+                }
+            }
+            scheduled.set(false);
+        } while (hasWork() && scheduled.compareAndSet(false, true));
+    }
+
+    private boolean hasWork() {
+        return consumedCount < publishedCount || !markers.isEmpty();
+    }
+
+    /** A marker is queued before any later delta is published, so every marker below {@code endCount} is visible. */
+    private void drainQueue(long endCount) {
+        table.getPool().reclaimPages();
+        for (Marker marker = markers.peek(); marker != null && marker.deltaCount <= endCount; marker = markers.peek()) {
+            applyDeltas(marker.deltaCount);
+            markers.remove();
+            marker.action.accept(table);
+        }
+        applyDeltas(endCount);
+    }
+
+    private void applyDeltas(long endCount) {
+        long next = consumedCount;
+        if (next >= endCount) {
+            return;
+        }
+        for (; next < endCount; next++) {
+            int offset = getOffset(next);
+            table.addDelta(ring[offset], ring[offset + 1], ring[offset + 2], ring[offset + 3], ring[offset + 4]);
+        }
+        rowCount = table.getRowCount();
+        consumedCount = endCount;
+    }
+
+    private int getOffset(long sequence) {
+        return ((int) sequence & (capacity - 1)) * DELTA_LENGTH;
+    }
+}

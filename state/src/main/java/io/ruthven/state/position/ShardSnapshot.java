@@ -1,0 +1,29 @@
+package io.ruthven.state.position;
+
+/**
+ * The pages of one shard at one log position, in key order. Only the single page of an empty shard has no rows.
+ *
+ * @param rowOffsets the number of rows before each page, followed by the total
+ */
+record ShardSnapshot(long[][] slabs, long[] lowerBounds, int[] pageIds, int[] rowOffsets, PagePool.Pin pin) {
+    int getRowCount() {
+        return rowOffsets[pageIds.length];
+    }
+
+    int findPage(long key) {
+        return SortedKeys.findFloor(lowerBounds, lowerBounds.length, key);
+    }
+
+    long[] getSlab(int pageIndex) {
+        return slabs[Page.getSlabIndex(pageIds[pageIndex])];
+    }
+
+    int getBase(int pageIndex) {
+        return Page.getBase(pageIds[pageIndex]);
+    }
+
+    int countRowsBelow(long key) {
+        int pageIndex = findPage(key);
+        return rowOffsets[pageIndex] + Page.countKeysBelow(getSlab(pageIndex), getBase(pageIndex), key);
+    }
+}
