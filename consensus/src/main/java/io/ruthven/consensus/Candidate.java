@@ -1,0 +1,103 @@
+package io.ruthven.consensus;
+
+import io.ruthven.consensus.Message.AppendRequest;
+import io.ruthven.consensus.Message.VoteResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a pre-vote and then an election. After a timeout it runs the next pre-vote while the election stays open, so
+ * voters whose disks take longer than the timeout to persist a vote still elect a leader.
+ */
+final class Candidate implements Role {
+    private final RaftContext context;
+
+    private @Nullable Ballot preVotes;
+    private @Nullable Ballot votes;
+    private long attemptStartNs;
+    private long attemptTimeoutNs;
+
+    Candidate(RaftContext context) {
+        this.context = context;
+    }
+
+    void startPreVote(String cause) {
+        preVotes = startAttempt(true);
+        context.changeRole(this, cause);
+        tick();
+    }
+
+    void startElection(String cause) {
+        context.persistent.advanceTerm(context.persistent.getTerm() + 1);
+        context.persistent.tryVote(context.self);
+        preVotes = null;
+        votes = startAttempt(false);
+        context.changeRole(this, cause);
+    }
+
+    @Override
+    public RaftRole getKind() {
+        return preVotes == null ? RaftRole.CANDIDATE : RaftRole.PRE_CANDIDATE;
+    }
+
+    @Override
+    public int getLeaderSlot() {
+        return VoterSet.NO_SLOT;
+    }
+
+    @Override
+    public void tick() {
+        if (!context.persistent.isDurable()) {
+            attemptStartNs = context.getRunningTimeNs();
+        } else if (context.isDiskStalled()) {
+            context.becomeFollower("log writes do not complete");
+        } else if (votes != null && votes.isWon()) {
+            new Leader(context).startTerm();
+        } else if (preVotes != null && preVotes.isWon()) {
+            startElection("a quorum granted the pre-vote");
+        } else if (preVotes != null) {
+            if (getAttemptAgeNs() >= attemptTimeoutNs) {
+                preVotes = startAttempt(true);
+            }
+            preVotes.sendDueRequests();
+        } else if (votes != null && getAttemptAgeNs() < attemptTimeoutNs) {
+            votes.sendDueRequests();
+        } else {
+            startPreVote("the election timed out");
+        }
+    }
+
+    @Override
+    public void onMessage(int slot, Envelope envelope) {
+        if (envelope.message() instanceof VoteResponse response) {
+            Ballot ballot = response.preVote() ? preVotes : votes;
+            if (ballot != null && response.granted()) {
+                ballot.recordGrant(slot, envelope.senderState());
+            }
+        } else if (envelope.message() instanceof AppendRequest) {
+            context.becomeFollower("this term has a leader");
+            context.getRole().onMessage(slot, envelope);
+        }
+    }
+
+    /**
+     * Of two simultaneous pre-candidates with equal logs, the lower slot proceeds. The preference expires, since that
+     * voter may be unable to reach a quorum.
+     */
+    @Override
+    public boolean onPreVoteRequest(int slot, int logComparison) {
+        boolean winsTie =
+                context.voters.getOwnSlot() < slot && getAttemptAgeNs() < context.settings.heartbeatIntervalNs();
+        return preVotes != null && (logComparison > 0 || (logComparison == 0 && !winsTie));
+    }
+
+    private Ballot startAttempt(boolean preVote) {
+        long electionTimeoutNs = context.settings.electionTimeoutNs();
+        attemptStartNs = context.getRunningTimeNs();
+        attemptTimeoutNs = electionTimeoutNs / 2 + context.random.nextLong(electionTimeoutNs);
+        return new Ballot(context, preVote);
+    }
+
+    private long getAttemptAgeNs() {
+        return context.getRunningTimeNs() - attemptStartNs;
+    }
+}

@@ -1,0 +1,128 @@
+package io.ruthven.consensus;
+
+import io.ruthven.protocol.ByteReader;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The committed prefix of the log, which the host consumes as one checkpoint followed by entries. */
+final class CommittedLog {
+    private static final int READ_BATCH_BYTES = 1 << 20;
+
+    private final RaftLog log;
+    private final RaftHost host;
+    private final Incarnation self;
+    private final Map<Integer, Incarnation> latestJoins = new TreeMap<>();
+
+    private Iterator<LogEntry> readBatch = Collections.emptyIterator();
+    private long commitIndex;
+    private long appliedIndex;
+    private long appliedTerm;
+    private long ownJoinIndex;
+    private boolean loaded;
+    private long requestedCheckpointIndex = RaftNode.NO_INDEX;
+
+    CommittedLog(RaftLog log, RaftHost host, Incarnation self) {
+        this.log = log;
+        this.host = host;
+        this.self = self;
+        commitIndex = log.getBaseIndex();
+    }
+
+    long getCommitIndex() {
+        return commitIndex;
+    }
+
+    long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    /** Returns an applied index at or above this incarnation's JOIN, or 0 if that has not been applied. */
+    long getOwnJoinIndex() {
+        return ownJoinIndex;
+    }
+
+    boolean isLoaded() {
+        return loaded;
+    }
+
+    long getRequestedCheckpointIndex() {
+        return requestedCheckpointIndex;
+    }
+
+    void advanceCommitIndex(long index) {
+        commitIndex = Math.max(commitIndex, index);
+    }
+
+    @Nullable
+    LogEntry pollEntry() {
+        if (!loaded || appliedIndex == commitIndex) {
+            return null;
+        }
+        if (!readBatch.hasNext()) {
+            readBatch = log.getEntries(appliedIndex + 1, commitIndex, READ_BATCH_BYTES)
+                    .iterator();
+            if (!readBatch.hasNext()) {
+                return null;
+            }
+        }
+        LogEntry entry = readBatch.next();
+        appliedIndex = entry.index();
+        appliedTerm = entry.term();
+        if (entry.type() == EntryType.JOIN) {
+            recordJoin(Incarnation.decode(new ByteReader(entry.payload())));
+        }
+        return entry;
+    }
+
+    CheckpointMetadata getCheckpointMetadata() {
+        return new CheckpointMetadata(appliedIndex, appliedTerm, List.copyOf(latestJoins.values()));
+    }
+
+    /** Asks the host for a checkpoint, unless it is already loading one. */
+    void requestCheckpoint(long minIndex) {
+        if (requestedCheckpointIndex == RaftNode.NO_INDEX) {
+            requestedCheckpointIndex = minIndex;
+            loaded = false;
+            host.loadCheckpoint(minIndex);
+        }
+    }
+
+    /** Returns whether the log holds the last entry of the checkpoint, and so may keep the entries above it. */
+    boolean isPrefixOfLog(CheckpointMetadata checkpoint) {
+        if (requestedCheckpointIndex == RaftNode.NO_INDEX || checkpoint.index() < requestedCheckpointIndex) {
+            throw new IllegalStateException("loaded a checkpoint at index " + checkpoint.index()
+                    + ", but the requested minIndex is " + requestedCheckpointIndex);
+        }
+        return checkpoint.index() <= log.getLastIndex() && log.getTermAt(checkpoint.index()) == checkpoint.term();
+    }
+
+    void resetLog(CheckpointMetadata checkpoint) {
+        if (checkpoint.index() <= commitIndex) {
+            throw new ContradictionException("the checkpoint at index " + checkpoint.index() + " has term "
+                    + checkpoint.term() + ", but the committed entry has term " + log.getTermAt(checkpoint.index()));
+        }
+        log.reset(checkpoint.index(), checkpoint.term());
+    }
+
+    void resumeAfter(CheckpointMetadata checkpoint) {
+        requestedCheckpointIndex = RaftNode.NO_INDEX;
+        loaded = true;
+        readBatch = Collections.emptyIterator();
+        appliedIndex = checkpoint.index();
+        appliedTerm = checkpoint.term();
+        advanceCommitIndex(appliedIndex);
+        latestJoins.clear();
+        checkpoint.joins().forEach(this::recordJoin);
+    }
+
+    private void recordJoin(Incarnation join) {
+        latestJoins.put(join.nodeId(), join);
+        if (ownJoinIndex == 0 && join.equals(self)) {
+            ownJoinIndex = appliedIndex;
+        }
+    }
+}

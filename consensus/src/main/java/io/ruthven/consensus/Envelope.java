@@ -1,0 +1,18 @@
+package io.ruthven.consensus;
+
+import java.util.UUID;
+
+/**
+ * A message with the sender's identity and state at the time of sending.
+ *
+ * @param voterSetHash detects a sender that is configured with other voters
+ * @param term the sender's current term, also in a pre-vote
+ */
+record Envelope(
+        UUID clusterId,
+        int voterSetHash,
+        UUID senderIncarnation,
+        UUID recipientIncarnation,
+        VoterState senderState,
+        long term,
+        Message message) {}

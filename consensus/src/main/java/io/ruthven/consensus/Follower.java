@@ -1,0 +1,192 @@
+package io.ruthven.consensus;
+
+import static io.ruthven.consensus.VoterSet.NO_SLOT;
+
+import io.ruthven.consensus.Message.AppendAccepted;
+import io.ruthven.consensus.Message.AppendRejected;
+import io.ruthven.consensus.Message.AppendRequest;
+import io.ruthven.consensus.Message.TimeoutNow;
+
+/** Copies the log of one term's leader and detects that leader's failure. */
+final class Follower implements Role {
+    private final RaftContext context;
+    private final RaftLog log;
+    private final RaftSettings settings;
+    private final long jitterNs;
+
+    private int leaderSlot = NO_SLOT;
+    private boolean leaderDisconnected;
+    private long lastContactNs;
+
+    private long round;
+    private long matchIndex;
+    private long acknowledgedRound;
+    private long acknowledgedIndex;
+
+    Follower(RaftContext context) {
+        this.context = context;
+        log = context.log;
+        settings = context.settings;
+        jitterNs = context.random.nextLong(settings.heartbeatIntervalNs()) / 2;
+        lastContactNs = context.getRunningTimeNs();
+    }
+
+    @Override
+    public RaftRole getKind() {
+        return RaftRole.FOLLOWER;
+    }
+
+    @Override
+    public int getLeaderSlot() {
+        return leaderDisconnected ? NO_SLOT : leaderSlot;
+    }
+
+    @Override
+    public void tick() {
+        long durableIndex = Math.min(matchIndex, log.getDurableIndex());
+        if (getLeaderSlot() != NO_SLOT && (round > acknowledgedRound || durableIndex > acknowledgedIndex)) {
+            acknowledgedRound = round;
+            acknowledgedIndex = durableIndex;
+            context.send(leaderSlot, new AppendAccepted(round, matchIndex, durableIndex));
+        }
+        if (!context.persistent.isDurable()) {
+            // The candidate or leader has not received this voter's response yet, so its silence means nothing.
+            lastContactNs = context.getRunningTimeNs();
+        } else if (getSilenceNs() >= getCampaignDelayNs()) {
+            startPreVote(
+                    leaderDisconnected
+                            ? "the connection to leader " + context.voters.getId(leaderSlot) + " closed"
+                            : "no message from a leader for " + getSilenceNs() / 1_000_000 + " ms");
+        }
+    }
+
+    @Override
+    public void onMessage(int slot, Envelope envelope) {
+        if (envelope.message() instanceof AppendRequest request) {
+            recordLeaderContact(slot);
+            onAppendRequest(request);
+        } else if (envelope.message() instanceof TimeoutNow) {
+            new Candidate(context).startElection("leader " + context.voters.getId(slot) + " transferred leadership");
+        }
+    }
+
+    @Override
+    public boolean onPreVoteRequest(int slot, int logComparison) {
+        // Two followers' last contacts with the same leader can differ by a heartbeat and a tick.
+        long minSilenceNs = settings.electionTimeoutNs() - 2 * settings.heartbeatIntervalNs();
+        if (getLeaderSlot() != NO_SLOT && getSilenceNs() < minSilenceNs) {
+            return false;
+        }
+        if (logComparison < 0 && leaderSlot != NO_SLOT) {
+            startPreVote("replica " + context.voters.getId(slot) + " also lost the leader, and has an older log");
+        }
+        return logComparison >= 0;
+    }
+
+    @Override
+    public void onPeerConnected(int slot, boolean restarted) {
+        if (restarted) {
+            onPeerDisconnected(slot);
+        }
+    }
+
+    @Override
+    public void onPeerDisconnected(int slot) {
+        if (slot == getLeaderSlot()) {
+            leaderDisconnected = true;
+            lastContactNs = context.getRunningTimeNs();
+        }
+    }
+
+    private long getSilenceNs() {
+        return context.getRunningTimeNs() - lastContactNs;
+    }
+
+    /** Followers campaign in the order of their slots after the leader's, and last if they could not serve yet. */
+    private long getCampaignDelayNs() {
+        VoterSet voters = context.voters;
+        int rank = Math.floorMod(voters.getOwnSlot() - leaderSlot - 1, voters.getCount());
+        long delayNs = rank * settings.getTickIntervalNs();
+        if (!leaderDisconnected && voters.getCount() > 1) {
+            delayNs += settings.electionTimeoutNs() + jitterNs;
+        }
+        return context.committed.isLoaded() ? delayNs : delayNs + settings.electionTimeoutNs();
+    }
+
+    private void startPreVote(String cause) {
+        if (context.persistent.getClusterId() != null && !context.isDiskStalled()) {
+            new Candidate(context).startPreVote(cause);
+        }
+    }
+
+    private void recordLeaderContact(int slot) {
+        lastContactNs = context.getRunningTimeNs();
+        if (slot == getLeaderSlot()) {
+            return;
+        }
+        if (leaderSlot != NO_SLOT && leaderSlot != slot) {
+            throw new ContradictionException("replicas " + context.voters.getId(leaderSlot) + " and "
+                    + context.voters.getId(slot) + " both lead term " + context.persistent.getTerm());
+        }
+        leaderSlot = slot;
+        leaderDisconnected = false;
+        // The cluster ID and the term reach the disk before this leader's entries.
+        context.persistent.saveChanges();
+        context.reportRole("the leader is replica " + context.voters.getId(slot));
+    }
+
+    private void onAppendRequest(AppendRequest request) {
+        if (!containsEntry(request.previousIndex(), request.previousTerm())) {
+            if (isReplaceable(request.previousIndex(), request)) {
+                rejectRequest(request);
+            }
+            return;
+        }
+        for (LogEntry entry : request.entries()) {
+            if (containsEntry(entry.index(), entry.term())) {
+                continue;
+            }
+            if (!isReplaceable(entry.index(), request)) {
+                return;
+            }
+            if (entry.index() <= log.getLastIndex()) {
+                log.truncateAfter(entry.index() - 1);
+            }
+            log.append(entry);
+        }
+        round = Math.max(round, request.round());
+        matchIndex =
+                Math.max(matchIndex, request.previousIndex() + request.entries().size());
+        context.committed.advanceCommitIndex(Math.min(request.commitIndex(), matchIndex));
+    }
+
+    /** Below the base index, every entry is committed and only an upper bound of its term is known. */
+    private boolean containsEntry(long index, long term) {
+        if (index < log.getBaseIndex()) {
+            return term <= log.getTermAt(log.getBaseIndex());
+        }
+        return index <= log.getLastIndex() && log.getTermAt(index) == term;
+    }
+
+    /**
+     * Returns whether the entry at {@code index}, which differs from the leader's, may be replaced. A committed entry
+     * that the leader does not claim as committed is no contradiction: it can come from a checkpoint of a later term
+     * than this leader's.
+     */
+    private boolean isReplaceable(long index, AppendRequest request) {
+        long commitIndex = context.committed.getCommitIndex();
+        if (index <= commitIndex && index <= request.commitIndex()) {
+            throw new ContradictionException("leader " + context.voters.getId(leaderSlot) + " of term "
+                    + context.persistent.getTerm() + " committed a different entry at index " + index);
+        }
+        return index > commitIndex;
+    }
+
+    private void rejectRequest(AppendRequest request) {
+        long hintIndex = context.findLastIndex(request.previousIndex() - 1, request.previousTerm());
+        context.send(leaderSlot, new AppendRejected(request.round(), hintIndex, log.getTermAt(hintIndex)));
+        if (request.atBase()) {
+            context.committed.requestCheckpoint(request.previousIndex());
+        }
+    }
+}

@@ -1,0 +1,258 @@
+package io.ruthven.consensus;
+
+import static io.ruthven.consensus.VoterSet.NO_SLOT;
+
+import io.ruthven.consensus.Message.AppendAccepted;
+import io.ruthven.consensus.Message.AppendRejected;
+import io.ruthven.consensus.Message.AppendRequest;
+import io.ruthven.consensus.Message.JoinRequest;
+import io.ruthven.consensus.Message.Proposal;
+import io.ruthven.consensus.Message.ReadIndexRequest;
+import io.ruthven.consensus.Message.ReadIndexResponse;
+import io.ruthven.consensus.Message.TimeoutNow;
+import io.ruthven.protocol.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+
+/**
+ * Appends, replicates and commits the entries of one term.
+ *
+ * <p>Leadership checks are numbered rounds. One mechanism serves as heartbeat, check-quorum and read index: once a
+ * quorum has responded to a round, this voter was still the leader when the round began.
+ */
+final class Leader implements Role {
+    private record PendingRead(long round, int slot, ReadIndexResponse response) {}
+
+    private final RaftContext context;
+    private final RaftLog log;
+    private final int ownSlot;
+    private final long termStartIndex;
+    private final Replicator[] replicators;
+    private final QuorumTracker durableIndexes;
+    private final QuorumTracker acknowledgedRounds;
+    private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
+    private final Map<Integer, Incarnation> appendedJoins = new HashMap<>();
+
+    private long round;
+    private boolean roundRequested = true;
+    private long roundStartNs;
+    private long confirmedRound;
+    private long confirmedNs;
+
+    private int transferSlot = NO_SLOT;
+    private long transferDeadlineNs;
+    private long transferSentRound;
+
+    Leader(RaftContext context) {
+        this.context = context;
+        log = context.log;
+        ownSlot = context.voters.getOwnSlot();
+        termStartIndex = log.getLastIndex() + 1;
+        replicators = new Replicator[context.voters.getCount()];
+        Arrays.setAll(replicators, slot -> new Replicator(context, slot));
+        durableIndexes = new QuorumTracker(context.voters);
+        acknowledgedRounds = new QuorumTracker(context.voters);
+        confirmedNs = context.getRunningTimeNs();
+    }
+
+    void startTerm() {
+        appendEntry(EntryType.NO_OP, new byte[0]);
+        context.changeRole(this, "won the election; the term starts at index " + termStartIndex);
+        tick();
+    }
+
+    boolean isTransferring() {
+        return transferSlot != NO_SLOT;
+    }
+
+    long appendEntry(EntryType type, byte[] payload) {
+        long index = log.getLastIndex() + 1;
+        log.append(new LogEntry(index, context.persistent.getTerm(), type, payload));
+        return index;
+    }
+
+    /** Starts a transfer to {@code slot}, or to the best follower if that is NO_SLOT. Returns false if none qualifies. */
+    boolean startTransfer(int slot) {
+        int targetSlot = slot == NO_SLOT ? findBestSuccessor() : slot;
+        if (targetSlot == NO_SLOT || !isEligibleSuccessor(targetSlot)) {
+            return false;
+        }
+        transferSlot = targetSlot;
+        transferDeadlineNs = context.getRunningTimeNs() + context.settings.quorumTimeoutNs();
+        context.reportRole("transferring leadership to replica " + context.voters.getId(targetSlot));
+        return true;
+    }
+
+    @Override
+    public RaftRole getKind() {
+        return RaftRole.LEADER;
+    }
+
+    @Override
+    public int getLeaderSlot() {
+        return ownSlot;
+    }
+
+    @Override
+    public void tick() {
+        long nowNs = context.getRunningTimeNs();
+        if (roundRequested || nowNs - roundStartNs >= context.settings.heartbeatIntervalNs()) {
+            roundRequested = false;
+            roundStartNs = nowNs;
+            recordRound(ownSlot, context.getVoterState(), ++round);
+        }
+        recordOwnDurableIndex();
+        for (int slot = 0; slot < replicators.length; slot++) {
+            if (slot != ownSlot) {
+                replicators[slot].sendPending(round);
+            }
+        }
+        if (nowNs - confirmedNs > context.settings.quorumTimeoutNs()) {
+            context.becomeFollower("no quorum responded for " + (nowNs - confirmedNs) / 1_000_000 + " ms");
+        } else if (context.isDiskStalled()) {
+            resignForStalledDisk();
+        } else if (isTransferring()) {
+            continueTransfer();
+        } else if (!context.committed.isLoaded()) {
+            startTransfer(NO_SLOT);
+        }
+    }
+
+    void recordOwnDurableIndex() {
+        if (log.getDurableIndex() > durableIndexes.getActiveValue(ownSlot)) {
+            recordDurableIndex(ownSlot, context.getVoterState(), log.getDurableIndex());
+        }
+    }
+
+    @Override
+    public void onMessage(int slot, Envelope envelope) {
+        Message message = envelope.message();
+        if (message instanceof AppendAccepted accepted) {
+            replicators[slot].onAccepted(accepted);
+            recordDurableIndex(slot, envelope.senderState(), accepted.durableIndex());
+            recordRound(slot, envelope.senderState(), accepted.round());
+        } else if (message instanceof AppendRejected rejected && rejected.round() > 0) {
+            roundRequested |= replicators[slot].onRejected(rejected, round + 1);
+            recordRound(slot, envelope.senderState(), rejected.round());
+        } else if (message instanceof ReadIndexRequest request) {
+            // Until the term's first entry commits, the commit index may trail that of the previous leader.
+            long readIndex = Math.max(context.committed.getCommitIndex(), termStartIndex);
+            pendingReads.add(new PendingRead(round + 1, slot, new ReadIndexResponse(request.sequence(), readIndex)));
+            roundRequested = true;
+        } else if (message instanceof Proposal proposal && !isTransferring()) {
+            appendEntry(EntryType.COMMAND, proposal.payload());
+        } else if (message instanceof JoinRequest && !isTransferring()) {
+            appendJoin(new Incarnation(context.voters.getId(slot), envelope.senderIncarnation()));
+        } else if (message instanceof AppendRequest) {
+            throw new ContradictionException(
+                    "replica " + context.voters.getId(slot) + " also leads term " + envelope.term());
+        }
+    }
+
+    @Override
+    public boolean onPreVoteRequest(int slot, int logComparison) {
+        return false;
+    }
+
+    /** The new round finds out which entries were lost with the previous connection. */
+    @Override
+    public void onPeerConnected(int slot, boolean restarted) {
+        roundRequested = true;
+        if (restarted) {
+            replicators[slot] = new Replicator(context, slot);
+            durableIndexes.resetVoter(slot);
+            acknowledgedRounds.resetVoter(slot);
+            pendingReads.removeIf(read -> read.slot() == slot);
+            onPeerDisconnected(slot);
+        }
+    }
+
+    @Override
+    public void onPeerDisconnected(int slot) {
+        if (slot == transferSlot) {
+            abortTransfer("its connection closed");
+        }
+    }
+
+    private void recordDurableIndex(int slot, VoterState state, long durableIndex) {
+        durableIndexes.recordValue(slot, state, durableIndex);
+        if (durableIndex > context.committed.getCommitIndex()) {
+            long quorumIndex = durableIndexes.getQuorumValue();
+            // Counting replicas commits only entries of this term; earlier entries commit with them.
+            if (quorumIndex >= termStartIndex) {
+                context.committed.advanceCommitIndex(quorumIndex);
+            }
+        }
+    }
+
+    private void recordRound(int slot, VoterState state, long acknowledgedRound) {
+        acknowledgedRounds.recordValue(slot, state, acknowledgedRound);
+        if (acknowledgedRound <= confirmedRound || acknowledgedRounds.getQuorumValue() <= confirmedRound) {
+            return;
+        }
+        confirmedRound = acknowledgedRounds.getQuorumValue();
+        confirmedNs = context.getRunningTimeNs();
+        while (!pendingReads.isEmpty() && pendingReads.element().round() <= confirmedRound) {
+            PendingRead read = pendingReads.remove();
+            context.send(read.slot(), read.response());
+        }
+    }
+
+    private void appendJoin(Incarnation join) {
+        if (!join.equals(appendedJoins.put(join.nodeId(), join))) {
+            ByteWriter payload = new ByteWriter();
+            join.encode(payload);
+            appendEntry(EntryType.JOIN, payload.toByteArray());
+        }
+    }
+
+    /** The target campaigns once it has the whole log and that is committed, so that no proposal's outcome is unknown. */
+    private void continueTransfer() {
+        long readyIndex = Math.min(durableIndexes.getActiveValue(transferSlot), context.committed.getCommitIndex());
+        if (context.getRunningTimeNs() > transferDeadlineNs) {
+            abortTransfer("it timed out");
+        } else if (readyIndex == log.getLastIndex() && transferSentRound < round) {
+            transferSentRound = round;
+            context.send(transferSlot, new TimeoutNow());
+        }
+    }
+
+    private void abortTransfer(String cause) {
+        int targetId = context.voters.getId(transferSlot);
+        transferSlot = NO_SLOT;
+        context.reportRole("aborted the transfer to replica " + targetId + " because " + cause);
+    }
+
+    private void resignForStalledDisk() {
+        int successorSlot = findBestSuccessor();
+        if (successorSlot != NO_SLOT) {
+            context.send(successorSlot, new TimeoutNow());
+        }
+        context.becomeFollower("no log write completed for " + context.settings.diskTimeoutNs() / 1_000_000 + " ms");
+    }
+
+    /** Prefers the follower with the most durable entries, and then the one that responded last. */
+    private int findBestSuccessor() {
+        int bestSlot = NO_SLOT;
+        for (int slot = 0; slot < replicators.length; slot++) {
+            if (isEligibleSuccessor(slot) && (bestSlot == NO_SLOT || compareProgress(slot, bestSlot) > 0)) {
+                bestSlot = slot;
+            }
+        }
+        return bestSlot;
+    }
+
+    private int compareProgress(int slot, int otherSlot) {
+        int byIndex = Long.compare(durableIndexes.getActiveValue(slot), durableIndexes.getActiveValue(otherSlot));
+        return byIndex != 0
+                ? byIndex
+                : Long.compare(acknowledgedRounds.getActiveValue(slot), acknowledgedRounds.getActiveValue(otherSlot));
+    }
+
+    private boolean isEligibleSuccessor(int slot) {
+        return slot != ownSlot && context.messenger.isConnected(slot) && durableIndexes.getActiveValue(slot) > 0;
+    }
+}

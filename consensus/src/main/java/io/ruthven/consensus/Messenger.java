@@ -1,0 +1,156 @@
+package io.ruthven.consensus;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.StringJoiner;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tags outgoing messages and holds them until the hard state is durable. Discards incoming messages of other clusters
+ * and of, or for, other incarnations.
+ */
+final class Messenger {
+    /** Bounds the queue while a hard state write is blocked. Every sender retries, so further messages are dropped. */
+    private static final int MAX_HELD_MESSAGES = 256;
+
+    private static final class Peer {
+        @Nullable
+        UUID incarnation;
+
+        boolean connected;
+
+        /** What the peer's last message showed about it, for operators. */
+        String condition = "silent";
+    }
+
+    private record HeldMessage(int slot, Envelope envelope) {}
+
+    private final VoterSet voters;
+    private final int voterSetHash;
+    private final UUID incarnation;
+    private final PersistentState persistent;
+    private final RaftHost host;
+    private final Peer[] peers;
+    private final Queue<HeldMessage> heldMessages = new ArrayDeque<>();
+    private final Queue<Envelope> localMessages = new ArrayDeque<>();
+    private final ByteWriter writer = new ByteWriter();
+
+    Messenger(VoterSet voters, UUID incarnation, PersistentState persistent, RaftHost host) {
+        this.voters = voters;
+        this.voterSetHash = voters.getIds().hashCode();
+        this.incarnation = incarnation;
+        this.persistent = persistent;
+        this.host = host;
+        peers = new Peer[voters.getCount()];
+        Arrays.setAll(peers, slot -> new Peer());
+        peers[voters.getOwnSlot()].incarnation = incarnation;
+    }
+
+    /** Returns whether {@code peerIncarnation} differs from the one of the previous handshake. */
+    boolean onConnected(int slot, UUID peerIncarnation) {
+        Peer peer = peers[slot];
+        boolean restarted = !peerIncarnation.equals(peer.incarnation);
+        peer.incarnation = peerIncarnation;
+        peer.connected = true;
+        peer.condition = "silent";
+        return restarted;
+    }
+
+    void onDisconnected(int slot) {
+        peers[slot].connected = false;
+    }
+
+    boolean isConnected(int slot) {
+        return peers[slot].connected;
+    }
+
+    void send(int slot, VoterState ownState, Message message) {
+        UUID clusterId = persistent.getClusterId();
+        UUID recipient = peers[slot].incarnation;
+        if (clusterId == null || recipient == null) {
+            return;
+        }
+        Envelope envelope =
+                new Envelope(clusterId, voterSetHash, incarnation, recipient, ownState, persistent.getTerm(), message);
+        if (heldMessages.isEmpty() && persistent.isDurable()) {
+            transmitEnvelope(slot, envelope);
+        } else if (heldMessages.size() < MAX_HELD_MESSAGES) {
+            heldMessages.add(new HeldMessage(slot, envelope));
+        }
+    }
+
+    void releaseHeldMessages() {
+        while (!heldMessages.isEmpty() && persistent.isDurable()) {
+            HeldMessage held = heldMessages.remove();
+            transmitEnvelope(held.slot(), held.envelope());
+        }
+    }
+
+    /** Delivers the messages that this voter sent to itself. */
+    void deliverLocalMessages(Consumer<Envelope> receiver) {
+        while (!localMessages.isEmpty()) {
+            receiver.accept(localMessages.remove());
+        }
+    }
+
+    /** Decodes a frame from {@code slot}. Returns null if it must be discarded. */
+    @Nullable
+    Envelope receiveFrame(int slot, ByteReader frame) {
+        Envelope envelope = EnvelopeCodec.decode(frame);
+        Peer peer = peers[slot];
+        if (!envelope.senderIncarnation().equals(peer.incarnation)
+                || !envelope.recipientIncarnation().equals(incarnation)) {
+            return null;
+        }
+        if (envelope.voterSetHash() != voterSetHash) {
+            peer.condition = "configured with other voters";
+            return null;
+        }
+        if (!envelope.clusterId().equals(persistent.getClusterId()) && !tryAdoptClusterId(envelope)) {
+            peer.condition = "a member of another cluster, " + envelope.clusterId();
+            return null;
+        }
+        peer.condition = envelope.senderState().name();
+        return envelope;
+    }
+
+    String describePeers() {
+        StringJoiner description = new StringJoiner(", ");
+        for (int slot = 0; slot < peers.length; slot++) {
+            if (slot != voters.getOwnSlot()) {
+                Peer peer = peers[slot];
+                description.add("replica " + voters.getId(slot) + " is " + (peer.connected ? peer.condition : "down"));
+            }
+        }
+        return description.toString();
+    }
+
+    /**
+     * An empty disk takes its peers' cluster ID and stays damaged. So does one that was bootstrapped by mistake: it is
+     * still in term 0, while its peers have held an election.
+     */
+    private boolean tryAdoptClusterId(Envelope envelope) {
+        boolean adopt = persistent.getClusterId() == null || (persistent.getTerm() == 0 && envelope.term() > 0);
+        if (adopt) {
+            persistent.setClusterId(envelope.clusterId());
+            persistent.setDamaged(true);
+            host.onStatusChanged("learned cluster ID " + envelope.clusterId() + " from a peer");
+        }
+        return adopt;
+    }
+
+    private void transmitEnvelope(int slot, Envelope envelope) {
+        if (slot == voters.getOwnSlot()) {
+            localMessages.add(envelope);
+        } else {
+            writer.clear();
+            EnvelopeCodec.encode(envelope, writer);
+            host.send(voters.getId(slot), writer.getArray(), 0, writer.getLength());
+        }
+    }
+}

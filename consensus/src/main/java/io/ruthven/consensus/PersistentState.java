@@ -1,0 +1,81 @@
+package io.ruthven.consensus;
+
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The working copy of the hard state. Changes accumulate until {@link #saveChanges}, so a term and its vote share a write. */
+final class PersistentState {
+    private final RaftLog log;
+    private HardState current;
+    private boolean changed;
+
+    PersistentState(RaftLog log, VoterSet voters) {
+        this.log = log;
+        HardState saved = log.getHardState();
+        if (saved == null) {
+            current = new HardState(voters.getOwnId(), voters.getIds(), null, 0, null, true);
+            changed = true;
+        } else if (saved.nodeId() == voters.getOwnId() && saved.voterIds().equals(voters.getIds())) {
+            current = saved;
+        } else {
+            throw new IllegalArgumentException("the data directory belongs to replica " + saved.nodeId() + " of voters "
+                    + saved.voterIds() + ", but the configuration names replica " + voters.getOwnId() + " of voters "
+                    + voters.getIds() + "; the voter set cannot change");
+        }
+        advanceTerm(log.getTermAt(log.getLastIndex()));
+    }
+
+    long getTerm() {
+        return current.term();
+    }
+
+    @Nullable
+    UUID getClusterId() {
+        return current.clusterId();
+    }
+
+    boolean isDamaged() {
+        return current.damaged();
+    }
+
+    boolean isDurable() {
+        return !changed && log.isHardStateDurable();
+    }
+
+    /** Enters {@code term} without a vote, unless the current term is at least as high. */
+    void advanceTerm(long term) {
+        if (term > current.term()) {
+            replaceState(current.withVote(term, null));
+        }
+    }
+
+    /** Votes for {@code candidate} in the current term. Returns false if another incarnation has this term's vote. */
+    boolean tryVote(Incarnation candidate) {
+        if (current.votedFor() == null) {
+            replaceState(current.withVote(current.term(), candidate));
+        }
+        return candidate.equals(current.votedFor());
+    }
+
+    void setClusterId(UUID clusterId) {
+        replaceState(current.withClusterId(clusterId));
+    }
+
+    void setDamaged(boolean damaged) {
+        if (damaged != current.damaged()) {
+            replaceState(current.withDamaged(damaged));
+        }
+    }
+
+    void saveChanges() {
+        if (changed) {
+            changed = false;
+            log.saveHardState(current);
+        }
+    }
+
+    private void replaceState(HardState newState) {
+        current = newState;
+        changed = true;
+    }
+}

@@ -1,0 +1,120 @@
+package io.ruthven.consensus;
+
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/** The part of a voter that outlives its roles. */
+final class RaftContext {
+    final VoterSet voters;
+    final RaftSettings settings;
+    final RaftLog log;
+    final RaftHost host;
+    final RandomGenerator random;
+    final Incarnation self;
+    final PersistentState persistent;
+    final Messenger messenger;
+    final CommittedLog committed;
+
+    private Role role;
+    private boolean active;
+    private long runningTimeNs;
+    private long lastTickNs;
+    private long observedDurableIndex;
+    private long lastDiskProgressNs;
+
+    RaftContext(VoterSet voters, RaftSettings settings, RaftLog log, RaftHost host, RandomGenerator random) {
+        this.voters = voters;
+        this.settings = settings;
+        this.log = log;
+        this.host = host;
+        this.random = random;
+        self = new Incarnation(voters.getOwnId(), new UUID(random.nextLong(), random.nextLong()));
+        persistent = new PersistentState(log, voters);
+        messenger = new Messenger(voters, self.id(), persistent, host);
+        committed = new CommittedLog(log, host, self);
+        role = new Follower(this);
+    }
+
+    /**
+     * Returns the time that all timeouts use. It advances by at most one heartbeat interval per tick, so a voter that
+     * was descheduled or paused reads its queued messages before it suspects a peer.
+     */
+    long getRunningTimeNs() {
+        return runningTimeNs;
+    }
+
+    void advanceTime(long nowNs) {
+        runningTimeNs += Math.max(0, Math.min(nowNs - lastTickNs, settings.heartbeatIntervalNs()));
+        lastTickNs = nowNs;
+        long durableIndex = log.getDurableIndex();
+        if (durableIndex != observedDurableIndex || durableIndex == log.getLastIndex()) {
+            observedDurableIndex = durableIndex;
+            lastDiskProgressNs = runningTimeNs;
+        }
+    }
+
+    boolean isDiskStalled() {
+        return runningTimeNs - lastDiskProgressNs > settings.diskTimeoutNs();
+    }
+
+    Role getRole() {
+        return role;
+    }
+
+    void changeRole(Role newRole, String cause) {
+        role = newRole;
+        reportRole(cause);
+    }
+
+    void becomeFollower(String cause) {
+        changeRole(new Follower(this), cause);
+    }
+
+    void reportRole(String cause) {
+        host.onStatusChanged(role.getKind() + " in term " + persistent.getTerm() + ": " + cause);
+    }
+
+    VoterState getVoterState() {
+        if (active) {
+            return VoterState.ACTIVE;
+        }
+        return persistent.isDamaged() ? VoterState.DAMAGED : VoterState.RECOVERING;
+    }
+
+    void becomeActive(String cause) {
+        active = true;
+        host.onStatusChanged("ACTIVE: " + cause);
+    }
+
+    long getLastTerm() {
+        return log.getTermAt(log.getLastIndex());
+    }
+
+    /** Returns the highest retained index at or below {@code maxIndex} with a term up to {@code maxTerm}, or the base. */
+    long findLastIndex(long maxIndex, long maxTerm) {
+        long low = log.getBaseIndex();
+        long high = Math.min(maxIndex, log.getLastIndex());
+        while (low < high) {
+            long middle = (low + high + 1) >>> 1;
+            if (log.getTermAt(middle) <= maxTerm) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    void send(int slot, Message message) {
+        messenger.send(slot, getVoterState(), message);
+    }
+
+    /** Returns false if no leader is known. The leader may be this voter. */
+    boolean trySendToLeader(Message message) {
+        int leaderSlot = role.getLeaderSlot();
+        if (leaderSlot != VoterSet.NO_SLOT) {
+            send(leaderSlot, message);
+        }
+        return leaderSlot != VoterSet.NO_SLOT;
+    }
+}

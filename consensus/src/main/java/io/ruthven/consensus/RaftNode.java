@@ -1,0 +1,271 @@
+package io.ruthven.consensus;
+
+import io.ruthven.consensus.Message.AppendRejected;
+import io.ruthven.consensus.Message.AppendRequest;
+import io.ruthven.consensus.Message.Proposal;
+import io.ruthven.consensus.Message.ReadIndexResponse;
+import io.ruthven.consensus.Message.VoteRequest;
+import io.ruthven.consensus.Message.VoteResponse;
+import io.ruthven.protocol.ByteReader;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One incarnation of a voter. In each iteration of its loop, the host delivers events, applies the results of {@link
+ * #pollCommittedEntry}, proposes, and finally calls {@link #tick}.
+ *
+ * <p>A {@link ContradictionException} from any method is fatal.
+ */
+public final class RaftNode {
+    public static final int NO_NODE = -1;
+    public static final long NO_INDEX = -1;
+
+    private final RaftContext context;
+    private final VoterSet voters;
+    private final Recovery recovery;
+    private final ReadIndexRequests readIndexRequests;
+    private final Consumer<Envelope> localReceiver;
+
+    /** Starts as a follower. Throws {@link IllegalArgumentException} if the IDs differ from those that {@code log} holds. */
+    public RaftNode(
+            int nodeId,
+            List<Integer> voterIds,
+            RaftSettings settings,
+            RaftLog log,
+            RaftHost host,
+            RandomGenerator random) {
+        voters = new VoterSet(nodeId, voterIds);
+        context = new RaftContext(voters, settings, log, host, random);
+        recovery = new Recovery(context);
+        readIndexRequests = new ReadIndexRequests(context);
+        localReceiver = envelope -> dispatchEnvelope(voters.getOwnSlot(), envelope);
+    }
+
+    /**
+     * Handles timeouts and completed disk operations, and sends what has accumulated, batched per peer. It can commit
+     * entries, so the host must not block while {@link #getCommitIndex} has risen since its last poll.
+     */
+    public void tick(long nowNs) {
+        context.advanceTime(nowNs);
+        recovery.tick();
+        readIndexRequests.tick();
+        context.messenger.releaseHeldMessages();
+        context.messenger.deliverLocalMessages(localReceiver);
+        context.getRole().tick();
+        context.messenger.deliverLocalMessages(localReceiver);
+        context.persistent.saveChanges();
+    }
+
+    /** Reports a completed handshake. From now on, messages of the peer's other incarnations are discarded. */
+    public void onPeerConnected(int peerId, UUID incarnation) {
+        int slot = voters.getSlot(peerId);
+        context.getRole().onPeerConnected(slot, context.messenger.onConnected(slot, incarnation));
+    }
+
+    /** Reports a closed connection. If the peer is the leader, a pre-vote starts without the election timeout. */
+    public void onPeerDisconnected(int peerId) {
+        int slot = voters.getSlot(peerId);
+        context.messenger.onDisconnected(slot);
+        context.getRole().onPeerDisconnected(slot);
+    }
+
+    /**
+     * Handles a frame from a peer's {@link RaftHost#send}. Frames may be lost, repeated, delayed or reordered.
+     *
+     * @throws io.ruthven.protocol.MalformedDataException if the frame cannot be decoded; nothing has changed
+     */
+    public void onMessage(int peerId, byte[] frame, int offset, int length) {
+        int slot = voters.getSlot(peerId);
+        Envelope envelope = context.messenger.receiveFrame(slot, new ByteReader(frame, offset, length));
+        if (envelope != null) {
+            dispatchEnvelope(slot, envelope);
+        }
+    }
+
+    /** Returns whether this voter leads and is not transferring its leadership. */
+    public boolean canPropose() {
+        return context.getRole() instanceof Leader leader && !leader.isTransferring();
+    }
+
+    /**
+     * Appends a COMMAND entry and returns its index. The proposal succeeded if the entry that is later polled at that
+     * index has the current term. The host bounds the number of uncommitted entries.
+     */
+    public long propose(byte[] payload) {
+        if (!canPropose()) {
+            throw new IllegalStateException("replica " + voters.getOwnId() + " cannot propose in term " + getTerm());
+        }
+        return ((Leader) context.getRole()).appendEntry(EntryType.COMMAND, payload);
+    }
+
+    /** Asks the leader, possibly this voter, to append a COMMAND entry. The request may be lost or repeated. */
+    public void forwardProposal(byte[] payload) {
+        context.trySendToLeader(new Proposal(payload));
+    }
+
+    /** Returns the next committed entry, which then counts as applied, or null if there is none in memory. */
+    public @Nullable LogEntry pollCommittedEntry() {
+        if (context.getRole() instanceof Leader leader) {
+            leader.recordOwnDurableIndex();
+        }
+        return context.committed.pollEntry();
+    }
+
+    /**
+     * Passes {@code callback} an index at or above every entry that was committed before this call, or {@link
+     * #NO_INDEX} after the quorum timeout. Works on any voter.
+     */
+    public void requestReadIndex(LongConsumer callback) {
+        readIndexRequests.addRead(callback);
+    }
+
+    /**
+     * Starts to transfer leadership to {@code targetId}, or to the most current follower if that is {@link #NO_NODE}.
+     * Returns false if this voter does not lead or the target is not a connected, ACTIVE follower.
+     */
+    public boolean transferLeadership(int targetId) {
+        int targetSlot = targetId == NO_NODE ? VoterSet.NO_SLOT : voters.getSlot(targetId);
+        return context.getRole() instanceof Leader leader && leader.startTransfer(targetSlot);
+    }
+
+    /** Returns the metadata for a checkpoint that ends with the last polled entry. */
+    public CheckpointMetadata getCheckpointMetadata() {
+        return context.committed.getCheckpointMetadata();
+    }
+
+    /** Completes {@link RaftHost#loadCheckpoint}, and with it any repair. The next polled entry follows the checkpoint. */
+    public void onCheckpointLoaded(CheckpointMetadata checkpoint) {
+        if (!context.committed.isPrefixOfLog(checkpoint)) {
+            context.committed.resetLog(checkpoint);
+            context.persistent.advanceTerm(checkpoint.term());
+            context.becomeFollower("the checkpoint at index " + checkpoint.index() + " replaced the log");
+        }
+        context.committed.resumeAfter(checkpoint);
+        recovery.markRepaired();
+    }
+
+    /**
+     * Persists the damaged flag and then runs {@code onDurable}, which may start the repair. A voter that is not ACTIVE
+     * does not join before {@link #markRepaired}. An ACTIVE voter stays ACTIVE, because its log and votes are intact.
+     */
+    public void markDamaged(Runnable onDurable) {
+        recovery.markDamaged(onDurable);
+    }
+
+    /** Reports that every file is complete again. The damaged flag is cleared once the voter is also ACTIVE. */
+    public void markRepaired() {
+        recovery.markRepaired();
+    }
+
+    /**
+     * Makes an empty voter a member of a new cluster. The caller first verifies that all voters report term 0, reuses a
+     * cluster ID that one of them reports, and calls the voters in the order of their IDs, so that a retry completes a
+     * partial bootstrap and only one of two concurrent callers proceeds. After the first election it changes nothing.
+     *
+     * @throws IllegalStateException if the voter belongs to another cluster
+     */
+    public void bootstrap(UUID clusterId) {
+        recovery.bootstrap(clusterId);
+    }
+
+    /**
+     * Declares this incarnation ACTIVE as one of {@code members}, each of which must receive the same call. This loses
+     * acknowledged entries if one of their disks is old.
+     *
+     * @throws IllegalStateException if this voter is damaged or unlisted, or {@code members} is not a majority
+     */
+    public void forceQuorum(List<Incarnation> members) {
+        recovery.forceQuorum(members);
+    }
+
+    /** Returns whether this voter may answer clients: it is ACTIVE, has its state and has applied its own JOIN. */
+    public boolean isServing() {
+        return recovery.isServing();
+    }
+
+    public boolean isLeader() {
+        return context.getRole() instanceof Leader;
+    }
+
+    /** Returns the ID of the leader that is believed to be running, or {@link #NO_NODE}. */
+    public int getLeaderId() {
+        return voters.getId(context.getRole().getLeaderSlot());
+    }
+
+    public long getTerm() {
+        return context.persistent.getTerm();
+    }
+
+    public long getCommitIndex() {
+        return context.committed.getCommitIndex();
+    }
+
+    public long getAppliedIndex() {
+        return context.committed.getAppliedIndex();
+    }
+
+    public UUID getIncarnation() {
+        return context.self.id();
+    }
+
+    public @Nullable UUID getClusterId() {
+        return context.persistent.getClusterId();
+    }
+
+    public RaftStatus getStatus() {
+        return new RaftStatus(
+                voters.getOwnId(),
+                getIncarnation(),
+                getClusterId(),
+                context.getRole().getKind(),
+                context.getVoterState(),
+                getTerm(),
+                getLeaderId(),
+                context.log.getLastIndex(),
+                context.log.getDurableIndex(),
+                getCommitIndex(),
+                getAppliedIndex(),
+                recovery.describeWait());
+    }
+
+    private void dispatchEnvelope(int slot, Envelope envelope) {
+        if (envelope.term() > getTerm()) {
+            context.persistent.advanceTerm(envelope.term());
+            context.becomeFollower("replica " + voters.getId(slot) + " is in a later term");
+        }
+        Message message = envelope.message();
+        if (envelope.term() < getTerm()) {
+            refuseStaleRequest(slot, message);
+        } else if (message instanceof VoteRequest request) {
+            context.send(slot, new VoteResponse(request.preVote(), decideVote(slot, envelope, request)));
+        } else if (message instanceof ReadIndexResponse response) {
+            readIndexRequests.onResponse(response);
+        } else {
+            context.getRole().onMessage(slot, envelope);
+        }
+    }
+
+    /** Tells the sender the current term. Round 0 confirms nothing, even if the sender leads that term by then. */
+    private void refuseStaleRequest(int slot, Message message) {
+        if (message instanceof VoteRequest request) {
+            context.send(slot, new VoteResponse(request.preVote(), false));
+        } else if (message instanceof AppendRequest) {
+            context.send(slot, new AppendRejected(0, 0, 0));
+        }
+    }
+
+    private boolean decideVote(int slot, Envelope envelope, VoteRequest request) {
+        int logComparison = request.lastTerm() == context.getLastTerm()
+                ? Long.compare(request.lastIndex(), context.log.getLastIndex())
+                : Long.compare(request.lastTerm(), context.getLastTerm());
+        if (request.preVote()) {
+            return context.getRole().onPreVoteRequest(slot, logComparison);
+        }
+        Incarnation candidate = new Incarnation(voters.getId(slot), envelope.senderIncarnation());
+        return logComparison >= 0 && context.persistent.tryVote(candidate);
+    }
+}

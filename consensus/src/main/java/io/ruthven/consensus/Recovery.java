@@ -1,0 +1,151 @@
+package io.ruthven.consensus;
+
+import io.ruthven.consensus.Message.JoinRequest;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
+
+/** Takes an incarnation from its untrusted start to ACTIVE, and maintains the damaged flag. */
+final class Recovery {
+    private final RaftContext context;
+    private final PersistentState persistent;
+    private final CommittedLog committed;
+    private final Queue<Runnable> damageCallbacks = new ArrayDeque<>();
+
+    private boolean repairPending;
+    private long joinRequestTerm;
+    private long joinRetryNs;
+
+    Recovery(RaftContext context) {
+        this.context = context;
+        persistent = context.persistent;
+        committed = context.committed;
+    }
+
+    boolean isServing() {
+        return isActive() && committed.isLoaded() && committed.getOwnJoinIndex() > 0;
+    }
+
+    void tick() {
+        if (!committed.isLoaded()) {
+            committed.requestCheckpoint(context.log.getBaseIndex());
+        } else if (!repairPending) {
+            continueJoin();
+        }
+        while (!damageCallbacks.isEmpty() && persistent.isDurable()) {
+            damageCallbacks.remove().run();
+        }
+    }
+
+    void markDamaged(Runnable onDurable) {
+        if (!persistent.isDamaged()) {
+            persistent.setDamaged(true);
+            context.host.onStatusChanged("marked damaged: a file is missing or corrupt");
+        }
+        repairPending = true;
+        damageCallbacks.add(onDurable);
+    }
+
+    void markRepaired() {
+        repairPending = false;
+    }
+
+    void bootstrap(UUID clusterId) {
+        UUID currentId = persistent.getClusterId();
+        if (currentId != null && !currentId.equals(clusterId)) {
+            throw new IllegalStateException(describeSelf() + " already belongs to cluster " + currentId);
+        }
+        if (persistent.getTerm() == 0) {
+            persistent.setClusterId(clusterId);
+            persistent.setDamaged(false);
+            context.host.onStatusChanged("bootstrapped as a voter of cluster " + clusterId);
+        } else if (currentId == null) {
+            throw new IllegalStateException(describeSelf() + " holds the log of an existing cluster");
+        }
+    }
+
+    void forceQuorum(List<Incarnation> members) {
+        VoterSet voters = context.voters;
+        List<Integer> memberIds =
+                members.stream().map(Incarnation::nodeId).distinct().toList();
+        if (memberIds.size() < voters.getMajority() || !voters.getIds().containsAll(memberIds)) {
+            throw new IllegalStateException(
+                    "replicas " + memberIds + " are not a majority of voters " + voters.getIds());
+        }
+        if (!members.contains(context.self)) {
+            throw new IllegalStateException(describeSelf() + " is not listed, or restarted after its status was read");
+        }
+        if (context.getVoterState() == VoterState.DAMAGED) {
+            throw new IllegalStateException(describeSelf() + " is damaged and cannot be part of a forced quorum");
+        }
+        if (!isActive()) {
+            context.becomeActive("an operator forced a quorum of replicas " + memberIds
+                    + "; acknowledged fills are lost if one of their disks is old");
+        }
+    }
+
+    /** Returns what prevents this voter from serving, or an empty string. */
+    String describeWait() {
+        if (persistent.getClusterId() == null) {
+            return "a cluster ID: bootstrap a new cluster, or start the other replicas of an existing one";
+        }
+        if (context.getRole().getLeaderSlot() == VoterSet.NO_SLOT) {
+            return describeMissingQuorum();
+        }
+        if (!committed.isLoaded()) {
+            return "a checkpoint at or above log index " + committed.getRequestedCheckpointIndex()
+                    + ", from this disk or a peer";
+        }
+        if (isServing()) {
+            return "";
+        }
+        if (repairPending) {
+            return "the repair of corrupt files from a peer";
+        }
+        return "its JOIN entry: applied " + committed.getAppliedIndex() + " of " + committed.getCommitIndex()
+                + " committed entries";
+    }
+
+    private String describeMissingQuorum() {
+        if (context.isDiskStalled()) {
+            return "its disk, which does not complete log writes";
+        }
+        VoterSet voters = context.voters;
+        return "a leader, which needs " + voters.getMajority() + " ACTIVE voters, or all " + voters.getCount()
+                + " with at most " + (voters.getMajority() - 1) + " DAMAGED (" + describeSelf() + " is "
+                + context.getVoterState() + "; " + context.messenger.describePeers()
+                + "). Start or reconnect the missing voters. If they are lost, replace them with empty disks, or force"
+                + " a quorum of an undamaged majority, which loses fills if one of its disks is old. If a majority is"
+                + " DAMAGED, restore a backup";
+    }
+
+    private void continueJoin() {
+        long joinIndex = committed.getOwnJoinIndex();
+        if (joinIndex == 0) {
+            requestJoin();
+        } else if (!isActive() && context.log.getDurableIndex() >= joinIndex) {
+            context.becomeActive(
+                    "this incarnation's JOIN at or below index " + joinIndex + " is committed and durable");
+        }
+        if (isActive()) {
+            persistent.setDamaged(false);
+        }
+    }
+
+    private void requestJoin() {
+        boolean due = joinRequestTerm != persistent.getTerm() || context.getRunningTimeNs() >= joinRetryNs;
+        if (due && context.trySendToLeader(new JoinRequest())) {
+            joinRequestTerm = persistent.getTerm();
+            joinRetryNs = context.getRunningTimeNs() + context.settings.electionTimeoutNs();
+        }
+    }
+
+    private boolean isActive() {
+        return context.getVoterState() == VoterState.ACTIVE;
+    }
+
+    private String describeSelf() {
+        return "replica " + context.voters.getOwnId();
+    }
+}
