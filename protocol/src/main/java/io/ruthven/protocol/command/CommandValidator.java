@@ -39,6 +39,7 @@ public final class CommandValidator {
     private boolean hasAllowedSources(CommandType type) {
         if (type == CommandType.FILL) {
             fill.readBody(body);
+            body.requireEnd();
             return allowedSources.test(fill.getSource());
         }
         Command command = type.decodeBody(body);

@@ -19,16 +19,19 @@ public final class FillView {
     private int priceScale;
     private long maskedTime;
 
-    /** Reads the body of a fill, which must extend to the limit of {@code reader}. */
-    public void readBody(ByteReader reader) {
+    /** Reads only the identity at the start of a fill's body. */
+    public void readKey(ByteReader reader) {
         keyOffset = reader.getOffset();
         int dateAndSource = reader.readInt();
         epochDay = dateAndSource & 0xFFFF;
         source = dateAndSource >>> Short.SIZE;
         FillIdCodec.skipText(reader);
         keyLength = reader.getOffset() - keyOffset;
+    }
+
+    public void readBody(ByteReader reader) {
+        readKey(reader);
         readExecution(reader);
-        reader.requireEnd();
         if (source == FillId.BACK_OFFICE_SOURCE) {
             throw new MalformedDataException("source of a fill is 0");
         }

@@ -38,7 +38,8 @@ public enum Reason {
     DATE_HAS_NO_FILLS("the trade date has no fills; confirm to proceed"),
     CLOSES_SEVERAL_DATES("more than one open date would be closed; confirm to proceed"),
     END_OF_DAY_NOT_PINNED("the trade date has no pinned cut"),
-    ARCHIVE_INCOMPLETE("a date to be closed has a booking after the archived position");
+    ARCHIVE_INCOMPLETE("a date to be closed has a booking after the archived position"),
+    NOT_BOOTSTRAPPED("the log has no genesis command yet");
 
     private static final Reason[] VALUES = values();
 
