@@ -28,7 +28,6 @@ final class CommandRegistry {
         for (String name : new TreeSet<>(classNames.stringPropertyNames())) {
             addCommand(root, name);
         }
-        root.addSubcommand(new CommandLine.HelpCommand());
     }
 
     private void addCommand(CommandLine root, String name) {

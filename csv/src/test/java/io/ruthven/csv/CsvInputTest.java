@@ -1,0 +1,162 @@
+package io.ruthven.csv;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ruthven.csv.CsvOptions.DateOrder;
+import io.ruthven.csv.CsvOptions.DecimalSeparator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvInputTest {
+    private static final CsvColumn DATE = CsvColumn.ofText("trade_date");
+    private static final CsvColumn PRICE = CsvColumn.ofNumber("price", "px");
+    private static final CsvColumn NAME = CsvColumn.ofText("name").asOptional();
+    private static final List<CsvColumn> COLUMNS = List.of(DATE, PRICE, NAME);
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "trade_date,price,name\n2024-01-31,-1234.5,Zoë\n",
+                "\ufefftrade_date,price,name\r\n2024-01-31,-1234.5,Zoë",
+                "trade_date,price,name\r2024-01-31,-1234.5,Zoe\u0308\r",
+                "sep=;\nTrade Date;PRICE ;Name\n31.01.2024;-1.234,50;Zoë\n;;\n",
+                "name\tother\tpx\ttradeDate\nZoë\tx\t1234.5-\t1/31/2024\n",
+                "Fills of January\nExported,today\n\ntrade_date,price,name,\n   \n31 Jan 2024,\"(1,234.5)\",Zoë,\n\n",
+                "\"trade_date\";\"price\";\"name\"\n\"20240131\";\"-1\u00a0234,5\";\"Zoë\"\n",
+                "trade_date, price, name\n\"January 31, 2024\", -1.2345E+03, \"Zoë\"\n",
+                "\"trade_date\" | \"price\" | \"name\"\n2024/1/31 00:00:00 | \u22121'234.5 | \"Zoë\"\n",
+                "trade_date,price,name,note\n31-Jan-24,-1234.5,Zoë,\"two,\nlines\"\n",
+            })
+    void readsEverySpellingAlike(String contents) throws IOException {
+        assertThat(readRows(contents)).containsExactly("2024-01-31 -1234.5 Zoë");
+    }
+
+    @Test
+    void readsUtf16WithByteOrderMark() throws IOException {
+        byte[] contents = "\ufefftrade_date\tprice\n2024-01-31\t2\n".getBytes(UTF_16LE);
+        assertThat(readRows(contents, CsvOptions.DEFAULT)).containsExactly("2024-01-31 2 -");
+    }
+
+    @Test
+    void resolvesAmbiguousValuesFromLaterRows() throws IOException {
+        assertThat(readRows("trade_date;price\n01/02/2024;1.234\n13/02/2024;0,5\n"))
+                .containsExactly("2024-02-01 1234 -", "2024-02-13 0.5 -");
+        assertThat(readRows("trade_date;price\n01/02/24;1.234\n02/13/24;0.5\n"))
+                .containsExactly("2024-01-02 1.234 -", "2024-02-13 0.5 -");
+    }
+
+    @Test
+    void resolvesAmbiguousValuesFromOptions() throws IOException {
+        byte[] contents = "trade_date,price\n01/02/2024,1.234\n".getBytes(UTF_8);
+        assertThat(readRows(contents, new CsvOptions(DecimalSeparator.COMMA, DateOrder.DMY)))
+                .containsExactly("2024-02-01 1234 -");
+        assertThat(readRows(contents, new CsvOptions(null, DateOrder.MDY))).containsExactly("2024-01-02 1.234 -");
+    }
+
+    @Test
+    void refusesAmbiguousValues() {
+        assertRefused(
+                "trade_date,price\n01/02/2024,1\n", "line 2, field trade_date, value '01/02/2024'", "--date-order");
+        assertRefused("trade_date,price\n15/11/26,1\n", "ambiguous date");
+        assertRefused("trade_date;price\n2024-01-31;1.234\n", "ambiguous number", "--decimal-separator");
+        assertRefused("trade_date,price\n2024-01-31,\"1,234\"\n", "ambiguous number");
+        assertRefused("trade_date,price\n45322,1\n", "serial number");
+        assertRefused("trade_date,price,Price\n", "line 1", "columns 2 and 3");
+    }
+
+    @Test
+    void refusesMixedFormats() {
+        assertRefused("trade_date,price\n2024-01-31,1.234\n2024-01-31,\"0,5\"\n", "line 3", "contradicts");
+        assertRefused("trade_date,price\n13/01/2024,1\n01/13/2024,1\n", "line 3", "differs");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NaN", "#N/A", "-", ".", "1.2.3", "12 34", "5 USD", "--5", "(-5)", "1e999999999", "e5"})
+    void refusesInvalidNumbers(String value) {
+        assertRefused(
+                "title\n\ntrade_date,price\n2024-01-31,0.5\n2024-01-31," + value,
+                "input.csv, line 5, field price, value '" + value + "'");
+    }
+
+    @Test
+    void refusesStructuralErrors() {
+        assertRefused("", "empty");
+        assertRefused("title\ntrade_date;cost\n", "line 2", "lacks the column price", "'cost'");
+        assertRefused("trade_date,price\n2024-01-31,1,200\n", "line 2", "3 fields");
+        assertRefused("trade_date,price\n2024-01-31\n", "field price", "required");
+        assertRefused("trade_date,price\n2024-02-30,1\n", "no such date");
+        assertRefused("trade_date,price,note\n2024-01-31,1,\"open\n2024-01-31,2,x\n", "line 2", "not closed");
+        assertRefused("trade_date,price\n2024-01-31,\"1\"2\n", "line 2", "quotation marks");
+    }
+
+    @Test
+    void refusesInvalidText() {
+        assertRefused("trade_date,price,name\n2024-01-31,1,\u001b[31mred\n", "'\\x1b[31mred'", "control character");
+        byte[] latin1 = "trade_date,price,name\n2024-01-31,1,Zoë x\n".getBytes(ISO_8859_1);
+        assertThatThrownBy(() -> readRows(latin1, CsvOptions.DEFAULT)).hasMessageContainingAll("line 2", "UTF-8");
+    }
+
+    @Test
+    void refusesUnreadablePaths() {
+        for (Path path : List.of(directory, directory.resolve("missing.csv"))) {
+            assertThatThrownBy(() -> CsvInput.open(path, CsvOptions.DEFAULT, COLUMNS))
+                    .isInstanceOf(CsvException.class)
+                    .hasMessageContaining("cannot read " + path);
+        }
+    }
+
+    @Test
+    void rewindRestartsRowNumbers() throws IOException {
+        Path file = Files.writeString(directory.resolve("input.csv"), "title\ntrade_date,price\n\n2024-01-31,7\n");
+        try (CsvInput input = CsvInput.open(file, CsvOptions.DEFAULT, COLUMNS)) {
+            CsvField price = input.getField(PRICE);
+            for (int pass = 0; pass < 2; pass++) {
+                assertThat(input.nextRow()).isTrue();
+                assertThat(List.of(input.getRowNumber(), input.getLineNumber())).containsExactly(1L, 4L);
+                assertThat(price.getInt(1, 7)).isEqualTo(7);
+                assertThatThrownBy(() -> price.getInt(1, 6)).hasMessageContaining("from 1 to 6");
+                assertThat(input.nextRow()).isFalse();
+                input.rewind();
+            }
+        }
+    }
+
+    private void assertRefused(String contents, String... expectedFragments) {
+        assertThatThrownBy(() -> readRows(contents))
+                .isInstanceOf(CsvException.class)
+                .hasMessageContainingAll(expectedFragments);
+    }
+
+    private List<String> readRows(String contents) throws IOException {
+        return readRows(contents.getBytes(UTF_8), CsvOptions.DEFAULT);
+    }
+
+    private List<String> readRows(byte[] contents, CsvOptions options) throws IOException {
+        List<String> rows = new ArrayList<>();
+        try (CsvInput input = CsvInput.open(Files.write(directory.resolve("input.csv"), contents), options, COLUMNS)) {
+            CsvField date = input.getField(DATE);
+            CsvField price = input.getField(PRICE);
+            CsvField name = input.getField(NAME);
+            while (input.nextRow()) {
+                rows.add(date.getDate() + " "
+                        + price.getDecimal().stripTrailingZeros().toPlainString() + " "
+                        + (name.isEmpty() ? "-" : name.getText()));
+            }
+        }
+        return rows;
+    }
+}
