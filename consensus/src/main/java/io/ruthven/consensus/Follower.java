@@ -22,11 +22,13 @@ final class Follower implements Role {
     private long matchIndex;
     private long acknowledgedRound;
     private long acknowledgedIndex;
+    private VoterState acknowledgedState;
 
     Follower(RaftContext context) {
         this.context = context;
         log = context.log;
         settings = context.settings;
+        acknowledgedState = context.getVoterState();
         jitterNs = context.random.nextLong(settings.heartbeatIntervalNs()) / 2;
         lastContactNs = context.getRunningTimeNs();
     }
@@ -44,7 +46,10 @@ final class Follower implements Role {
     @Override
     public void tick() {
         long durableIndex = Math.min(matchIndex, log.getDurableIndex());
-        if (getLeaderSlot() != NO_SLOT && (round > acknowledgedRound || durableIndex > acknowledgedIndex)) {
+        VoterState state = context.getVoterState();
+        boolean changed = round > acknowledgedRound || durableIndex > acknowledgedIndex || state != acknowledgedState;
+        if (changed && getLeaderSlot() != NO_SLOT) {
+            acknowledgedState = state;
             acknowledgedRound = round;
             acknowledgedIndex = durableIndex;
             context.send(leaderSlot, new AppendAccepted(round, matchIndex, durableIndex));

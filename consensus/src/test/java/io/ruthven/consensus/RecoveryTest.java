@@ -1,0 +1,193 @@
+package io.ruthven.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ruthven.consensus.MemoryLog.Image;
+import io.ruthven.consensus.TestCluster.Packet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest extends ThreeVoterFixture {
+    /** One letter per voter, the leader first: U stays up, D is down, R restarts, E restarts with an empty disk. */
+    @ParameterizedTest
+    @CsvSource({
+        "R, true",
+        "E, false",
+        "UUD, true",
+        "DUU, true",
+        "RUU, true",
+        "EUU, true",
+        "URR, true",
+        "RRU, true",
+        "URD, false",
+        "RRR, true",
+        "ERR, true",
+        "RRD, false",
+        "EER, false",
+        "UEE, false",
+        "DDUUU, true",
+        "EEUUU, true",
+        "UUURD, true",
+        "UURRD, false",
+        "UURDD, false",
+        "EERRR, true",
+        "EEERR, false",
+        "RRRRD, false"
+    })
+    void clusterResumesExactlyWhenATrustedQuorumExists(String faults, boolean expectedToResume) {
+        TestCluster sized = TestCluster.startCluster(faults.length());
+        long index = sized.commitEntries(10);
+        TestVoter leader = sized.findLeader();
+        for (int distance = 0; distance < faults.length(); distance++) {
+            TestVoter voter = sized.getPeer(leader, distance);
+            switch (faults.charAt(distance)) {
+                case 'D' -> sized.killVoter(voter);
+                case 'R' -> sized.restartVoter(voter);
+                case 'E' -> sized.restartVoter(voter, new Image());
+                default -> {}
+            }
+        }
+        sized.runForMillis(3000);
+
+        assertThat(sized.findLeader() != null).isEqualTo(expectedToResume);
+        if (expectedToResume) {
+            sized.commitEntries(1);
+            sized.runUntilConverged();
+        } else {
+            assertThat(sized.invariants.getCommitIndex()).isEqualTo(index);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void voterThatLostEntriesFormsNoQuorumWithOneThatNeverHadThem(boolean emptyDisk) {
+        Image oldDisk = emptyDisk ? new Image() : b.log.disk.createCopy();
+        cluster.isolateVoter(c);
+        long index = cluster.commitEntries(10);
+        cluster.isolateVoter(a);
+        a.paused = true;
+        TestVoter restored = cluster.restartVoter(b, oldDisk);
+        cluster.runForMillis(5000);
+
+        assertThat(c.node.getTerm()).isEqualTo(initialTerm);
+        assertThat(restored.node.getStatus().waitingFor())
+                .contains("2 ACTIVE voters", "replica " + c.id + " is ACTIVE");
+        a.paused = false;
+        cluster.healNetwork();
+        cluster.runUntilConverged();
+        assertThat(restored.node.getAppliedIndex()).isGreaterThan(index);
+    }
+
+    @Test
+    void acknowledgementsOfAPreviousIncarnationAreIgnored() {
+        List<Packet> delayed = new ArrayList<>();
+        cluster.dropFilter = packet -> packet.involvesVoter(b) || (packet.senderId() == c.id && delayed.add(packet));
+        long index = cluster.proposeEntries(a, 1);
+        cluster.runForMillis(5);
+        cluster.restartVoter(c, new Image());
+        List.copyOf(delayed).forEach(cluster::deliverPacket);
+
+        assertThat(delayed).isNotEmpty();
+        assertThat(a.node.getCommitIndex()).isLessThan(index);
+        cluster.healNetwork();
+        cluster.runUntilConverged();
+        assertThat(a.node.getTerm()).isEqualTo(initialTerm);
+    }
+
+    @Test
+    void voterJoinsOnlyAfterItsJoinEntryIsDurableLocally() {
+        TestVoter restarted = cluster.restartVoter(c);
+        restarted.diskBlocked = true;
+        cluster.runForMillis(500);
+
+        assertThat(restarted.node.getAppliedIndex()).isEqualTo(a.log.getLastIndex());
+        assertThat(restarted.getState()).isEqualTo(VoterState.RECOVERING);
+        restarted.diskBlocked = false;
+        cluster.runUntil(restarted.node::isServing);
+    }
+
+    @Test
+    void damagedFlagIsDurableBeforeTheRepairAndClearedAfterIt() {
+        TestVoter restarted = cluster.restartVoter(c);
+        cluster.runForMillis(2);
+        List<Boolean> flagsOnDisk = new ArrayList<>();
+        restarted.node.markDamaged(() -> flagsOnDisk.add(restarted.log.disk.hardState.damaged()));
+        cluster.runForMillis(1000);
+
+        assertThat(flagsOnDisk).containsExactly(true);
+        assertThat(restarted.getState()).isEqualTo(VoterState.DAMAGED);
+        restarted.node.markRepaired();
+        cluster.runUntilConverged();
+        assertThat(restarted.log.disk.hardState.damaged()).isFalse();
+    }
+
+    @Test
+    void forcedQuorumResumesWithoutTheThirdVoter() {
+        cluster.killVoter(a);
+        forceQuorum(cluster.restartVoter(b), cluster.restartVoter(c));
+        cluster.runUntilConverged();
+
+        assertThat(cluster.commitEntries(1)).isEqualTo(cluster.invariants.getCommitIndex());
+    }
+
+    @Test
+    void forcedQuorumNeedsTheCurrentIncarnationsOfAnUndamagedMajority() {
+        TestVoter empty = cluster.restartVoter(b, new Image());
+        List<Incarnation> outdated = getIncarnations(a, c);
+
+        assertThatIllegalStateException().isThrownBy(() -> forceQuorum(c)).withMessageContaining("not a majority");
+        assertThatIllegalStateException()
+                .isThrownBy(() -> forceQuorum(empty, c))
+                .withMessageContaining("damaged");
+        assertThatIllegalStateException()
+                .isThrownBy(() -> cluster.restartVoter(c).node.forceQuorum(outdated))
+                .withMessageContaining("restarted");
+    }
+
+    @Test
+    void voterHaltsInsteadOfTruncatingCommittedEntries() {
+        long index = cluster.commitEntries(1);
+        cluster.runUntilConverged();
+        LogEntry other = new LogEntry(index, initialTerm + 1, EntryType.NO_OP, new byte[0]);
+        Message request = new Message.AppendRequest(1, index - 1, initialTerm, false, index, List.of(other));
+        byte[] frame = EnvelopeCodecTest.encodeEnvelope(new Envelope(
+                TestCluster.CLUSTER_ID,
+                cluster.voterIds.hashCode(),
+                b.node.getIncarnation(),
+                c.node.getIncarnation(),
+                VoterState.ACTIVE,
+                other.term(),
+                request));
+
+        assertThatThrownBy(() -> cluster.deliverPacket(new Packet(b.id, c.id, frame)))
+                .isInstanceOf(ContradictionException.class);
+        assertThat(c.log.getTermAt(index)).isEqualTo(initialTerm);
+    }
+
+    @Test
+    void changedVoterSetIsRefused() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new RaftNode(a.id, List.of(a.id), TestCluster.SETTINGS, a.log, a, cluster.random))
+                .withMessageContaining("voters [0, 1, 2]");
+    }
+
+    private static void forceQuorum(TestVoter... members) {
+        for (TestVoter member : members) {
+            member.node.forceQuorum(getIncarnations(members));
+        }
+    }
+
+    private static List<Incarnation> getIncarnations(TestVoter... members) {
+        return Stream.of(members)
+                .map(member -> new Incarnation(member.id, member.node.getIncarnation()))
+                .toList();
+    }
+}
