@@ -1,0 +1,98 @@
+package io.ruthven.protocol.wire;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.wire.Request.Bootstrap;
+import io.ruthven.protocol.wire.Request.FetchFile;
+import io.ruthven.protocol.wire.Request.ForceQuorum;
+import io.ruthven.protocol.wire.Request.GetCutManifest;
+import io.ruthven.protocol.wire.Request.GetCutPart;
+import io.ruthven.protocol.wire.Request.GetStatus;
+import io.ruthven.protocol.wire.Request.ListFiles;
+import io.ruthven.protocol.wire.Request.Read;
+import io.ruthven.protocol.wire.Request.Submit;
+import io.ruthven.protocol.wire.Request.TransferLeadership;
+import io.ruthven.protocol.wire.Response.Answer;
+import io.ruthven.protocol.wire.Response.Data;
+import io.ruthven.protocol.wire.Response.Done;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.Response.LeaderNotice;
+import io.ruthven.protocol.wire.Response.Results;
+import java.util.function.Function;
+
+/** A message with its request ID. A trailing byte field has no length prefix: it extends to the end of the frame. */
+public record Frame(long requestId, Message message) {
+    public static final long NOTICE_ID = 0;
+
+    private record Type(int code, Class<? extends Message> messageClass, Function<ByteReader, Message> decoder) {}
+
+    /** Searched linearly, so the frequent types come first. */
+    private static final Type[] TYPES = {
+        new Type(
+                1,
+                Submit.class,
+                in -> new Submit(in.readVarLong(), in.readVarLong(), Watermark.decode(in), readRest(in))),
+        new Type(65, Results.class, in -> new Results(Watermark.decode(in), readRest(in))),
+        new Type(2, Read.class, in -> new Read(ReadBarrier.decode(in), Query.decode(in))),
+        new Type(66, Answer.class, in -> new Answer(Watermark.decode(in), in.readBoolean(), readRest(in))),
+        new Type(3, GetStatus.class, in -> new GetStatus()),
+        new Type(4, Bootstrap.class, in -> new Bootstrap(in.readUuid())),
+        new Type(5, ForceQuorum.class, in -> new ForceQuorum(in.readList(Frame::readVoter))),
+        new Type(6, TransferLeadership.class, in -> new TransferLeadership(in.readUnsignedByte())),
+        new Type(7, GetCutPart.class, in -> new GetCutPart(in.readVarLong(), readCount(in))),
+        new Type(8, GetCutManifest.class, in -> new GetCutManifest(in.readVarLong())),
+        new Type(9, ListFiles.class, in -> new ListFiles(in.readVarLong())),
+        new Type(10, FetchFile.class, in -> new FetchFile(in.readString(), in.readVarLong(), readCount(in))),
+        new Type(67, Data.class, Frame::readData),
+        new Type(68, Done.class, in -> new Done()),
+        new Type(69, Failure.class, in -> new Failure(in.readEnum(ErrorCode.values()), in.readString())),
+        new Type(
+                70,
+                LeaderNotice.class,
+                in -> new LeaderNotice(in.readVarLong(), in.readUnsignedByte(), in.readBoolean())),
+        new Type(71, ReplicaStatus.class, ReplicaStatus::decode),
+    };
+
+    /** Replaces the contents of {@code writer} with this frame. */
+    public void encode(ByteWriter writer) {
+        for (Type type : TYPES) {
+            if (type.messageClass == message.getClass()) {
+                writer.clear();
+                message.encodeFields(writer.writeByte(type.code).writeVarLong(requestId));
+                return;
+            }
+        }
+        throw new IllegalStateException("no frame type for " + message.getClass());
+    }
+
+    public static Frame decode(byte[] buffer, int offset, int length) {
+        ByteReader reader = new ByteReader(buffer, offset, length);
+        int code = reader.readUnsignedByte();
+        for (Type type : TYPES) {
+            if (type.code == code) {
+                Frame frame = new Frame(reader.readVarLong(), type.decoder.apply(reader));
+                reader.requireEnd();
+                return frame;
+            }
+        }
+        throw new MalformedDataException("unknown frame type " + code);
+    }
+
+    private static byte[] readRest(ByteReader reader) {
+        return reader.readRaw(reader.getRemaining());
+    }
+
+    private static Data readData(ByteReader reader) {
+        int length = reader.getRemaining();
+        return new Data(reader.getArray(), reader.skip(length), length);
+    }
+
+    private static int readCount(ByteReader reader) {
+        return reader.readVarInt(Integer.MAX_VALUE);
+    }
+
+    private static ForceQuorum.Voter readVoter(ByteReader reader) {
+        return new ForceQuorum.Voter(reader.readUnsignedByte(), reader.readUuid());
+    }
+}

@@ -1,0 +1,8 @@
+package io.ruthven.protocol.wire;
+
+import io.ruthven.protocol.ByteWriter;
+
+/** The contents of one frame. {@link Frame} assigns the type bytes. */
+public sealed interface Message permits Request, Response {
+    default void encodeFields(ByteWriter writer) {}
+}

@@ -1,0 +1,44 @@
+package io.ruthven.protocol.wire;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.number.Decimals;
+import io.ruthven.protocol.number.Int128;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One row of the answer to {@link Query.Positions}, which is a sequence of rows in instrument order. */
+public record PositionRow(int accountId, int instrumentId, BigDecimal quantity, BigDecimal cash) {
+    /** Appends a row. The 128-bit cash is written as two signed words, so the upper one is usually zero. */
+    public static void encode(
+            ByteWriter writer,
+            int instrumentId,
+            long quantity,
+            int quantityScale,
+            long cashHigh,
+            long cashLow,
+            int cashScale) {
+        writer.writeVarLong(instrumentId).writeSignedVarLong(quantity).writeByte(quantityScale);
+        writer.writeSignedVarLong(cashLow)
+                .writeSignedVarLong(cashHigh ^ (cashLow >> 63))
+                .writeByte(cashScale);
+    }
+
+    public static List<PositionRow> decodeAll(int accountId, byte[] answer) {
+        ByteReader reader = new ByteReader(answer);
+        List<PositionRow> rows = new ArrayList<>();
+        while (reader.hasRemaining()) {
+            int instrumentId = reader.readVarInt(Integer.MAX_VALUE);
+            BigDecimal quantity = BigDecimal.valueOf(reader.readSignedVarLong(), reader.readUnsignedByte());
+            rows.add(new PositionRow(accountId, instrumentId, Decimals.normalize(quantity), readCash(reader)));
+        }
+        return rows;
+    }
+
+    private static BigDecimal readCash(ByteReader reader) {
+        long low = reader.readSignedVarLong();
+        long high = reader.readSignedVarLong() ^ (low >> 63);
+        return new Int128(high, low).toBigDecimal(reader.readUnsignedByte());
+    }
+}

@@ -1,0 +1,74 @@
+package io.ruthven.protocol.wire;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
+
+/** A question about the applied state. Its answer shows exactly one log position. */
+public sealed interface Query {
+    void encode(ByteWriter writer);
+
+    /** The rows of one account, or one row if {@code instrumentId} is not 0. */
+    record Positions(int accountId, int instrumentId) implements Query {
+        private static final int TYPE = 1;
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE).writeVarLong(accountId).writeVarLong(instrumentId);
+        }
+    }
+
+    /** A whole table of the state machine. The ordinal is the wire value. */
+    enum Table implements Query {
+        CUTS,
+        PENDING_AMENDMENTS,
+        INSTRUMENTS,
+        ACCOUNTS,
+        /** Open trade dates, source statistics and settings. */
+        SUMMARY;
+
+        private static final int TYPE = 2;
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE).writeEnum(this);
+        }
+    }
+
+    /** The history record of the fill with the packed {@code identity}. */
+    record Fill(byte[] identity) implements Query {
+        private static final int TYPE = 3;
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE).writeBytes(identity);
+        }
+    }
+
+    /** The first page of history records in an inclusive range of positions. An ID of 0 matches every ID. */
+    record History(long fromPosition, long toPosition, int accountId, int instrumentId) implements Query {
+        private static final int TYPE = 4;
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE).writeVarLong(fromPosition).writeVarLong(toPosition);
+            writer.writeVarLong(accountId).writeVarLong(instrumentId);
+        }
+    }
+
+    static Query decode(ByteReader reader) {
+        int type = reader.readUnsignedByte();
+        return switch (type) {
+            case Positions.TYPE -> new Positions(readId(reader), readId(reader));
+            case Table.TYPE -> reader.readEnum(Table.values());
+            case Fill.TYPE -> new Fill(reader.readBytes());
+            case History.TYPE ->
+                new History(reader.readVarLong(), reader.readVarLong(), readId(reader), readId(reader));
+            default -> throw new MalformedDataException("unknown query type " + type);
+        };
+    }
+
+    private static int readId(ByteReader reader) {
+        return reader.readVarInt(Integer.MAX_VALUE);
+    }
+}

@@ -1,0 +1,71 @@
+package io.ruthven.protocol.wire;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import java.util.Locale;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's view of itself.
+ *
+ * @param clusterId null while the disk belongs to no cluster
+ * @param incarnation the random ID of this process start
+ * @param leaderId 0 if no leader is known
+ * @param waitingFor what a replica that does not serve is waiting for and what an operator can do; otherwise empty
+ */
+public record ReplicaStatus(
+        int replicaId,
+        @Nullable UUID clusterId,
+        UUID incarnation,
+        Role role,
+        boolean damaged,
+        long term,
+        int leaderId,
+        long commitIndex,
+        long appliedIndex,
+        long appliedPosition,
+        long checkpointPosition,
+        String waitingFor)
+        implements Response {
+
+    /** The ordinal is the wire value. */
+    public enum Role {
+        LEADER,
+        FOLLOWER,
+        CANDIDATE,
+        RECOVERING;
+
+        public String getLabel() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    @Override
+    public void encodeFields(ByteWriter writer) {
+        writer.writeByte(replicaId).writeBoolean(clusterId != null);
+        if (clusterId != null) {
+            writer.writeUuid(clusterId);
+        }
+        writer.writeUuid(incarnation).writeEnum(role).writeBoolean(damaged);
+        writer.writeVarLong(term).writeByte(leaderId);
+        writer.writeVarLong(commitIndex).writeVarLong(appliedIndex);
+        writer.writeVarLong(appliedPosition).writeVarLong(checkpointPosition).writeString(waitingFor);
+    }
+
+    static ReplicaStatus decode(ByteReader reader) {
+        return new ReplicaStatus(
+                reader.readUnsignedByte(),
+                reader.readBoolean() ? reader.readUuid() : null,
+                reader.readUuid(),
+                reader.readEnum(Role.values()),
+                reader.readBoolean(),
+                reader.readVarLong(),
+                reader.readUnsignedByte(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readString());
+    }
+}

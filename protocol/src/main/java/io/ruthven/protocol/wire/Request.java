@@ -1,0 +1,98 @@
+package io.ruthven.protocol.wire;
+
+import io.ruthven.protocol.ByteWriter;
+import java.util.List;
+import java.util.UUID;
+
+/** A message from a client. Any request may be answered with {@link Response.Failure}. */
+public sealed interface Request extends Message {
+    /**
+     * Appends a run of encoded commands to the log; answered by {@link Response.Results}, in submission order.
+     *
+     * @param term the term of the addressed leader. No other term accepts the submission, so an attempt that the client
+     *     has abandoned for a newer leader cannot apply later.
+     * @param attempt increases whenever the client resends its unanswered commands. After refusing one submission, the
+     *     replica refuses the rest of that attempt, so commands never overtake each other.
+     */
+    record Submit(long term, long attempt, Watermark watermark, byte[] commands) implements Request {
+        public static final int MAX_COMMAND_BYTES = 256 << 10;
+
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarLong(term).writeVarLong(attempt);
+            watermark.encode(writer);
+            writer.writeRaw(commands, 0, commands.length);
+        }
+    }
+
+    /** Answered by one or more {@link Response.Answer} frames. */
+    record Read(ReadBarrier barrier, Query query) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            barrier.encode(writer);
+            query.encode(writer);
+        }
+    }
+
+    /** Answered by {@link ReplicaStatus}, also during recovery. */
+    record GetStatus() implements Request {}
+
+    /** Assigns the cluster ID to an empty voter; answered by {@link Response.Done}. */
+    record Bootstrap(UUID clusterId) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeUuid(clusterId);
+        }
+    }
+
+    /** Declares the given incarnations active; answered by {@link Response.Done}. */
+    record ForceQuorum(List<Voter> voters) implements Request {
+        public record Voter(int replicaId, UUID incarnation) {}
+
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeList(
+                    voters, (voter, output) -> output.writeByte(voter.replicaId).writeUuid(voter.incarnation));
+        }
+    }
+
+    /** Starts a transfer to {@code replicaId}, or to any follower if 0; answered by {@link Response.Done}. */
+    record TransferLeadership(int replicaId) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeByte(replicaId);
+        }
+    }
+
+    /** Answered by {@link Response.Data} as soon as the part is rendered. */
+    record GetCutPart(long position, int partIndex) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarLong(position).writeVarLong(partIndex);
+        }
+    }
+
+    /** Answered by {@link Response.Data} once the cut's root checksum is confirmed in the log. */
+    record GetCutManifest(long position) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarLong(position);
+        }
+    }
+
+    /** Lists the files of the newest checkpoint at or above {@code minIndex}; answered by {@link Response.Data}. */
+    record ListFiles(long minIndex) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarLong(minIndex);
+        }
+    }
+
+    /** Reads a byte range of a sealed file; answered by {@link Response.Data}. */
+    record FetchFile(String name, long offset, int length) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeString(name).writeVarLong(offset).writeVarLong(length);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.ruthven.protocol.wire;
+
+import io.ruthven.protocol.ByteWriter;
+
+/** A message from a replica. */
+public sealed interface Response extends Message
+        permits Response.Results,
+                Response.Answer,
+                Response.Data,
+                Response.Done,
+                Response.Failure,
+                Response.LeaderNotice,
+                ReplicaStatus {
+
+    /**
+     * One encoded result for each command of a submission, in order.
+     *
+     * @param watermark the applied position when the last result was decided
+     */
+    record Results(Watermark watermark, byte[] results) implements Response {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            watermark.encode(writer);
+            writer.writeRaw(results, 0, results.length);
+        }
+    }
+
+    /** The answer to a {@link Query} at {@code watermark} is the concatenation of its fragments. */
+    record Answer(Watermark watermark, boolean isLast, byte[] fragment) implements Response {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            watermark.encode(writer);
+            writer.writeBoolean(isLast).writeRaw(fragment, 0, fragment.length);
+        }
+    }
+
+    /** A range of an array, which is never copied: once decoded, it is valid only as long as the frame's buffer. */
+    record Data(byte[] array, int offset, int length) implements Response {
+        public Data(byte[] array) {
+            this(array, 0, array.length);
+        }
+
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeRaw(array, offset, length);
+        }
+    }
+
+    record Done() implements Response {}
+
+    /** After a retryable failure of a submission, its commands may still apply; after any other, none does. */
+    record Failure(ErrorCode code, String message) implements Response {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeEnum(code).writeString(message);
+        }
+    }
+
+    /**
+     * Sent when a session opens and whenever a field changes.
+     *
+     * @param leaderId 0 if the sender knows no leader
+     * @param isServing whether the sender answers reads
+     */
+    record LeaderNotice(long term, int leaderId, boolean isServing) implements Response {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarLong(term).writeByte(leaderId).writeBoolean(isServing);
+        }
+    }
+}
