@@ -29,12 +29,15 @@ public final class RowCodec {
     private static final int EXPONENT_SHIFT = 11;
     private static final int ACCOUNT_SHIFT = 15;
 
-    private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> power * 10).limit(16).toArray();
-    private static final long[] LENGTH_MASKS = LongStream.iterate(0, mask -> mask << 8 | 0xFF).limit(32).toArray();
+    private static final long[] POWERS_OF_TEN =
+            LongStream.iterate(1, power -> power * 10).limit(16).toArray();
+    private static final long[] LENGTH_MASKS =
+            LongStream.iterate(0, mask -> mask << 8 | 0xFF).limit(32).toArray();
 
     // Multiplying by the inverse of 5^k modulo 2^64 and rotating right by k bits divides a multiple of 10^k exactly,
     // and maps every other value above (2^64 - 1) / 10^k.
-    private static final long INVERSE_1 = BigInteger.valueOf(5).modInverse(BigInteger.ONE.shiftLeft(64)).longValue();
+    private static final long INVERSE_1 =
+            BigInteger.valueOf(5).modInverse(BigInteger.ONE.shiftLeft(64)).longValue();
     private static final long INVERSE_2 = INVERSE_1 * INVERSE_1;
     private static final long INVERSE_4 = INVERSE_2 * INVERSE_2;
     private static final long INVERSE_8 = INVERSE_4 * INVERSE_4;
@@ -56,7 +59,8 @@ public final class RowCodec {
         writer.setLength(offset);
     }
 
-    private static int encodeRow(RowBatch rows, int row, long previousKey, byte[] output, int descriptorOffset, int start) {
+    private static int encodeRow(
+            RowBatch rows, int row, long previousKey, byte[] output, int descriptorOffset, int start) {
         long key = rows.getKey(row);
         int startsAccount = (RowKey.getAccountId(previousKey) - RowKey.getAccountId(key)) >>> 31;
         Bytes.putInt(output, start, RowKey.getAccountId(key));
@@ -70,8 +74,13 @@ public final class RowCodec {
 
         long cashHigh = rows.getCashHigh(row);
         long cashLow = rows.getCashLow(row);
-        int cashBits = cashHigh == cashLow >> 63 ? putCash(output, offset, cashLow) : putWideCash(output, offset, cashHigh, cashLow);
-        Bytes.putShort(output, descriptorOffset, (instrumentLength - 1) | quantityLength << QUANTITY_SHIFT | cashBits | startsAccount << ACCOUNT_SHIFT);
+        int cashBits = cashHigh == cashLow >> 63
+                ? putCash(output, offset, cashLow)
+                : putWideCash(output, offset, cashHigh, cashLow);
+        Bytes.putShort(
+                output,
+                descriptorOffset,
+                (instrumentLength - 1) | quantityLength << QUANTITY_SHIFT | cashBits | startsAccount << ACCOUNT_SHIFT);
         return offset + getCashLength(cashBits);
     }
 
@@ -155,9 +164,11 @@ public final class RowCodec {
                 || RowKey.getAccountId(baseKey) == 0
                 || instrumentDelta == 0
                 || instrumentDelta + RowKey.getInstrumentId(baseKey) > Integer.MAX_VALUE) {
-            throw new MalformedDataException("row " + rows.getRowCount() + " has a key that is out of range or not ascending");
+            throw new MalformedDataException(
+                    "row " + rows.getRowCount() + " has a key that is out of range or not ascending");
         }
-        if (quantityLength > Long.BYTES || (cashLength > Long.BYTES && (cashLength > 2 * Long.BYTES || exponent != 0))) {
+        if (quantityLength > Long.BYTES
+                || (cashLength > Long.BYTES && (cashLength > 2 * Long.BYTES || exponent != 0))) {
             throw new MalformedDataException("row " + rows.getRowCount() + " has the invalid descriptor " + descriptor);
         }
         long key = baseKey + instrumentDelta;

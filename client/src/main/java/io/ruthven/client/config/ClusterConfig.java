@@ -1,0 +1,152 @@
+package io.ruthven.client.config;
+
+import io.ruthven.protocol.handshake.Token;
+import io.ruthven.runtime.Platform;
+import io.ruthven.runtime.nio.NioPlatform;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster's addresses and one principal's credential. Both follow changes to their files while a platform from
+ * {@link #openPlatform} runs. The number of replicas and the use of TLS cannot change.
+ */
+public final class ClusterConfig {
+    private static final long RELOAD_INTERVAL_NS = 500_000_000;
+
+    private final Supplier<ClusterProperties> properties;
+    private final CredentialsDirectory directory;
+    private final @Nullable Supplier<Token> token;
+    private final @Nullable TlsCredentials tls;
+    private final List<ReloadingFile<?>> files;
+
+    private ClusterConfig(
+            Supplier<ClusterProperties> properties,
+            CredentialsDirectory directory,
+            @Nullable Supplier<Token> token,
+            @Nullable TlsCredentials tls,
+            List<ReloadingFile<?>> files) {
+        this.properties = properties;
+        this.directory = directory;
+        this.token = token;
+        this.tls = tls;
+        this.files = files;
+    }
+
+    /** Loads {@code file} with the credential of the principal that it names. */
+    public static ClusterConfig load(Path file) {
+        return loadForPrincipal(file, ClusterProperties.readFile(file).principal());
+    }
+
+    public static ClusterConfig loadForReplica(Path file, int replicaId) {
+        return loadForPrincipal(
+                file,
+                CredentialsDirectory.formatReplicaName(
+                        findReplica(ClusterProperties.readFile(file), replicaId).id()));
+    }
+
+    public static ClusterConfig loadForPrincipal(Path file, String principal) {
+        ClusterProperties initial = ClusterProperties.readFile(file);
+        var properties = new ReloadingFile<>(file, text -> requireCompatible(ClusterProperties.parse(text), initial));
+        CredentialsDirectory directory = initial.resolveCredentials(file);
+        if (initial.tls()) {
+            TlsCredentials tls = new TlsCredentials(directory, principal);
+            return new ClusterConfig(properties::getValue, directory, null, tls, List.of(properties));
+        }
+        var token = new ReloadingFile<>(directory.getTokenFile(principal), ClusterConfig::parseToken);
+        return new ClusterConfig(properties::getValue, directory, token::getValue, null, List.of(properties, token));
+    }
+
+    /** Creates a fixed configuration without files. */
+    public static ClusterConfig of(Map<Integer, InetSocketAddress> addresses, Token token) {
+        List<ReplicaAddress> replicas = new ArrayList<>();
+        new TreeMap<>(addresses).forEach((id, address) -> replicas.add(new ReplicaAddress(id, address, null)));
+        ClusterProperties properties = new ClusterProperties(replicas, false, null, "", "", Map.of());
+        return new ClusterConfig(() -> properties, new CredentialsDirectory(Path.of("")), () -> token, null, List.of());
+    }
+
+    /** Starts a production platform that uses this configuration's TLS credentials and reloads its files. */
+    public Platform openPlatform(Consumer<Throwable> fatalErrorHandler) {
+        Platform platform = new NioPlatform(tls, fatalErrorHandler);
+        scheduleReload(platform, platform.startWorkerPool("config-reloader", 1));
+        return platform;
+    }
+
+    public List<Integer> getReplicaIds() {
+        return properties.get().replicas().stream().map(ReplicaAddress::id).toList();
+    }
+
+    public InetSocketAddress getAddress(int replicaId) {
+        return findReplica(properties.get(), replicaId).address();
+    }
+
+    public @Nullable InetSocketAddress getHttpAddress(int replicaId) {
+        return findReplica(properties.get(), replicaId).httpAddress();
+    }
+
+    /** Returns the cluster ID that the file pins, or null if a client pins the first one that it sees. */
+    public @Nullable UUID getClusterId() {
+        return properties.get().clusterId();
+    }
+
+    public Map<String, String> getServerSettings() {
+        return properties.get().serverSettings();
+    }
+
+    public CredentialsDirectory getCredentialsDirectory() {
+        return directory;
+    }
+
+    public boolean isTls() {
+        return tls != null;
+    }
+
+    public @Nullable TlsCredentials getTlsCredentials() {
+        return tls;
+    }
+
+    /** Returns the principal's token, or null with TLS. */
+    public @Nullable Token getToken() {
+        return token == null ? null : token.get();
+    }
+
+    private void scheduleReload(Platform platform, Executor worker) {
+        worker.execute(() -> {
+            files.forEach(ReloadingFile::reloadValue);
+            platform.getClock().sleepNs(RELOAD_INTERVAL_NS);
+            scheduleReload(platform, worker);
+        });
+    }
+
+    private static ReplicaAddress findReplica(ClusterProperties properties, int replicaId) {
+        for (ReplicaAddress replica : properties.replicas()) {
+            if (replica.id() == replicaId) {
+                return replica;
+            }
+        }
+        throw new ConfigException("replica " + replicaId + " is not configured; the IDs are 1 to "
+                + properties.replicas().size());
+    }
+
+    private static ClusterProperties requireCompatible(ClusterProperties updated, ClusterProperties initial) {
+        if (updated.replicas().size() != initial.replicas().size() || updated.tls() != initial.tls()) {
+            throw new IllegalArgumentException("the number of replicas and the setting tls cannot change at run time");
+        }
+        return updated;
+    }
+
+    private static Token parseToken(String text) {
+        if (text.isBlank()) {
+            throw new IllegalArgumentException("the token is empty");
+        }
+        return new Token(text.strip());
+    }
+}

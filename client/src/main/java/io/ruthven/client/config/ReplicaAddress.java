@@ -1,0 +1,37 @@
+package io.ruthven.client.config;
+
+import java.net.InetSocketAddress;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Where a replica listens. It serves no HTTP if {@code httpAddress} is null. */
+public record ReplicaAddress(
+        int id, InetSocketAddress address, @Nullable InetSocketAddress httpAddress) {
+    private static final Pattern HOST_AND_PORT = Pattern.compile("(?:([\\w.-]+)|\\[([\\p{XDigit}:.]+)\\]):(\\d{1,5})");
+    private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.\\d{1,3}){3}|::1|(0:){7}1");
+
+    /** Parses {@code host:port} or {@code [IPv6]:port}. The host is resolved on each connection attempt. */
+    public static InetSocketAddress parseAddress(String text) {
+        Matcher matcher = HOST_AND_PORT.matcher(text);
+        if (!matcher.matches() || Integer.parseInt(matcher.group(3)) == 0) {
+            throw new IllegalArgumentException("expected host:port, found '" + text + "'");
+        }
+        String host = matcher.group(1) != null ? matcher.group(1) : matcher.group(2);
+        return InetSocketAddress.createUnresolved(host, Integer.parseInt(matcher.group(3)));
+    }
+
+    public static String formatAddress(InetSocketAddress address) {
+        String host = address.getHostString();
+        return (host.contains(":") ? "[" + host + "]" : host) + ":" + address.getPort();
+    }
+
+    /** Decides from the host's spelling, so that every machine that reads the file agrees. */
+    public boolean isLoopback() {
+        return isLoopback(address) && (httpAddress == null || isLoopback(httpAddress));
+    }
+
+    private static boolean isLoopback(InetSocketAddress address) {
+        return LOOPBACK_HOST.matcher(address.getHostString()).matches();
+    }
+}

@@ -1,0 +1,183 @@
+package io.ruthven.client.transport;
+
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.CredentialsDirectory;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.handshake.HandshakeMessage;
+import io.ruthven.protocol.handshake.HandshakeMessage.Challenge;
+import io.ruthven.protocol.handshake.HandshakeMessage.Hello;
+import io.ruthven.protocol.handshake.HandshakeMessage.Proof;
+import io.ruthven.protocol.handshake.HandshakeMessage.Refusal;
+import io.ruthven.protocol.handshake.HandshakeMessage.Refusal.Cause;
+import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
+import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.handshake.Token;
+import io.ruthven.runtime.Connection;
+import io.ruthven.runtime.ConnectionHandler;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
+import java.security.MessageDigest;
+import java.security.cert.X509Certificate;
+import java.util.UUID;
+import java.util.function.Predicate;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections to replicas and runs the initiator's side of the handshake. */
+public final class Dialer {
+    private static final long HANDSHAKE_TIMEOUT_NS = 5_000_000_000L;
+    private static final long REVOCATION_CHECK_INTERVAL_NS = 500_000_000;
+
+    private final Platform platform;
+    private final ClusterConfig config;
+    private final Predicate<X509Certificate> isRevoked;
+
+    public Dialer(Platform platform, ClusterConfig config) {
+        this(platform, config, certificate -> false);
+    }
+
+    /** Creates a replica's dialer, which also closes a connection once the server's certificate is revoked. */
+    public Dialer(Platform platform, ClusterConfig config, Predicate<X509Certificate> isRevoked) {
+        this.platform = platform;
+        this.config = config;
+        this.isRevoked = isRevoked;
+    }
+
+    /**
+     * Starts to connect; must be called on {@code loop}. Until {@link DialHandler#onAuthenticated}, the result may only
+     * be closed.
+     *
+     * @param clusterId makes a replica of any other cluster refuse the connection; null accepts any cluster
+     */
+    public Connection connect(
+            EventLoop loop, int replicaId, Purpose purpose, @Nullable UUID clusterId, DialHandler handler) {
+        Token token = config.getToken();
+        UUID nonce =
+                new UUID(platform.getRandom().nextLong(), platform.getRandom().nextLong());
+        Hello hello = new Hello(purpose, replicaId, clusterId, token == null ? "" : token.computeFingerprint(), nonce);
+        Handshake handshake = new Handshake(loop, hello, token, handler);
+        handshake.sendMessage(hello);
+        loop.schedule(HANDSHAKE_TIMEOUT_NS, handshake::closeIfIncomplete);
+        return handshake.connection;
+    }
+
+    /** Returns true if the subject's common name is {@code replica-K} for this {@code replicaId}. */
+    public static boolean namesReplica(X509Certificate certificate, int replicaId) {
+        try {
+            Rdn expected = new Rdn("CN", CredentialsDirectory.formatReplicaName(replicaId));
+            return new LdapName(certificate.getSubjectX500Principal().getName())
+                    .getRdns()
+                    .contains(expected);
+        } catch (InvalidNameException e) {
+            return false;
+        }
+    }
+
+    private final class Handshake implements ConnectionHandler {
+        private final EventLoop loop;
+        private final Hello hello;
+        private final @Nullable Token token;
+        private final DialHandler handler;
+        private final Connection connection;
+        private boolean hasServerProof;
+        private boolean isAuthenticated;
+
+        Handshake(EventLoop loop, Hello hello, @Nullable Token token, DialHandler handler) {
+            this.loop = loop;
+            this.hello = hello;
+            this.token = token;
+            this.handler = handler;
+            this.connection = loop.connect(config.getAddress(hello.replicaId()), this);
+            connection.setFrameLimit(HandshakeMessage.MAX_FRAME_BYTES);
+        }
+
+        @Override
+        public void onFrame(byte[] buffer, int offset, int length) {
+            if (isAuthenticated) {
+                handler.onFrame(buffer, offset, length);
+                return;
+            }
+            HandshakeMessage message;
+            try {
+                message = HandshakeMessage.decode(buffer, offset, length);
+            } catch (MalformedDataException e) {
+                message = new Refusal(Cause.PROTOCOL_ERROR, "malformed handshake: " + e.getMessage());
+            }
+            if (message instanceof Refusal refusal) {
+                abortHandshake(refusal);
+            } else if (message instanceof Challenge challenge
+                    && token != null
+                    && MessageDigest.isEqual(challenge.proof(), token.computeServerProof(hello, challenge.nonce()))) {
+                hasServerProof = true;
+                sendMessage(new Proof(token.computeClientProof(hello, challenge.nonce())));
+            } else if (message instanceof Welcome welcome && (hasServerProof || hasReplicaCertificate())) {
+                completeHandshake(welcome);
+            } else {
+                abortHandshake(new Refusal(
+                        Cause.UNAUTHENTICATED, "the server did not prove that it is replica " + hello.replicaId()));
+            }
+        }
+
+        @Override
+        public void onDrained() {
+            if (isAuthenticated) {
+                handler.onDrained();
+            }
+        }
+
+        @Override
+        public void onClosed(String reason) {
+            handler.onClosed(reason);
+        }
+
+        private boolean hasReplicaCertificate() {
+            X509Certificate certificate = connection.getPeerCertificate();
+            return certificate != null && namesReplica(certificate, hello.replicaId()) && !isRevoked.test(certificate);
+        }
+
+        private void completeHandshake(Welcome welcome) {
+            isAuthenticated = true;
+            connection.setFrameLimit(Connection.MAX_FRAME_BYTES);
+            X509Certificate certificate = connection.getPeerCertificate();
+            if (certificate != null) {
+                scheduleRevocationCheck(certificate);
+            }
+            handler.onAuthenticated(connection, welcome);
+        }
+
+        private void scheduleRevocationCheck(X509Certificate certificate) {
+            loop.schedule(REVOCATION_CHECK_INTERVAL_NS, () -> {
+                if (isRevoked.test(certificate)) {
+                    closeConnection("the server's certificate was revoked");
+                } else if (!connection.isClosed()) {
+                    scheduleRevocationCheck(certificate);
+                }
+            });
+        }
+
+        private void closeIfIncomplete() {
+            if (!isAuthenticated) {
+                closeConnection("handshake timed out");
+            }
+        }
+
+        private void closeConnection(String reason) {
+            if (!connection.isClosed()) {
+                connection.close();
+                handler.onClosed(reason);
+            }
+        }
+
+        private void abortHandshake(Refusal refusal) {
+            connection.close();
+            handler.onRefused(refusal);
+        }
+
+        private void sendMessage(HandshakeMessage message) {
+            byte[] frame = message.encode();
+            connection.send(frame, 0, frame.length);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.ruthven.protocol.handshake;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * With TLS the exchange is Hello, Welcome. With a token it is Hello, Challenge, Proof, Welcome. The replica may send a
+ * Refusal in place of any of its messages, and then closes the connection.
+ */
+public sealed interface HandshakeMessage {
+    int PROTOCOL_VERSION = 1;
+    int MAX_FRAME_BYTES = 1024;
+
+    byte[] encode();
+
+    /**
+     * The first frame of every connection.
+     *
+     * @param replicaId the replica that the initiator expects at this address
+     * @param clusterId the cluster that the initiator has pinned, if any
+     * @param tokenFingerprint names the initiator's token; empty with TLS
+     */
+    record Hello(Purpose purpose, int replicaId, @Nullable UUID clusterId, String tokenFingerprint, UUID nonce)
+            implements HandshakeMessage {
+        private static final int TYPE = 'H';
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = new ByteWriter().writeByte(TYPE).writeVarLong(PROTOCOL_VERSION);
+            writer.writeEnum(purpose).writeVarLong(replicaId);
+            return writeOptionalUuid(writer, clusterId)
+                    .writeString(tokenFingerprint)
+                    .writeUuid(nonce)
+                    .toByteArray();
+        }
+
+        private static Hello read(ByteReader reader) {
+            long version = reader.readVarLong();
+            if (version != PROTOCOL_VERSION) {
+                throw new MalformedDataException(
+                        "protocol version " + version + " is not supported; expected " + PROTOCOL_VERSION);
+            }
+            return new Hello(
+                    reader.readEnum(Purpose.values()),
+                    reader.readVarInt(Integer.MAX_VALUE),
+                    readOptionalUuid(reader),
+                    reader.readString(),
+                    reader.readUuid());
+        }
+    }
+
+    /** The replica proves first that it knows the token, so an impostor never obtains the initiator's proof. */
+    record Challenge(UUID nonce, byte[] proof) implements HandshakeMessage {
+        private static final int TYPE = 'C';
+
+        @Override
+        public byte[] encode() {
+            return new ByteWriter()
+                    .writeByte(TYPE)
+                    .writeUuid(nonce)
+                    .writeBytes(proof)
+                    .toByteArray();
+        }
+    }
+
+    record Proof(byte[] proof) implements HandshakeMessage {
+        private static final int TYPE = 'P';
+
+        @Override
+        public byte[] encode() {
+            return new ByteWriter().writeByte(TYPE).writeBytes(proof).toByteArray();
+        }
+    }
+
+    /** Ends the handshake. {@code clusterId} is null before bootstrap and on an empty disk. */
+    record Welcome(@Nullable UUID clusterId) implements HandshakeMessage {
+        private static final int TYPE = 'W';
+
+        @Override
+        public byte[] encode() {
+            return writeOptionalUuid(new ByteWriter().writeByte(TYPE), clusterId)
+                    .toByteArray();
+        }
+    }
+
+    record Refusal(Cause cause, String message) implements HandshakeMessage {
+        private static final int TYPE = 'R';
+
+        /** The ordinal is the wire code. */
+        public enum Cause {
+            PROTOCOL_ERROR,
+            UNAUTHENTICATED,
+            FORBIDDEN,
+            WRONG_REPLICA,
+            WRONG_CLUSTER,
+            TOO_MANY_CONNECTIONS
+        }
+
+        @Override
+        public byte[] encode() {
+            return new ByteWriter()
+                    .writeByte(TYPE)
+                    .writeEnum(cause)
+                    .writeString(message)
+                    .toByteArray();
+        }
+    }
+
+    static HandshakeMessage decode(byte[] buffer, int offset, int length) {
+        ByteReader reader = new ByteReader(buffer, offset, length);
+        int type = reader.readUnsignedByte();
+        HandshakeMessage message = switch (type) {
+            case Hello.TYPE -> Hello.read(reader);
+            case Challenge.TYPE -> new Challenge(reader.readUuid(), reader.readBytes());
+            case Proof.TYPE -> new Proof(reader.readBytes());
+            case Welcome.TYPE -> new Welcome(readOptionalUuid(reader));
+            case Refusal.TYPE -> new Refusal(reader.readEnum(Refusal.Cause.values()), reader.readString());
+            default -> throw new MalformedDataException("unknown handshake frame type " + type);
+        };
+        reader.requireEnd();
+        return message;
+    }
+
+    private static ByteWriter writeOptionalUuid(ByteWriter writer, @Nullable UUID value) {
+        return value == null
+                ? writer.writeBoolean(false)
+                : writer.writeBoolean(true).writeUuid(value);
+    }
+
+    private static @Nullable UUID readOptionalUuid(ByteReader reader) {
+        return reader.readBoolean() ? reader.readUuid() : null;
+    }
+}
