@@ -1,0 +1,57 @@
+package io.ruthven.protocol.cut;
+
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.number.Int128;
+
+/** Iterates over all rows of a {@link Cut} in key order, on one thread. */
+public final class RowCursor {
+    private final Cut cut;
+    private final RowBatch rows = new RowBatch();
+    private int nextChunkIndex;
+    private int row = -1;
+    private long key;
+
+    RowCursor(Cut cut) {
+        this.cut = cut;
+    }
+
+    /** Moves to the next row and returns whether there is one. */
+    public boolean advance() {
+        if (row + 1 == rows.getRowCount()) {
+            if (nextChunkIndex == cut.getChunkCount()) {
+                key = Long.MAX_VALUE;
+                return false;
+            }
+            cut.decodeChunk(nextChunkIndex++, rows);
+            row = -1;
+            if (rows.getKey(0) <= key) {
+                throw new MalformedDataException("chunk " + (nextChunkIndex - 1) + " is not in ascending key order");
+            }
+        }
+        key = rows.getKey(++row);
+        return true;
+    }
+
+    /** Returns the current {@link RowKey}; after the last row, a value above every key, which simplifies merging. */
+    public long getKey() {
+        return key;
+    }
+
+    public int getAccountId() {
+        return rows.getAccountId(row);
+    }
+
+    public int getInstrumentId() {
+        return rows.getInstrumentId(row);
+    }
+
+    /** Returns the quantity at the instrument's quantity scale. */
+    public long getQuantity() {
+        return rows.getQuantity(row);
+    }
+
+    /** Returns the cash at the instrument's cash scale. */
+    public Int128 getCash() {
+        return new Int128(rows.getCashHigh(row), rows.getCashLow(row));
+    }
+}
