@@ -54,6 +54,7 @@ final class TestCluster {
     TestCluster bootstrapVoters() {
         voters.forEach(voter -> voter.node.bootstrap(CLUSTER_ID));
         runUntilConverged();
+        runUntil(inFlight::isEmpty);
         return this;
     }
 
