@@ -7,6 +7,9 @@ import java.util.List;
  * java.io.UncheckedIOException}.
  */
 public interface DataDirectory extends AutoCloseable {
+    /** The subdirectory for incomplete files. */
+    String SCRATCH = "scratch";
+
     /** Creates an empty file, replacing any file with that name. Only {@link #renameFile} makes a name durable. */
     DataFile createFile(String name);
 
@@ -27,6 +30,25 @@ public interface DataDirectory extends AutoCloseable {
 
     /** Deletes the file durably, if it exists. */
     void deleteFile(String name);
+
+    /**
+     * Removes the name at once and frees the space in steps, because a file system that discards a large extent stalls
+     * every sync meanwhile. Open handles see the file shrink.
+     */
+    default void deleteFileGradually(String name, IoPacer pacer) {
+        long stepBytes = 4 << 20;
+        String scratchName = SCRATCH + "/deleted-" + name.replace('/', '-');
+        renameFile(name, scratchName);
+        try (DataFile file = openFile(scratchName)) {
+            while (file.getSize() > stepBytes) {
+                pacer.runStep(() -> {
+                    file.truncate(file.getSize() - stepBytes);
+                    file.sync();
+                });
+            }
+        }
+        deleteFile(scratchName);
+    }
 
     long getFreeBytes();
 

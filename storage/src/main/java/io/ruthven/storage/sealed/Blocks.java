@@ -17,6 +17,8 @@ public final class Blocks {
 
     static final byte DATA = 1;
     static final byte FOOTER = 2;
+    public static final byte LOG = 3;
+    public static final byte HARD_STATE = 4;
 
     private static final byte FORMAT_VERSION = 1;
     private static final int LENGTH_OFFSET = PAYLOAD_BYTES;
@@ -31,7 +33,8 @@ public final class Blocks {
         return Bytes.getUnsignedShort(buffer, offset + LENGTH_OFFSET);
     }
 
-    static void writeTrailer(byte[] buffer, int offset, int payloadLength, byte type, long blockIndex) {
+    /** Completes the block at {@code offset}, whose payload is already in {@code buffer}. */
+    public static void writeTrailer(byte[] buffer, int offset, int payloadLength, byte type, long blockIndex) {
         Arrays.fill(buffer, offset + payloadLength, offset + PAYLOAD_BYTES, (byte) 0);
         Bytes.putShort(buffer, offset + LENGTH_OFFSET, payloadLength);
         buffer[offset + TYPE_OFFSET] = type;
@@ -39,17 +42,26 @@ public final class Blocks {
         Bytes.putInt(buffer, offset + CHECKSUM_OFFSET, computeChecksum(buffer, offset, blockIndex));
     }
 
-    static void verifyBlock(byte[] buffer, int offset, byte type, long blockIndex, String fileName) {
+    /**
+     * Returns whether the block at {@code offset} is intact and has the given type and index.
+     *
+     * @throws UnsupportedFormatException if it is intact and has another format version
+     */
+    public static boolean isValid(byte[] buffer, int offset, byte type, long blockIndex, String fileName) {
         int version = Byte.toUnsignedInt(buffer[offset + VERSION_OFFSET]);
         if (version == 0
                 || Bytes.getInt(buffer, offset + CHECKSUM_OFFSET) != computeChecksum(buffer, offset, blockIndex)) {
-            throw new CorruptFileException(fileName, "fails the checksum of block " + blockIndex);
+            return false;
         }
         if (version != FORMAT_VERSION) {
             throw new UnsupportedFormatException(fileName, version, FORMAT_VERSION);
         }
-        if (buffer[offset + TYPE_OFFSET] != type || getPayloadLength(buffer, offset) > PAYLOAD_BYTES) {
-            throw new CorruptFileException(fileName, "has a wrong type or length in block " + blockIndex);
+        return buffer[offset + TYPE_OFFSET] == type && getPayloadLength(buffer, offset) <= PAYLOAD_BYTES;
+    }
+
+    static void verifyBlock(byte[] buffer, int offset, byte type, long blockIndex, String fileName) {
+        if (!isValid(buffer, offset, type, blockIndex, fileName)) {
+            throw new CorruptFileException(fileName, "fails the checksum or type check of block " + blockIndex);
         }
     }
 

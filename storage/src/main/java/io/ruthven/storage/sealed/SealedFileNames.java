@@ -1,5 +1,7 @@
 package io.ruthven.storage.sealed;
 
+import io.ruthven.storage.file.DataDirectory;
+
 /** The layout of a data directory. A file is named by a zero-padded number, so names sort numerically. */
 public final class SealedFileNames {
     public static final String CHECKPOINTS = "checkpoints";
@@ -7,7 +9,7 @@ public final class SealedFileNames {
     public static final String INDEX = "index";
 
     /** Holds files that are still being written. Its contents are deleted at start-up. */
-    public static final String SCRATCH = "scratch";
+    public static final String SCRATCH = DataDirectory.SCRATCH;
 
     private static final int DIGIT_COUNT = 18;
 

@@ -1,0 +1,73 @@
+package io.ruthven.storage.log;
+
+import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
+
+import io.ruthven.consensus.HardState;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.Bytes;
+import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.file.DataFile;
+import io.ruthven.storage.sealed.Blocks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hard state, replaced with one in-place write and one sync. Updates alternate between two slots, so a torn write
+ * leaves the previous value. A slot holds two copies, so one corrupt block cannot pass for a torn write and revert a
+ * vote.
+ */
+final class HardStateFile {
+    static final String NAME = Segment.SUBDIRECTORY + "/hard-state";
+
+    private static final int COPY_COUNT = 2;
+    private static final int BLOCK_COUNT = 2 * COPY_COUNT;
+
+    private final byte[] buffer = new byte[BLOCK_COUNT * BLOCK_BYTES];
+    private final DataFile file;
+    private long generation;
+    private @Nullable HardState hardState;
+
+    HardStateFile(DataDirectory directory) {
+        if (directory.hasFile(NAME)) {
+            file = directory.openFile(NAME);
+            file.sync();
+            readNewestCopy();
+        } else {
+            file = directory.createFile(NAME + ".tmp");
+            file.write(0, buffer, 0, buffer.length);
+            file.sync();
+            directory.renameFile(NAME + ".tmp", NAME);
+        }
+    }
+
+    @Nullable
+    HardState getHardState() {
+        return hardState;
+    }
+
+    void saveHardState(HardState newHardState) {
+        ByteWriter writer = new ByteWriter().writeLong(++generation);
+        newHardState.encode(writer);
+        long firstBlock = generation % 2 * COPY_COUNT;
+        for (int i = 0; i < COPY_COUNT; i++) {
+            System.arraycopy(writer.getArray(), 0, buffer, i * BLOCK_BYTES, writer.getLength());
+            Blocks.writeTrailer(buffer, i * BLOCK_BYTES, writer.getLength(), Blocks.HARD_STATE, firstBlock + i);
+        }
+        file.write(firstBlock * BLOCK_BYTES, buffer, 0, COPY_COUNT * BLOCK_BYTES);
+        file.sync();
+        hardState = newHardState;
+    }
+
+    private void readNewestCopy() {
+        file.read(0, buffer, 0, (int) Math.min(buffer.length, file.getSize()));
+        for (int i = 0; i < BLOCK_COUNT; i++) {
+            int offset = i * BLOCK_BYTES;
+            if (Blocks.isValid(buffer, offset, Blocks.HARD_STATE, i, NAME)
+                    && Bytes.getLong(buffer, offset) > generation) {
+                ByteReader reader = new ByteReader(buffer, offset, Blocks.getPayloadLength(buffer, offset));
+                generation = reader.readLong();
+                hardState = HardState.decode(reader);
+            }
+        }
+    }
+}

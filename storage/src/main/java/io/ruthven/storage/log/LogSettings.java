@@ -1,0 +1,32 @@
+package io.ruthven.storage.log;
+
+import io.ruthven.storage.file.DataFile;
+
+/**
+ * The sizes of a {@link SegmentedLog}.
+ *
+ * @param segmentBytes the size of a preallocated segment file, a multiple of 4096
+ * @param minSpareSegments the number of unused segments below which new ones are zero-filled
+ * @param maxSpareSegments the number of unused segments above which compacted ones are deleted instead of recycled
+ * @param trailingSegments the number of segments that compaction leaves for followers that lag behind a checkpoint
+ * @param cacheBytes the memory for the newest durable entries
+ */
+public record LogSettings(
+        int segmentBytes, int minSpareSegments, int maxSpareSegments, int trailingSegments, long cacheBytes) {
+    public static final LogSettings DEFAULT = new LogSettings(32 << 20, 3, 48, 8, 32 << 20);
+
+    /** Causes rollover, recycling and cache misses within a few entries; for tests and simulation. */
+    public static final LogSettings TINY = new LogSettings(32 << 10, 1, 2, 0, 8 << 10);
+
+    public LogSettings {
+        if (segmentBytes <= 0 || segmentBytes % DataFile.BLOCK_BYTES != 0) {
+            throw new IllegalArgumentException(
+                    "segmentBytes " + segmentBytes + " is not a positive multiple of " + DataFile.BLOCK_BYTES);
+        }
+    }
+
+    /** Returns the size at which a group commit or a read stops adding entries. */
+    int getBatchBytes() {
+        return Math.max(2 * DataFile.BLOCK_BYTES, segmentBytes / 32);
+    }
+}

@@ -1,0 +1,202 @@
+package io.ruthven.storage.log;
+
+import io.ruthven.consensus.HardState;
+import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.RaftLog;
+import io.ruthven.storage.file.CorruptFileException;
+import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.file.IoPacer;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The Raft log in preallocated segment files. Only the sequencer calls it, unless a method states otherwise. */
+public final class SegmentedLog implements RaftLog {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentedLog.class);
+
+    private final LogSettings settings;
+    private final TermIndex termIndex = new TermIndex();
+    private final ExtentIndex extentIndex;
+    private final SegmentAllocator allocator;
+    private final LogWriter writer;
+    private final ColdReader coldReader;
+    private TailCache tailCache;
+    private @Nullable HardState hardState;
+    private long baseIndex;
+    private long operationCount;
+    private long lastHardStateOperation;
+    private long lastDiscardOperation;
+
+    /** The durable index until the writer has completed {@code lastDiscardOperation}. */
+    private long durableIndexAtDiscard;
+
+    private SegmentedLog(DataDirectory directory, LogSettings settings, LogExecutors executors, IoPacer pacer) {
+        this.settings = settings;
+        extentIndex = new ExtentIndex(settings);
+        HardStateFile hardStateFile = new HardStateFile(directory);
+        LogRecovery recovery = new LogRecovery(directory, termIndex, extentIndex);
+        hardState = hardStateFile.getHardState();
+        if (hardState != null && recovery.getCorruption() != null) {
+            LOG.error(
+                    "The disk is damaged: {}. Entries above index {} must come from peers",
+                    recovery.getCorruption(),
+                    termIndex.getLastIndex());
+            hardState = hardState.withDamaged(true);
+            hardStateFile.saveHardState(hardState);
+        }
+        allocator = new SegmentAllocator(directory, settings, executors.allocator(), pacer, recovery);
+        writer = new LogWriter(settings, executors, hardStateFile, allocator, extentIndex);
+        long lastIndex = termIndex.getLastIndex();
+        Segment tail = recovery.getTailSegment();
+        if (tail != null) {
+            writer.continueAfter(tail, recovery.getTailBlockCount(), lastIndex, termIndex.getTermAt(lastIndex));
+        }
+        coldReader = new ColdReader(extentIndex, executors);
+        tailCache = new TailCache(lastIndex);
+        baseIndex = extentIndex.getBaseIndex();
+    }
+
+    /** Blocks while it recovers the log in {@code directory}. {@code pacer} paces zero-filling and deletion. */
+    public static SegmentedLog open(
+            DataDirectory directory, LogSettings settings, LogExecutors executors, IoPacer pacer) {
+        return new SegmentedLog(directory, settings, executors, pacer);
+    }
+
+    @Override
+    public @Nullable HardState getHardState() {
+        return hardState;
+    }
+
+    @Override
+    public void saveHardState(HardState newHardState) {
+        hardState = newHardState;
+        lastHardStateOperation = submitOperation(new LogWriter.SaveHardState(newHardState));
+    }
+
+    @Override
+    public boolean isHardStateDurable() {
+        return writer.getProgress().operationCount() >= lastHardStateOperation;
+    }
+
+    @Override
+    public long getBaseIndex() {
+        return baseIndex;
+    }
+
+    @Override
+    public long getLastIndex() {
+        return termIndex.getLastIndex();
+    }
+
+    @Override
+    public long getDurableIndex() {
+        LogWriter.Progress progress = writer.getProgress();
+        return progress.operationCount() >= lastDiscardOperation ? progress.lastIndex() : durableIndexAtDiscard;
+    }
+
+    @Override
+    public long getTermAt(long index) {
+        checkIndex(index, baseIndex, getLastIndex());
+        return termIndex.getTermAt(index);
+    }
+
+    @Override
+    public List<LogEntry> getEntries(long firstIndex, long lastIndex, int maxBytes) {
+        checkIndex(firstIndex, baseIndex + 1, getLastIndex() + 1);
+        long coldLimit = tailCache.getFirstIndex() - 1;
+        List<LogEntry> coldEntries = firstIndex <= coldLimit ? coldReader.getEntries(firstIndex, coldLimit) : null;
+        long availableCount = coldEntries == null ? getLastIndex() - firstIndex + 1 : coldEntries.size();
+        List<LogEntry> entries = new ArrayList<>();
+        long byteCount = 0;
+        for (int i = 0; i < availableCount && firstIndex + i <= lastIndex; i++) {
+            LogEntry entry = coldEntries == null ? tailCache.getEntry(firstIndex + i) : coldEntries.get(i);
+            byteCount += entry.payload().length;
+            if (byteCount > maxBytes && i > 0) {
+                break;
+            }
+            entries.add(entry);
+        }
+        return entries;
+    }
+
+    @Override
+    public void append(LogEntry entry) {
+        checkIndex(entry.index(), getLastIndex() + 1, getLastIndex() + 1);
+        submitOperation(new LogWriter.Append(entry));
+        termIndex.appendTerm(entry.term());
+        tailCache.appendEntry(entry);
+        tailCache.evictEntries(settings.cacheBytes(), getDurableIndex());
+    }
+
+    @Override
+    public void truncateAfter(long index) {
+        if (index < getLastIndex()) {
+            submitDiscard(index, new LogWriter.Truncate(index, getTermAt(index)));
+            termIndex.truncateAfter(index);
+            tailCache.truncateAfter(index);
+        }
+    }
+
+    @Override
+    public void compact(long index) {
+        long limit = Math.min(index, getDurableIndex());
+        extentIndex.removeSegmentsThrough(limit, allocator::releaseSegments);
+        long newBaseIndex = Math.min(limit, extentIndex.getBaseIndex());
+        if (newBaseIndex > baseIndex) {
+            baseIndex = newBaseIndex;
+            termIndex.discardBefore(baseIndex);
+            coldReader.invalidateRanges();
+        }
+    }
+
+    @Override
+    public void reset(long index, long term) {
+        submitDiscard(index, new LogWriter.Reset(index, term));
+        baseIndex = index;
+        termIndex.reset(index, term);
+        tailCache = new TailCache(index);
+    }
+
+    /** Returns the disk space of the segments that start above {@code index}, which only a later checkpoint frees. */
+    public long getBytesAfter(long index) {
+        return extentIndex.countSegmentsAfter(index) * settings.segmentBytes();
+    }
+
+    /**
+     * Reads and verifies every durable entry; blocks, on any thread. Returns false if a segment is corrupt. The log
+     * stops writing to that segment, and the compaction after the next checkpoint removes it.
+     */
+    public boolean scrubEntries(IoPacer pacer) {
+        BlockBuffer buffer = new BlockBuffer();
+        for (ExtentIndex.Extent extent : extentIndex.listExtents()) {
+            try {
+                pacer.runStep(() -> ColdReader.readExtent(extent, buffer));
+            } catch (CorruptFileException | UncheckedIOException e) {
+                if (extentIndex.markCorrupt(extent.segment())) {
+                    LOG.error("Scrub: {}", e.getMessage());
+                }
+            }
+        }
+        return !extentIndex.hasCorruptSegment();
+    }
+
+    private void submitDiscard(long index, LogWriter.Operation operation) {
+        durableIndexAtDiscard = Math.min(getDurableIndex(), index);
+        lastDiscardOperation = submitOperation(operation);
+        coldReader.invalidateRanges();
+    }
+
+    private long submitOperation(LogWriter.Operation operation) {
+        writer.submitOperation(operation);
+        return ++operationCount;
+    }
+
+    private static void checkIndex(long index, long min, long max) {
+        if (index < min || index > max) {
+            throw new IllegalArgumentException("log index " + index + " is outside " + min + ".." + max);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.ruthven.storage.log;
+
+import io.ruthven.consensus.LogEntry;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A ring of the newest entries, ending at the log's last index. */
+final class TailCache {
+    /** Small entries are charged this size, which bounds the ring and the time to grow it. */
+    private static final int MIN_ENTRY_BYTES = 1024;
+
+    private @Nullable LogEntry[] ring = new LogEntry[16];
+    private long firstIndex;
+    private int entryCount;
+    private long byteCount;
+
+    TailCache(long lastIndex) {
+        firstIndex = lastIndex + 1;
+    }
+
+    long getFirstIndex() {
+        return firstIndex;
+    }
+
+    LogEntry getEntry(long index) {
+        return Objects.requireNonNull(ring[getSlot(index, ring.length)]);
+    }
+
+    void appendEntry(LogEntry entry) {
+        if (entryCount == ring.length) {
+            LogEntry[] larger = new LogEntry[ring.length * 2];
+            for (long index = firstIndex; index < entry.index(); index++) {
+                larger[getSlot(index, larger.length)] = getEntry(index);
+            }
+            ring = larger;
+        }
+        ring[getSlot(entry.index(), ring.length)] = entry;
+        entryCount++;
+        byteCount += getChargedBytes(entry);
+    }
+
+    /** Evicts the oldest entries down to {@code maxBytes}, but none above {@code durableIndex}. */
+    void evictEntries(long maxBytes, long durableIndex) {
+        while (byteCount > maxBytes && firstIndex <= durableIndex) {
+            removeEntry(firstIndex++);
+        }
+    }
+
+    void truncateAfter(long index) {
+        while (entryCount > 0 && firstIndex + entryCount - 1 > index) {
+            removeEntry(firstIndex + entryCount - 1);
+        }
+        firstIndex = Math.min(firstIndex, index + 1);
+    }
+
+    private void removeEntry(long index) {
+        byteCount -= getChargedBytes(getEntry(index));
+        entryCount--;
+        ring[getSlot(index, ring.length)] = null;
+    }
+
+    private static int getChargedBytes(LogEntry entry) {
+        return Math.max(MIN_ENTRY_BYTES, entry.payload().length);
+    }
+
+    private static int getSlot(long index, int capacity) {
+        return (int) index & (capacity - 1);
+    }
+}
