@@ -22,6 +22,7 @@ final class CommittedLog {
     private long appliedIndex;
     private long appliedTerm;
     private long ownJoinIndex;
+    private long highestDiscardedIndex;
     private boolean loaded;
     private long requestedCheckpointIndex = RaftNode.NO_INDEX;
 
@@ -47,6 +48,11 @@ final class CommittedLog {
 
     boolean isLoaded() {
         return loaded;
+    }
+
+    /** Returns whether the state includes this incarnation's JOIN and everything that it applied before a reload. */
+    boolean isCurrent() {
+        return loaded && ownJoinIndex > 0 && appliedIndex >= highestDiscardedIndex;
     }
 
     long getRequestedCheckpointIndex() {
@@ -87,16 +93,23 @@ final class CommittedLog {
         if (requestedCheckpointIndex == RaftNode.NO_INDEX) {
             requestedCheckpointIndex = minIndex;
             loaded = false;
+            highestDiscardedIndex = Math.max(highestDiscardedIndex, appliedIndex);
             host.loadCheckpoint(minIndex);
         }
     }
 
-    /** Returns whether the log holds the last entry of the checkpoint, and so may keep the entries above it. */
-    boolean isPrefixOfLog(CheckpointMetadata checkpoint) {
+    /** Returns false if the host compacted the log beyond the checkpoint meanwhile, so that it must load again. */
+    boolean completeRequest(CheckpointMetadata checkpoint) {
         if (requestedCheckpointIndex == RaftNode.NO_INDEX || checkpoint.index() < requestedCheckpointIndex) {
             throw new IllegalStateException("loaded a checkpoint at index " + checkpoint.index()
                     + ", but the requested minIndex is " + requestedCheckpointIndex);
         }
+        requestedCheckpointIndex = RaftNode.NO_INDEX;
+        return checkpoint.index() >= log.getBaseIndex();
+    }
+
+    /** Returns whether the log holds the last entry of the checkpoint, and so may keep the entries above it. */
+    boolean isPrefixOfLog(CheckpointMetadata checkpoint) {
         return checkpoint.index() <= log.getLastIndex() && log.getTermAt(checkpoint.index()) == checkpoint.term();
     }
 
@@ -109,7 +122,6 @@ final class CommittedLog {
     }
 
     void resumeAfter(CheckpointMetadata checkpoint) {
-        requestedCheckpointIndex = RaftNode.NO_INDEX;
         loaded = true;
         readBatch = Collections.emptyIterator();
         appliedIndex = checkpoint.index();

@@ -137,8 +137,16 @@ public final class RaftNode {
         return context.committed.getCheckpointMetadata();
     }
 
+    /** Discards the applied state: has the host load a checkpoint again, and then delivers the entries above it again. */
+    public void reloadCheckpoint() {
+        context.committed.requestCheckpoint(context.log.getBaseIndex());
+    }
+
     /** Completes {@link RaftHost#loadCheckpoint}, and with it any repair. The next polled entry follows the checkpoint. */
     public void onCheckpointLoaded(CheckpointMetadata checkpoint) {
+        if (!context.committed.completeRequest(checkpoint)) {
+            return;
+        }
         if (!context.committed.isPrefixOfLog(checkpoint)) {
             context.committed.resetLog(checkpoint);
             context.persistent.advanceTerm(checkpoint.term());

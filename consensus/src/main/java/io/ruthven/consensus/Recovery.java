@@ -24,7 +24,7 @@ final class Recovery {
     }
 
     boolean isServing() {
-        return isActive() && committed.isLoaded() && committed.getOwnJoinIndex() > 0;
+        return isActive() && committed.isCurrent();
     }
 
     void tick() {

@@ -138,6 +138,20 @@ class ReplicationTest extends ThreeVoterFixture {
     }
 
     @Test
+    void reloadedVoterServesOnlyAfterItHasAppliedTheSameEntriesAgain() {
+        a.takeCheckpoint();
+        long index = cluster.commitEntries(5);
+        a.node.reloadCheckpoint();
+        a.node.onCheckpointLoaded(a.log.disk.checkpoint);
+
+        while (a.node.getAppliedIndex() < index) {
+            assertThat(a.node.isServing()).isFalse();
+            a.node.pollCommittedEntry();
+        }
+        assertThat(a.node.isServing()).isTrue();
+    }
+
+    @Test
     void followerForwardsAProposal() {
         byte[] payload = cluster.createPayload();
         b.node.forwardProposal(payload);
