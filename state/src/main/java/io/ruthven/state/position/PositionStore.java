@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * They must only pass their result to another executor, and must not call this class.
  */
 public final class PositionStore {
+    private static final int SCAN_ROW_COUNT = 8192;
+
     private final Shard[] shards;
 
     /** {@code workers} drains the shards; {@code Runnable::run} gives a synchronous store. */
@@ -55,6 +57,20 @@ public final class PositionStore {
                 .flatMapToInt(Arrays::stream)
                 .sorted()
                 .toArray();
+    }
+
+    /** Passes every row to {@code consumer}, in reused batches and in no particular order. Drains every shard. */
+    public void scanRows(Consumer<RowBatch> consumer) {
+        RowBatch rows = new RowBatch();
+        for (Shard shard : shards) {
+            try (PositionSnapshot snapshot = new PositionSnapshot(new ShardSnapshot[] {shard.queryNow(PositionTable::takeSnapshot)})) {
+                for (long firstRow = 0; firstRow < snapshot.getRowCount(); firstRow += SCAN_ROW_COUNT) {
+                    rows.clear();
+                    snapshot.copyRows(firstRow, (int) Math.min(SCAN_ROW_COUNT, snapshot.getRowCount() - firstRow), rows);
+                    consumer.accept(rows);
+                }
+            }
+        }
     }
 
     /** Passes the rows of one account within an inclusive instrument range to {@code callback}, which owns them. */

@@ -1,0 +1,35 @@
+package io.ruthven.server.cut;
+
+import io.ruthven.protocol.cut.CutManifest;
+import io.ruthven.state.cut.RenderedCut;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A cut that has been requested or applied. Any thread may wait on its futures; the sequencer owns the rest. */
+final class CachedCut {
+    final long position;
+
+    /** Completes when rendering starts. The cache owns the first reference. */
+    final CompletableFuture<RenderedCut> rendered = new CompletableFuture<>();
+
+    /** Completes when the local checksum is known to equal the logged one. */
+    final CompletableFuture<CutManifest> confirmedManifest = new CompletableFuture<>();
+
+    volatile long lastUsedNs;
+    boolean renderStarted;
+
+    @Nullable
+    CutManifest localManifest;
+
+    CachedCut(long position) {
+        this.position = position;
+    }
+
+    boolean isConfirmed() {
+        return confirmedManifest.isDone();
+    }
+
+    long getByteCount() {
+        return localManifest == null ? 0 : localManifest.getFileLength();
+    }
+}

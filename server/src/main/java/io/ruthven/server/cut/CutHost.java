@@ -1,0 +1,26 @@
+package io.ruthven.server.cut;
+
+import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.state.cut.CutSource;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+
+/** What a {@link CutService} needs from its replica. Called on the sequencer; the stages may complete on any thread. */
+public interface CutHost {
+    /**
+     * Looks up the cut at {@code position} once this replica has applied that position. Fails within a bounded time
+     * with a {@link RequestFailedException}: {@code CUT_NOT_FOUND}, {@code CUT_EXPIRED} or a retryable code.
+     */
+    CompletionStage<CutInfo> findCut(long position);
+
+    /** Recomputes the state at a retained cut from a checkpoint and the fill history. */
+    CompletionStage<CutSource> rebuildCut(CutInfo cut);
+
+    /** Returns the retained cuts without a confirmed checksum; none while the replica is not serving. */
+    List<CutInfo> listUnconfirmedCuts();
+
+    /** Proposes {@code report} until a checksum is confirmed, and stops the replica if that checksum differs. */
+    void reportChecksum(ChecksumReport report);
+}

@@ -1,0 +1,202 @@
+package io.ruthven.server.cut;
+
+import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.cut.CutManifest;
+import io.ruthven.protocol.cut.PartPool;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Request.GetCutManifest;
+import io.ruthven.protocol.wire.Request.GetCutPart;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Responder;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.runtime.Clock;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.state.cut.CutRenderer;
+import io.ruthven.state.cut.CutSource;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Takes each cut from its log command to a confirmed checksum, and provides it to readers.
+ *
+ * <p>A cut is rendered when its command applies, or rebuilt when a reader asks for one that is not cached. Either way
+ * its manifest is withheld until the local checksum equals the one that two replicas have logged.
+ */
+public final class CutService {
+    private static final long SWEEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final int replicaId;
+    private final CutSettings settings;
+    private final EventLoop sequencer;
+    private final CutHost host;
+    private final CutRenderer renderer;
+    private final CutCache cache;
+    private int rebuildCount;
+
+    public CutService(
+            int replicaId, CutSettings settings, Clock clock, EventLoop sequencer, Executor renderPool, CutHost host) {
+        this.replicaId = replicaId;
+        this.settings = settings;
+        this.sequencer = sequencer;
+        this.host = host;
+        renderer = new CutRenderer(renderPool, settings.renderParallelism(), new PartPool(settings.maxCacheBytes()));
+        cache = new CutCache(settings, clock);
+        sequencer.execute(() -> sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts));
+    }
+
+    /** Starts to render a cut whose command has just applied. Sequencer only. */
+    public void onCut(CutSource source) {
+        if (isSaturated()) {
+            // A replica that replays its log meets cuts faster than it renders. They are rebuilt if they are needed.
+            source.discard();
+        } else {
+            startRender(cache.getOrCreate(source.info().position(), created -> {}), source);
+        }
+    }
+
+    /** Compares the local copy, if it is rendered, with a checksum that the log has confirmed. Sequencer only. */
+    public void onChecksumConfirmed(long position, String checksum) {
+        CachedCut cut = cache.findCut(position);
+        CutManifest manifest = cut == null ? null : cut.localManifest;
+        if (cut == null || manifest == null) {
+            return;
+        }
+        if (manifest.getChecksum().equals(checksum)) {
+            cut.confirmedManifest.complete(manifest);
+        } else {
+            cache.removeCut(
+                    cut,
+                    new RequestFailedException(
+                            ErrorCode.UNAVAILABLE, "replica " + replicaId + " has diverged at cut " + position));
+        }
+    }
+
+    /** Returns whether the leader must refuse new cut commands as overloaded. Sequencer only. */
+    public boolean isSaturated() {
+        return cache.listCutsInProgress().size() >= settings.maxCutsInProgress();
+    }
+
+    /** Answers as soon as the part is rendered. The cut is retained only while the part is copied. Any thread. */
+    public void getPart(GetCutPart request, Responder responder) {
+        awaitStage(requestCut(request.position()).rendered, responder, cut -> {
+            if (request.partIndex() >= cut.getPartCount()) {
+                responder.fail(
+                        ErrorCode.NOT_FOUND, "cut " + request.position() + " has no part " + request.partIndex());
+                return;
+            }
+            awaitStage(cut.getPart(request.partIndex()), responder, part -> {
+                if (cut.tryRetain()) {
+                    responder.respond(new Response.Data(part.bytes(), 0, part.length()), cut::release);
+                } else {
+                    getPart(request, responder); // The cut was evicted meanwhile.
+                }
+            });
+        });
+    }
+
+    /** Answers once the cut is confirmed. Fails for a released cut, even if it is still cached. Any thread. */
+    public void getManifest(GetCutManifest request, Responder responder) {
+        sequencer.execute(() -> awaitStage(
+                host.findCut(request.position()).thenCompose(info -> requestCut(info.position()).confirmedManifest),
+                responder,
+                manifest -> responder.respond(new Response.Data(manifest.getBytes(), 0, manifest.getBytes().length))));
+    }
+
+    private static <T> void awaitStage(CompletionStage<T> stage, Responder responder, Consumer<T> action) {
+        stage.whenComplete((result, failure) -> {
+            if (failure == null) {
+                action.accept(result);
+            } else {
+                responder.respond(toRequestFailure(failure).toFailure());
+            }
+        });
+    }
+
+    private static RequestFailedException toRequestFailure(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof RequestFailedException requestFailure
+                ? requestFailure
+                : new RequestFailedException(ErrorCode.UNAVAILABLE, "the cut cannot be rebuilt here: " + cause);
+    }
+
+    private CachedCut requestCut(long position) {
+        return cache.getOrCreate(
+                position,
+                cut -> sequencer.execute(() -> awaitHost(cut, host.findCut(position), info -> rebuildCut(cut, info))));
+    }
+
+    private void rebuildCut(CachedCut cut, CutInfo info) {
+        if (cut.renderStarted) {
+            return; // The request arrived before the command applied.
+        }
+        if (rebuildCount >= settings.maxCutsInProgress()) {
+            cache.removeCut(
+                    cut,
+                    new RequestFailedException(
+                            ErrorCode.OVERLOADED, rebuildCount + " cuts are being rebuilt, which is the limit"));
+            return;
+        }
+        rebuildCount++;
+        CompletionStage<CutSource> source = host.rebuildCut(info);
+        source.whenComplete((result, failure) -> sequencer.execute(() -> rebuildCount--));
+        awaitHost(cut, source, rebuilt -> startRender(cut, rebuilt));
+    }
+
+    private void startRender(CachedCut cut, CutSource source) {
+        if (cut.renderStarted) {
+            source.discard(); // The replica reloaded a checkpoint and applied the command again.
+            return;
+        }
+        cut.renderStarted = true;
+        cache.evictCuts();
+        renderer.renderCut(source).thenAccept(rendered -> {
+            if (cut.rendered.complete(rendered)) {
+                rendered.getManifest().thenAccept(manifest -> sequencer.execute(() -> onRendered(cut, manifest)));
+            } else {
+                rendered.release();
+            }
+        });
+    }
+
+    private void onRendered(CachedCut cut, CutManifest manifest) {
+        cut.localManifest = manifest;
+        host.reportChecksum(new ChecksumReport(
+                ChecksumReport.Subject.CUT, cut.position, replicaId, manifest.getRowCount(), manifest.getChecksum()));
+        checkConfirmation(cut);
+    }
+
+    /** Covers a confirmation that preceded the render or arrived in a checkpoint, and a release before confirmation. */
+    private void checkConfirmation(CachedCut cut) {
+        awaitHost(cut, host.findCut(cut.position), info -> {
+            if (info.isConfirmed()) {
+                onChecksumConfirmed(cut.position, info.checksum());
+            }
+        });
+    }
+
+    /** Rebuilds unconfirmed cuts that this replica skipped or found in a checkpoint, so that they get two reports. */
+    private void sweepUnconfirmedCuts() {
+        host.listUnconfirmedCuts().stream()
+                .limit(settings.maxCutsInProgress())
+                .forEach(info -> requestCut(info.position()));
+        for (CachedCut cut : cache.listCutsInProgress()) {
+            checkConfirmation(cut);
+        }
+        sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts);
+    }
+
+    /** Continues on the sequencer, outside the future, so that an exception in {@code action} is not swallowed. */
+    private <T> void awaitHost(CachedCut cut, CompletionStage<T> stage, Consumer<T> action) {
+        stage.whenComplete((result, failure) -> sequencer.execute(() -> {
+            if (failure == null) {
+                action.accept(result);
+            } else {
+                cache.removeCut(cut, toRequestFailure(failure));
+            }
+        }));
+    }
+}
