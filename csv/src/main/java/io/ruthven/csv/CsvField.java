@@ -18,6 +18,7 @@ public final class CsvField {
     private final CsvInput input;
     private final int index;
     private final String name;
+    private final String normalizedName;
     private final NumberParser numberParser;
     private final DateParser dateParser;
 
@@ -25,6 +26,7 @@ public final class CsvField {
         this.input = input;
         this.index = index;
         this.name = name;
+        this.normalizedName = CsvColumn.normalizeName(name);
         this.numberParser = numberParser;
         this.dateParser = dateParser;
     }
@@ -34,9 +36,9 @@ public final class CsvField {
         return index != Header.ABSENT;
     }
 
-    /** Returns whether the header uses {@code columnName}, of the column's accepted names. */
-    public boolean hasName(String columnName) {
-        return CsvColumn.normalizeName(name).equals(CsvColumn.normalizeName(columnName));
+    /** Returns the header's name for this column, in lower case and without spaces or punctuation. */
+    public String getNormalizedName() {
+        return normalizedName;
     }
 
     public boolean isEmpty() {
@@ -126,6 +128,10 @@ public final class CsvField {
     /** Like {@link #createError(String)}, with the message of a failed validation. */
     public CsvException createError(RuntimeException cause) {
         return createError(String.valueOf(cause.getMessage()));
+    }
+
+    long getLineNumber() {
+        return input.getLineNumber();
     }
 
     /** Quotes a value for a message: truncated, and with control characters escaped so that a terminal shows them. */

@@ -1,0 +1,121 @@
+package io.ruthven.risk.reference;
+
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.CsvField;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Instrument;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Finds the ID of an instrument or account that a user gave by ID or by name. A name matches exactly or, failing that,
+ * without regard to letter case. The reference data is loaded when the first name needs it.
+ */
+public final class ReferenceIndex {
+    public static final int UNKNOWN = 0;
+    public static final CsvColumn ACCOUNT_COLUMN = CsvColumn.ofText("account_id", "account", "account_name");
+    public static final CsvColumn INSTRUMENT_COLUMN =
+            CsvColumn.ofText("instrument_id", "symbol", "ticker", "instrument");
+
+    private static final Pattern DIGITS = Pattern.compile("\\d{1,10}");
+
+    private record Entry(int id, String name) {}
+
+    private final String kind;
+    private final Supplier<Stream<Entry>> loader;
+    private final Map<String, List<Entry>> entriesByLowerCaseName = new HashMap<>();
+    private final Set<Integer> ids = new HashSet<>();
+    private boolean loaded;
+
+    private ReferenceIndex(String kind, Supplier<Stream<Entry>> loader) {
+        this.kind = kind;
+        this.loader = loader;
+    }
+
+    public static ReferenceIndex ofInstruments(Supplier<? extends Collection<Instrument>> loader) {
+        return new ReferenceIndex(
+                "instrument",
+                () -> loader.get().stream().map(instrument -> new Entry(instrument.id(), instrument.symbol())));
+    }
+
+    public static ReferenceIndex ofAccounts(Supplier<? extends Collection<Account>> loader) {
+        return new ReferenceIndex(
+                "account", () -> loader.get().stream().map(account -> new Entry(account.id(), account.name())));
+    }
+
+    /** Like {@link #findId(CsvField)}, but an unknown name is an input error. */
+    public int getId(CsvField field) {
+        int id = findId(field);
+        if (id == UNKNOWN) {
+            throw field.createError("the " + kind + " is not defined");
+        }
+        return id;
+    }
+
+    /**
+     * Returns the ID in {@code field}, or {@link #UNKNOWN}. The header decides what a number means: an ID, which is not
+     * checked, under {@code account_id}; a name under {@code account_name} or {@code symbol}; either under {@code account}.
+     */
+    public int findId(CsvField field) {
+        String header = field.getNormalizedName();
+        if (header.endsWith("id") && field.isNumber()) {
+            return field.getInt(1, Integer.MAX_VALUE);
+        }
+        try {
+            return header.endsWith(kind) ? findId(field.getText()) : findIdByName(field.getText());
+        } catch (IllegalArgumentException e) {
+            throw field.createError(e);
+        }
+    }
+
+    /** Returns the ID or {@link #UNKNOWN}. Throws {@link IllegalArgumentException} if {@code idOrName} is ambiguous. */
+    public int findId(String idOrName) {
+        int idOfName = findIdByName(idOrName);
+        long number = DIGITS.matcher(idOrName).matches() ? Long.parseLong(idOrName) : UNKNOWN;
+        if (number > Integer.MAX_VALUE || !ids.contains((int) number)) {
+            return idOfName;
+        }
+        if (idOfName != UNKNOWN && idOfName != number) {
+            throw new IllegalArgumentException(
+                    "'" + idOrName + "' is both the ID of one " + kind + " and the name of " + kind + " " + idOfName);
+        }
+        return (int) number;
+    }
+
+    /** Returns the ID or {@link #UNKNOWN}. Throws {@link IllegalArgumentException} if several entries have the name. */
+    public int findIdByName(String name) {
+        loadEntries();
+        List<Entry> candidates = entriesByLowerCaseName.getOrDefault(name.toLowerCase(Locale.ROOT), List.of());
+        if (candidates.size() <= 1) {
+            return candidates.isEmpty() ? UNKNOWN : candidates.get(0).id();
+        }
+        List<Entry> exactMatches =
+                candidates.stream().filter(entry -> entry.name().equals(name)).toList();
+        if (exactMatches.size() != 1) {
+            throw new IllegalArgumentException("'" + name + "' is ambiguous: it names the " + kind + "s "
+                    + candidates.stream().map(Entry::id).limit(10).toList());
+        }
+        return exactMatches.get(0).id();
+    }
+
+    private void loadEntries() {
+        if (!loaded) {
+            loader.get().forEach(entry -> {
+                ids.add(entry.id());
+                entriesByLowerCaseName
+                        .computeIfAbsent(entry.name().toLowerCase(Locale.ROOT), name -> new ArrayList<>(1))
+                        .add(entry);
+            });
+            loaded = true;
+        }
+    }
+}
