@@ -71,4 +71,12 @@ public interface FillHistory {
      * appended. The cursor reads from disk, so it belongs on a worker thread.
      */
     HistoryCursor openCursor(long firstPosition, long lastPosition);
+
+    /** Checks the arguments of {@link #append}, for implementations. */
+    static void validateRecord(long position, long minNextPosition, int keyLength, int valueLength) {
+        if (position < minNextPosition || keyLength > MAX_KEY_BYTES || keyLength + valueLength > MAX_RECORD_BYTES) {
+            throw new IllegalArgumentException("invalid record: position " + position + " (minimum " + minNextPosition
+                    + "), keyLength " + keyLength + ", valueLength " + valueLength);
+        }
+    }
 }

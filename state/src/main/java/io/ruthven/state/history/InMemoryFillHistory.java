@@ -71,10 +71,7 @@ public final class InMemoryFillHistory implements FillHistory {
             byte[] value,
             int valueOffset,
             int valueLength) {
-        if (position < minNextPosition || keyLength > MAX_KEY_BYTES || keyLength + valueLength > MAX_RECORD_BYTES) {
-            throw new IllegalArgumentException("invalid record: position " + position + " (minimum " + minNextPosition
-                    + "), keyLength " + keyLength + ", valueLength " + valueLength);
-        }
+        FillHistory.validateRecord(position, minNextPosition, keyLength, valueLength);
         byte[] bytes = new byte[keyLength + valueLength];
         System.arraycopy(key, keyOffset, bytes, 0, keyLength);
         System.arraycopy(value, valueOffset, bytes, keyLength, valueLength);

@@ -1,0 +1,94 @@
+package io.ruthven.history;
+
+import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
+
+import io.ruthven.storage.file.CorruptFileException;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A small direct-mapped cache of blocks that lookups read from disk. Replayed fills arrive in their original order, so
+ * one read serves all the lookups in a block. Belongs to the owner's thread.
+ */
+final class ColdBlocks {
+    private static final int MAX_SLOT_COUNT = 256;
+
+    private static final class Slot {
+        final long block;
+        final byte[] bytes;
+        final CompletableFuture<byte[]> loaded = new CompletableFuture<>();
+
+        /** Set once no read and no callback uses {@link #bytes}. */
+        boolean reusable;
+
+        Slot(long block, byte[] bytes) {
+            this.block = block;
+            this.bytes = bytes;
+        }
+    }
+
+    private final HistoryEnvironment environment;
+    private final SegmentFiles segments;
+    private final Slot[] slots;
+
+    ColdBlocks(HistoryEnvironment environment, SegmentFiles segments) {
+        this.environment = environment;
+        this.segments = segments;
+        this.slots = new Slot[Math.min(MAX_SLOT_COUNT, environment.settings().bufferBytes() / BLOCK_BYTES)];
+    }
+
+    /** Returns the block's bytes, which are valid until the next call. Blocks for the read on a cache miss. */
+    byte[] readBlock(long block) {
+        Slot slot = slots[getSlotIndex(block)];
+        if (slot == null || slot.block != block || !slot.loaded.isDone() || slot.loaded.isCompletedExceptionally()) {
+            slot = replaceSlot(block);
+            readInto(slot);
+            completeSlot(slot);
+        }
+        return slot.bytes;
+    }
+
+    /** Returns the block's bytes, which are valid only in a callback that the caller attaches at once. */
+    CompletableFuture<byte[]> readBlockAsync(long block) {
+        Slot cached = slots[getSlotIndex(block)];
+        if (cached != null && cached.block == block && !cached.loaded.isCompletedExceptionally()) {
+            return cached.loaded;
+        }
+        Slot slot = replaceSlot(block);
+        slots[getSlotIndex(block)] = slot;
+        environment.readExecutor().execute(() -> {
+            try {
+                readInto(slot);
+            } catch (CorruptFileException e) {
+                environment.owner().execute(() -> slot.loaded.completeExceptionally(e));
+                return;
+            }
+            environment.owner().execute(() -> completeSlot(slot));
+        });
+        return slot.loaded;
+    }
+
+    private int getSlotIndex(long block) {
+        return (int) (block % slots.length);
+    }
+
+    /** Evicts the slot that {@code block} maps to and returns a new one, which is not yet in the cache. */
+    private Slot replaceSlot(long block) {
+        Slot evicted = slots[getSlotIndex(block)];
+        slots[getSlotIndex(block)] = null;
+        return new Slot(block, evicted != null && evicted.reusable ? evicted.bytes : new byte[BLOCK_BYTES]);
+    }
+
+    private void readInto(Slot slot) {
+        if (!segments.readBlocks(slot.block, 1, slot.bytes)) {
+            // A deleted segment held closed dates only, so for a lookup it equals a block without records.
+            Arrays.fill(slot.bytes, (byte) 0);
+        }
+    }
+
+    private void completeSlot(Slot slot) {
+        slots[getSlotIndex(slot.block)] = slot;
+        slot.loaded.complete(slot.bytes);
+        slot.reusable = true;
+    }
+}

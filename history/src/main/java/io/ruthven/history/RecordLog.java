@@ -1,0 +1,170 @@
+package io.ruthven.history;
+
+import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
+
+import io.ruthven.storage.file.IoPacer;
+import io.ruthven.storage.sealed.SealedFileInfo;
+import io.ruthven.storage.sealed.SealedFileWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Appends blocks to the cache on the owner's thread and writes them to segment files on the writer's thread. */
+final class RecordLog {
+    static final int BLOCKS_PER_STEP = IoPacer.STEP_BYTES / BLOCK_BYTES;
+
+    private final HistoryEnvironment environment;
+    private final SegmentFiles segments;
+    private final RecentBlocks recentBlocks;
+    private final long maxUnwrittenBlocks;
+    private final BlockBuilder builder = new BlockBuilder();
+    private final int[] batchLengths = new int[BLOCKS_PER_STEP];
+    private int batchBlockCount;
+    private long openBlock;
+
+    /** The end of the last complete record, as block number * BLOCK_BYTES + offset, for cursors. */
+    private final AtomicLong publishedEnd = new AtomicLong();
+
+    private volatile long writtenEndBlock;
+
+    /** Belongs to the writer's thread. */
+    private @Nullable SealedFileWriter fileWriter;
+
+    RecordLog(HistoryEnvironment environment, SegmentFiles segments, RecentBlocks recentBlocks) {
+        this.environment = environment;
+        this.segments = segments;
+        this.recentBlocks = recentBlocks;
+        this.maxUnwrittenBlocks = BLOCKS_PER_STEP + environment.settings().cacheBytes() / BLOCK_BYTES / 2;
+        startBlock(0);
+    }
+
+    /** Continues an empty log after {@code sealed}. */
+    void restoreSegments(List<Segment> sealed, long checkpointPosition) {
+        long firstBlock = sealed.isEmpty() ? 0 : sealed.get(sealed.size() - 1).endBlock();
+        segments.addSegments(sealed, checkpointPosition, firstBlock);
+        segments.markDurable(checkpointPosition);
+        recentBlocks.startAt(firstBlock);
+        writtenEndBlock = firstBlock;
+        startBlock(firstBlock);
+    }
+
+    /** Returns the builder of a block with capacity for a record of {@code recordBytes}. */
+    BlockBuilder beginRecord(int recordBytes) {
+        if (!builder.hasCapacity(recordBytes)) {
+            endBlock();
+        }
+        return builder;
+    }
+
+    /** Makes the records in the builder visible to cursors and returns the number of their block. */
+    long publishRecords() {
+        publishedEnd.setRelease(openBlock * BLOCK_BYTES + builder.getLength());
+        return openBlock;
+    }
+
+    /** Ends the open segment. {@code onDurable} runs on the writer's thread. */
+    void sealSegment(long position, Consumer<SealedFileInfo> onDurable) {
+        if (builder.getLength() > 0) {
+            endBlock();
+        }
+        submitBatch(openBlock);
+        Segment open = segments.getOpenSegment();
+        Segment sealed = new Segment(open.startPosition(), position, open.firstBlock(), openBlock);
+        segments.addSegments(List.of(sealed), position, openBlock);
+        environment.writeExecutor().execute(() -> {
+            SealedFileInfo info = getFileWriter(sealed).seal(sealed.getFileName());
+            fileWriter = null;
+            segments.markDurable(position);
+            onDurable.accept(info);
+        });
+    }
+
+    boolean isBacklogged() {
+        return getEndBlock() - writtenEndBlock > maxUnwrittenBlocks;
+    }
+
+    /** Returns the number after that of the last block with a record. Thread-safe. */
+    long getEndBlock() {
+        return (publishedEnd.getAcquire() + BLOCK_BYTES - 1) / BLOCK_BYTES;
+    }
+
+    /**
+     * Copies 1 to {@code maxBlockCount} blocks of one segment from the cache or, paced, from disk. Returns their
+     * number, or 0 if the segment is no longer retained. Thread-safe.
+     */
+    int readBlocks(long firstBlock, int maxBlockCount, byte[] target) {
+        long publishedBytes = publishedEnd.getAcquire() - firstBlock * BLOCK_BYTES;
+        int copiedCount = recentBlocks.copyBlocks(firstBlock, maxBlockCount, target);
+        if (copiedCount > 0) {
+            if (publishedBytes < (long) copiedCount * BLOCK_BYTES) {
+                // The owner may have been in the middle of the next record.
+                target[(int) publishedBytes] = 0;
+            }
+            return copiedCount;
+        }
+        int blockCount = (int) Math.min(maxBlockCount, writtenEndBlock - firstBlock);
+        boolean[] retained = {false};
+        environment.pacer().runStep(() -> retained[0] = segments.readBlocks(firstBlock, blockCount, target));
+        return retained[0] ? blockCount : 0;
+    }
+
+    /** Runs on the writer's thread. */
+    void closeFile() {
+        if (fileWriter != null) {
+            fileWriter.close();
+        }
+    }
+
+    private void startBlock(long block) {
+        openBlock = block;
+        builder.startBlock(recentBlocks.getBuffer(block), recentBlocks.getOffset(block));
+        publishRecords();
+    }
+
+    private void endBlock() {
+        batchLengths[batchBlockCount++] = builder.getLength();
+        long nextBlock = openBlock + 1;
+        boolean bufferFull = recentBlocks.getOffset(nextBlock) == 0;
+        if (bufferFull || batchBlockCount == BLOCKS_PER_STEP) {
+            submitBatch(nextBlock);
+        }
+        if (bufferFull) {
+            recentBlocks.addBuffer(writtenEndBlock);
+        }
+        startBlock(nextBlock);
+    }
+
+    private void submitBatch(long endBlock) {
+        if (batchBlockCount == 0) {
+            return;
+        }
+        int[] lengths = Arrays.copyOf(batchLengths, batchBlockCount);
+        byte[] buffer = recentBlocks.getBuffer(endBlock - batchBlockCount);
+        int offset = recentBlocks.getOffset(endBlock - batchBlockCount);
+        Segment segment = segments.getOpenSegment();
+        batchBlockCount = 0;
+        environment.writeExecutor().execute(() -> {
+            SealedFileWriter writer = getFileWriter(segment);
+            for (int i = 0; i < lengths.length; i++) {
+                writer.appendBlock(buffer, offset + i * BLOCK_BYTES, lengths[i]);
+            }
+            writer.flush();
+            writtenEndBlock = endBlock;
+        });
+    }
+
+    private SealedFileWriter getFileWriter(Segment segment) {
+        if (fileWriter == null) {
+            fileWriter = new SealedFileWriter(environment.directory(), segment.getScratchName(), this::runWriteStep);
+        }
+        return fileWriter;
+    }
+
+    /** Omits the pause when the writer falls behind, since a paused state machine delays fills more than a write. */
+    private void runWriteStep(Runnable step) {
+        boolean behind = getEndBlock() - writtenEndBlock > maxUnwrittenBlocks / 4;
+        (behind ? IoPacer.UNPACED : environment.pacer()).runStep(step);
+    }
+}

@@ -1,0 +1,178 @@
+package io.ruthven.history.index;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The owner's view of the index: an active memtable, frozen memtables that await their merge, and the packed table. */
+public final class FingerprintIndex {
+    private static final int MAX_FROZEN_MEMTABLES = 4;
+
+    private final int memtableSlotCount;
+    private final int chunkBytes;
+    private final Executor owner;
+    private final Executor worker;
+    private final Consumer<Memtable> onFrozen;
+    private Merger merger;
+    private Memtable active;
+    private Memtable[] frozen = {};
+    private @Nullable Memtable spare;
+    private PackedTable table = PackedTable.EMPTY;
+    private boolean merging;
+    private volatile boolean mergeUrgent;
+    private int firstOpenDate = Integer.MIN_VALUE;
+    private int mergedFirstOpenDate = Integer.MIN_VALUE;
+
+    /** Java has no prefetch instruction; this store keeps the compiler from removing the loads that stand in for it. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
+    /**
+     * Creates an empty index.
+     *
+     * @param worker one thread
+     * @param onFrozen runs on the owner; the memtable is intact for the tasks that it submits to {@code worker}
+     */
+    public FingerprintIndex(
+            int memtableSlotCount, int chunkBytes, Executor owner, Executor worker, Consumer<Memtable> onFrozen) {
+        this.memtableSlotCount = memtableSlotCount;
+        this.chunkBytes = chunkBytes;
+        this.owner = owner;
+        this.worker = worker;
+        this.onFrozen = onFrozen;
+        this.merger = new Merger(chunkBytes);
+        this.active = new Memtable(memtableSlotCount);
+        this.spare = new Memtable(memtableSlotCount);
+    }
+
+    /** Fills an empty index, on the calling thread, from files in block order. A failure leaves it empty. */
+    public void loadFiles(List<IndexFileReader> files) {
+        List<Run> runs = new ArrayList<>();
+        files.forEach(file -> runs.addAll(file.readRuns(firstOpenDate)));
+        merger = new Merger(chunkBytes);
+        merger.beginMerge(runs, firstOpenDate);
+        PackedTable loaded = PackedTable.EMPTY;
+        while (!merger.isDone()) {
+            loaded = merger.runStep();
+        }
+        merger.endMerge();
+        table = loaded;
+        mergedFirstOpenDate = firstOpenDate;
+    }
+
+    public void prefetch(long[] hashes, int count) {
+        long sum = active.prefetch(hashes, count) + table.prefetch(hashes, count);
+        for (Memtable memtable : frozen) {
+            sum += memtable.prefetch(hashes, count);
+        }
+        prefetchSink = sum;
+    }
+
+    /** Replaces the contents of {@code candidates} with the blocks that may hold a key with this hash. */
+    public void findCandidates(long hash, Candidates candidates) {
+        candidates.clear();
+        active.findCandidates(hash, candidates);
+        for (Memtable memtable : frozen) {
+            memtable.findCandidates(hash, candidates);
+        }
+        table.findCandidates(hash, candidates);
+    }
+
+    public void insert(long hash, long block, int tradeDate) {
+        if (!active.hasCapacity(block)) {
+            freezeMemtable();
+        }
+        active.insert(hash, block, tradeDate);
+        if (active.getEntryCount() == memtableSlotCount / 4 && spare == null) {
+            // Half of the capacity is used and the merge has not returned a memtable yet.
+            mergeUrgent = true;
+            worker.execute(() -> offerSpare(new Memtable(memtableSlotCount)));
+        }
+    }
+
+    /** Hands the active memtable to the worker, unless it is empty. */
+    public void freezeMemtable() {
+        if (active.getEntryCount() == 0) {
+            return;
+        }
+        onFrozen.accept(active);
+        frozen = Arrays.copyOf(frozen, frozen.length + 1);
+        frozen[frozen.length - 1] = active;
+        active = spare != null ? spare : new Memtable(memtableSlotCount);
+        spare = null;
+        startMergeIfNeeded();
+    }
+
+    public void closeDatesBefore(int tradeDate) {
+        firstOpenDate = Math.max(firstOpenDate, tradeDate);
+        startMergeIfNeeded();
+    }
+
+    public int getFirstOpenDate() {
+        return firstOpenDate;
+    }
+
+    public boolean isBacklogged() {
+        return frozen.length > MAX_FROZEN_MEMTABLES;
+    }
+
+    /** Returns true while entries arrive about as fast as the worker merges them. Thread-safe. */
+    public boolean isMergeUrgent() {
+        return mergeUrgent;
+    }
+
+    public long getMemoryBytes() {
+        int memtableCount = 1 + frozen.length + (spare == null ? 0 : 1);
+        return table.getMemoryBytes() + (long) memtableCount * memtableSlotCount * Long.BYTES;
+    }
+
+    private void startMergeIfNeeded() {
+        boolean datesClosed = mergedFirstOpenDate != firstOpenDate && !table.isEmpty();
+        if (merging || (frozen.length == 0 && !datesClosed)) {
+            return;
+        }
+        merging = true;
+        int closureDate = firstOpenDate;
+        mergedFirstOpenDate = closureDate;
+        List<Memtable> inputs = List.of(frozen);
+        worker.execute(() -> {
+            merger.beginMerge(inputs.stream().map(Run::fromMemtable).toList(), closureDate);
+            runMergeStep(inputs);
+        });
+    }
+
+    /** Runs on the worker. The round trip through the owner proves that no probe still reads a replaced chunk. */
+    private void runMergeStep(List<Memtable> inputs) {
+        PackedTable updated = merger.runStep();
+        boolean done = merger.isDone();
+        owner.execute(() -> {
+            table = updated;
+            if (done) {
+                finishMerge(inputs);
+            } else {
+                worker.execute(() -> runMergeStep(inputs));
+            }
+        });
+    }
+
+    private void finishMerge(List<Memtable> inputs) {
+        frozen = Arrays.copyOfRange(frozen, inputs.size(), frozen.length);
+        merging = false;
+        mergeUrgent = frozen.length > 0;
+        worker.execute(() -> {
+            merger.endMerge();
+            if (!inputs.isEmpty()) {
+                inputs.get(0).clear();
+                offerSpare(inputs.get(0));
+            }
+        });
+        startMergeIfNeeded();
+    }
+
+    private void offerSpare(Memtable memtable) {
+        owner.execute(() -> spare = memtable);
+    }
+}

@@ -1,0 +1,94 @@
+package io.ruthven.history;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.history.HistoryCursor;
+import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.HistorySegment;
+import io.ruthven.storage.file.IoPacer;
+import io.ruthven.storage.file.MemoryDirectory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A history on an in-memory directory, and operations on any history with text as keys and values. */
+final class HistoryFixture {
+    final MemoryDirectory directory;
+    final SeededScheduler scheduler;
+    final List<HistorySegment> segments = new ArrayList<>();
+    final List<String> corruptFileNames = new ArrayList<>();
+    DiskFillHistory history;
+    private final HistoryEnvironment environment;
+    private long sealedPosition;
+
+    HistoryFixture(long seed, HistorySettings settings) {
+        directory = new MemoryDirectory(seed);
+        scheduler = new SeededScheduler(seed);
+        environment = new HistoryEnvironment(
+                directory,
+                settings,
+                IoPacer.UNPACED,
+                scheduler.createExecutor(),
+                scheduler.createExecutor(),
+                scheduler.createExecutor(),
+                scheduler.createExecutor(),
+                corruptFileNames::add);
+        open(0);
+    }
+
+    CompletableFuture<Void> seal(long position) {
+        segments.add(new HistorySegment(sealedPosition, position));
+        sealedPosition = position;
+        return history.seal(position);
+    }
+
+    void restart(int firstOpenDate) {
+        scheduler.runUntilIdle();
+        history.close();
+        scheduler.runUntilIdle();
+        directory.losePower();
+        open(firstOpenDate);
+    }
+
+    static void append(FillHistory history, long position, int tradeDate, String key, String value) {
+        byte[] bytes = ("." + key + "." + value).getBytes(US_ASCII);
+        long hash = history.hashKey(bytes, 1, key.length());
+        history.append(position, tradeDate, hash, bytes, 1, key.length(), bytes, key.length() + 2, value.length());
+    }
+
+    static Optional<String> find(FillHistory history, String key) {
+        byte[] bytes = key.getBytes(US_ASCII);
+        return Optional.ofNullable(history.find(history.hashKey(bytes, 0, bytes.length), bytes, 0, bytes.length))
+                .map(HistoryFixture::formatRecord);
+    }
+
+    static CompletableFuture<Optional<String>> findAsync(FillHistory history, String key) {
+        byte[] bytes = key.getBytes(US_ASCII);
+        return history.findAsync(history.hashKey(bytes, 0, bytes.length), bytes, 0, bytes.length)
+                .thenApply(record -> record.map(HistoryFixture::formatRecord));
+    }
+
+    static List<String> readRange(FillHistory history, long firstPosition, long lastPosition) {
+        List<String> records = new ArrayList<>();
+        HistoryCursor cursor = history.openCursor(firstPosition, lastPosition);
+        for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+            records.add(formatRecord(record));
+        }
+        return records;
+    }
+
+    static String formatRecord(HistoryRecord record) {
+        return record.getPosition() + " " + record.getTradeDate() + " "
+                + new String(record.getBuffer(), record.getKeyOffset(), record.getKeyLength(), US_ASCII) + "="
+                + new String(record.getBuffer(), record.getValueOffset(), record.getValueLength(), US_ASCII);
+    }
+
+    private void open(int firstOpenDate) {
+        history = DiskFillHistory.create(environment);
+        history.setHashSeed(42);
+        history.closeDatesBefore(firstOpenDate);
+        history.load(segments, sealedPosition);
+    }
+}
