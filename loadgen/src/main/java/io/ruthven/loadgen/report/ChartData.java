@@ -1,0 +1,21 @@
+package io.ruthven.loadgen.report;
+
+import io.ruthven.loadgen.measure.Interval;
+import io.ruthven.loadgen.measure.Timeline;
+import java.util.List;
+
+/** The time series of a run, with its cuts and other events. */
+public record ChartData(Interval span, List<Timeline.Point> points, List<Interval> cuts, List<Event> events) {
+    /** A labelled instant, such as a fault. */
+    public record Event(long timeNs, String label) {}
+
+    /** Returns one row per point. */
+    public List<Figures> toRows() {
+        return points.stream()
+                .map(point -> new Figures()
+                        .put("second", (point.startNs() - span.startNs()) / 1e9)
+                        .put("fills_per_second", point.responsesPerSecond())
+                        .putAll(Figures.ofLatency(point.latency())))
+                .toList();
+    }
+}

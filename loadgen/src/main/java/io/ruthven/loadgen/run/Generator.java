@@ -1,0 +1,131 @@
+package io.ruthven.loadgen.run;
+
+import io.ruthven.loadgen.measure.Timeline;
+import io.ruthven.loadgen.traffic.AckRing;
+import io.ruthven.loadgen.traffic.Gateway;
+import io.ruthven.loadgen.traffic.GatewayGroup;
+import io.ruthven.loadgen.verify.Verifier;
+import io.ruthven.loadgen.workload.Book;
+import io.ruthven.loadgen.workload.FillSource;
+import io.ruthven.loadgen.workload.IdFormat;
+import io.ruthven.loadgen.workload.KeyPattern;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+
+/** The threads that send and check fills: event loops for the gateways, and the verifier. */
+public final class Generator implements AutoCloseable {
+    private static final long TICK_NS = 1_000_000;
+
+    /** The slots of one group's rings. They absorb acknowledgements while the verifier compares a cut. */
+    private static final int RING_SLOTS_PER_GROUP = 1 << 22;
+
+    private static final int MAX_RING_CAPACITY = 1 << 19;
+
+    private final Target target;
+    private final JobSettings settings;
+    private final Book book;
+    private final Supervisor supervisor;
+    private final Verifier verifier;
+    private final Platform platform;
+    private final List<EventLoop> loops = new ArrayList<>();
+    private int lastSourceId;
+    private int gatewayCount;
+
+    public Generator(Target target, JobSettings settings) {
+        this.target = target;
+        this.settings = settings;
+        book = new Book(settings.seed(), settings.bookSize(), settings.partitionIndex());
+        supervisor = new Supervisor(settings.timeout());
+        verifier = new Verifier(book);
+        platform = target.openPlatform(supervisor::reportFailure);
+        lastSourceId = settings.partitionIndex() * JobSettings.SOURCES_PER_PARTITION;
+        for (int index = 0; index < Math.max(1, settings.pollingLoopCount()); index++) {
+            loops.add(startEventLoop("gateways-" + index));
+        }
+        supervisor.startTask("verifier", this::runVerifier);
+    }
+
+    private void runVerifier() {
+        while (true) {
+            supervisor.sleepUntil(verifier.poll() ? System.nanoTime() : System.nanoTime() + TICK_NS);
+        }
+    }
+
+    /** Starts a loop that polls its agents at least once a millisecond. */
+    public EventLoop startEventLoop(String name) {
+        EventLoop loop = platform.startEventLoop(name, 0);
+        loop.execute(() -> scheduleTick(loop));
+        return loop;
+    }
+
+    private static void scheduleTick(EventLoop loop) {
+        loop.schedule(TICK_NS, () -> scheduleTick(loop));
+    }
+
+    /** Connects {@code count} gateways, each with a new source. */
+    public GatewayGroup addGateways(int count, KeyPattern keyPattern, IdFormat idFormat) {
+        return addGateways(Stream.generate(() -> new FillSource(book, ++lastSourceId, keyPattern, idFormat))
+                .limit(count)
+                .toList());
+    }
+
+    /** Connects one gateway per source. A source that already has a gateway is replayed from its first fill. */
+    public GatewayGroup addGateways(List<FillSource> sources) {
+        Gateway.Settings gatewaySettings = new Gateway.Settings(
+                settings.seed(),
+                settings.pollingLoopCount() > 0,
+                settings.sendInterval().toNanos());
+        int ringCapacity = Math.min(MAX_RING_CAPACITY, Integer.highestOneBit(RING_SLOTS_PER_GROUP / sources.size()));
+        Timeline timeline = new Timeline();
+        List<Gateway> gateways = new CopyOnWriteArrayList<>();
+        for (FillSource source : sources) {
+            AckRing ring = new AckRing(ringCapacity);
+            verifier.addGateway(source, ring, timeline);
+            EventLoop loop = loops.get(gatewayCount++ % loops.size());
+            loop.execute(() -> gateways.add(new Gateway(
+                    loop, gatewaySettings, source, ring, listener -> target.openSession(platform, loop, listener))));
+        }
+        supervisor.waitUntil("gateways to connect", () -> gateways.size() == sources.size(), gateways::size);
+        return new GatewayGroup(List.copyOf(gateways), timeline);
+    }
+
+    /** Waits until the schedule of {@code group} has ended and all its acknowledgements are checked. */
+    public void drainGateways(GatewayGroup group) {
+        supervisor.waitUntil("acknowledgements", group::isDrained, group::getAcknowledgedCount);
+    }
+
+    /** Waits until every cut and read received so far is checked. */
+    public void drainObservations() {
+        supervisor.waitUntil(
+                "the verification of cuts and reads",
+                () -> verifier.getUncheckedObservationCount() == 0,
+                verifier::getUncheckedObservationCount);
+    }
+
+    public Book getBook() {
+        return book;
+    }
+
+    public Supervisor getSupervisor() {
+        return supervisor;
+    }
+
+    public Verifier getVerifier() {
+        return verifier;
+    }
+
+    public Platform getPlatform() {
+        return platform;
+    }
+
+    @Override
+    public void close() {
+        supervisor.reportFailure(new CancellationException("the generator is closed"));
+        platform.close();
+    }
+}

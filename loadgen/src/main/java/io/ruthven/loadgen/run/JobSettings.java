@@ -1,0 +1,54 @@
+package io.ruthven.loadgen.run;
+
+import io.ruthven.loadgen.workload.Book;
+import io.ruthven.loadgen.workload.IdFormat;
+import java.time.Duration;
+
+/**
+ * The parameters of the main job in one generator process.
+ *
+ * @param partitionIndex selects disjoint accounts and sources when several processes drive one cluster
+ * @param cutInterval zero for the control run, which takes no cut while it measures
+ * @param sendInterval the minimum time between two batches of one gateway
+ * @param pollingLoopCount the number of polling event loops for the gateways; zero selects one blocking loop
+ * @param timeout the longest wait without progress
+ */
+public record JobSettings(
+        long seed,
+        Book.Size bookSize,
+        int partitionIndex,
+        int gatewayCount,
+        long fillsPerSecond,
+        IdFormat idFormat,
+        Duration warmUp,
+        Duration duration,
+        Duration cutInterval,
+        Duration sendInterval,
+        int pollingLoopCount,
+        Duration timeout) {
+    public static final int MAX_PARTITION_COUNT = 32;
+
+    static final int SOURCES_PER_PARTITION = 2000;
+
+    private static final int MAX_GATEWAY_COUNT = 1000;
+
+    public JobSettings {
+        checkRange("gateways", gatewayCount, 1, MAX_GATEWAY_COUNT);
+        checkRange("partition", partitionIndex + 1L, 1, MAX_PARTITION_COUNT);
+        checkRange("rate", fillsPerSecond, 1, 100_000_000);
+        checkRange(
+                "duration in ms", duration.toMillis(), 100, Duration.ofDays(1).toMillis());
+        checkRange("polling loops", pollingLoopCount, 0, 64);
+    }
+
+    /** Returns a number of polling loops that sustains {@code fillsPerSecond} and leaves most cores to the replicas. */
+    public static int choosePollingLoopCount(long fillsPerSecond) {
+        return Math.min(fillsPerSecond > 1_000_000 ? 5 : 3, Runtime.getRuntime().availableProcessors() / 6);
+    }
+
+    private static void checkRange(String name, long value, long min, long max) {
+        if (value < min || value > max) {
+            throw new IllegalArgumentException("%s is %d; expected %d to %d".formatted(name, value, min, max));
+        }
+    }
+}

@@ -1,0 +1,241 @@
+package io.ruthven.loadgen.run;
+
+import io.ruthven.loadgen.measure.CpuMeter;
+import io.ruthven.loadgen.measure.Interval;
+import io.ruthven.loadgen.measure.Timeline;
+import io.ruthven.loadgen.report.ChartData;
+import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.traffic.GatewayGroup;
+import io.ruthven.loadgen.workload.KeyPattern;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * The steps of the main job, from which every scenario is composed: {@link #loadBook}, {@link #warmUp}, one or more
+ * calls of {@link #measurePeriod}, and {@link #finishRun}. The gateways send without a pause from warm-up to finish.
+ */
+public final class MainJob implements AutoCloseable {
+    /** The closed-loop window of a gateway that sends at full speed. */
+    public static final int FULL_SPEED_IN_FLIGHT = 8192;
+
+    private static final Duration WARM_UP_CUT_INTERVAL = Duration.ofMillis(500);
+    private static final Duration CUT_LATENCY_WINDOW = Duration.ofSeconds(1);
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+
+    private final Target target;
+    private final JobSettings settings;
+    private final Consumer<String> progress;
+    private final Generator generator;
+    private final Supervisor supervisor;
+    private final RiskClient riskClient;
+    private final GatewayGroup gateways;
+    private final List<Period> periods = new ArrayList<>();
+    private final List<ChartData.Event> events = new CopyOnWriteArrayList<>();
+
+    /** {@code progress} receives one line of text at a time, from any thread. */
+    public MainJob(Target target, JobSettings settings, Consumer<String> progress) {
+        this.target = target;
+        this.settings = settings;
+        this.progress = progress;
+        generator = new Generator(target, settings);
+        supervisor = generator.getSupervisor();
+        riskClient = new RiskClient(target, generator.getVerifier());
+        gateways = generator.addGateways(settings.gatewayCount(), KeyPattern.ZIPF, settings.idFormat());
+        supervisor.startTask("progress", this::reportProgressPeriodically);
+    }
+
+    private void reportProgressPeriodically() {
+        while (true) {
+            supervisor.sleepUntil(System.nanoTime() + PROGRESS_INTERVAL.toNanos());
+            long ackCount = generator.getVerifier().getCheckedAckCount();
+            reportProgress("  %,d acknowledgements checked, %d cuts"
+                    .formatted(ackCount, riskClient.getSamples().size()));
+        }
+    }
+
+    /** Loads reference data, marks and opening balances. */
+    public void loadBook() {
+        int rowCount = settings.bookSize().rowCount();
+        reportProgress("Loading %,d accounts, %,d instruments and %,d rows"
+                .formatted(
+                        settings.bookSize().accountCount(), settings.bookSize().instrumentCount(), rowCount));
+        target.loadReferenceData(generator.getBook());
+        GatewayGroup loader = generator.addGateways(1, KeyPattern.OPENING_BALANCES, settings.idFormat());
+        loader.startClosedLoop(rowCount, 4 * FULL_SPEED_IN_FLIGHT);
+        generator.drainGateways(loader);
+    }
+
+    /** Starts the gateways, and runs a checkpoint and frequent cuts so that their code is compiled. */
+    public void warmUp() {
+        reportProgress(
+                "Warming up: %d gateways, %,d fills/s".formatted(settings.gatewayCount(), settings.fillsPerSecond()));
+        Interval interval = Interval.of(System.nanoTime(), settings.warmUp());
+        gateways.startOpenLoop(settings.fillsPerSecond());
+        target.requestCheckpoint();
+        long cutsEndNs = interval.interpolateNs(0.8);
+        takeCuts(interval.startNs(), WARM_UP_CUT_INTERVAL, () -> System.nanoTime() >= cutsEndNs);
+        supervisor.sleepUntil(interval.endNs());
+    }
+
+    public Period measurePeriod(String name) {
+        return measurePeriod(name, planned -> supervisor.sleepUntil(planned.endNs()));
+    }
+
+    /**
+     * Takes periodic cuts and one checkpoint while {@code action} runs. The action receives the interval of the
+     * configured duration, but the period ends whenever the action returns.
+     */
+    public Period measurePeriod(String name, Consumer<Interval> action) {
+        reportProgress("Measuring " + name);
+        Target.Leader leaderBefore = target.getLeader();
+        Interval planned = Interval.of(Timeline.getNextBucketNs(), settings.duration());
+        AtomicBoolean hasEnded = new AtomicBoolean();
+        List<Thread> tasks = List.of(startCuts(planned, hasEnded::get), startCheckpoint(planned, hasEnded::get));
+        supervisor.sleepUntil(planned.startNs());
+        CpuMeter replicaMeter = new CpuMeter(target.getReplicaProcesses().values());
+        CpuMeter generatorMeter = new CpuMeter(List.of(ProcessHandle.current()));
+
+        action.accept(planned);
+
+        long endNs = Math.max(planned.startNs() + Timeline.BUCKET_NS, Timeline.getNextBucketNs() - Timeline.BUCKET_NS);
+        hasEnded.set(true);
+        double replicaCores = replicaMeter.getMaxCores();
+        double generatorCores = generatorMeter.getMaxCores();
+        tasks.forEach(supervisor::joinTask);
+        Target.Leader leaderAfter = target.getLeader();
+        Period period = new Period(
+                new Interval(planned.startNs(), endNs),
+                replicaCores,
+                generatorCores,
+                leaderAfter.term() - leaderBefore.term(),
+                leaderAfter.checkpointPosition() > leaderBefore.checkpointPosition());
+        periods.add(period);
+        return period;
+    }
+
+    private Thread startCuts(Interval planned, BooleanSupplier hasEnded) {
+        // A request at a bucket boundary makes the latency window after it a whole number of buckets.
+        long offsetNs = Math.min(settings.cutInterval().toNanos(), planned.getDurationNs()) / 3;
+        long firstNs = planned.startNs() + offsetNs - offsetNs % Timeline.BUCKET_NS;
+        BooleanSupplier isCancelled = () -> settings.cutInterval().isZero() || hasEnded.getAsBoolean();
+        return supervisor.startTask("risk-client", () -> takeCuts(firstNs, settings.cutInterval(), isCancelled));
+    }
+
+    private void takeCuts(long firstNs, Duration interval, BooleanSupplier isCancelled) {
+        for (long dueNs = firstNs; supervisor.sleepUntil(dueNs, isCancelled); dueNs += interval.toNanos()) {
+            riskClient.takeCut();
+        }
+    }
+
+    private Thread startCheckpoint(Interval planned, BooleanSupplier hasEnded) {
+        return supervisor.startTask("checkpoint", () -> {
+            if (supervisor.sleepUntil(planned.interpolateNs(0.25), hasEnded)) {
+                markEvent("checkpoint");
+                target.requestCheckpoint();
+            }
+        });
+    }
+
+    /** Ends the gateways' schedule and waits until every fill scheduled so far is acknowledged and checked. */
+    public void stopGateways() {
+        gateways.endSchedule();
+        generator.drainGateways(gateways);
+    }
+
+    /** Stops the gateways, verifies a final cut and returns the figures of the run, with the latencies of {@code period}. */
+    public Figures finishRun(Period period) {
+        stopGateways();
+        RiskClient.Sample finalCut = riskClient.takeCut();
+        generator.drainObservations();
+        Figures figures = new Figures().put("verified", true).putAll(describePeriod(period));
+        if (riskClient.getSamples(period.interval()).isEmpty()) {
+            figures.put("cut_ms", Figures.ofDurations(List.of(finalCut.interval())));
+        }
+        return figures.put("cut_rows", finalCut.rowCount())
+                .put("cut_bytes_per_row", (double) finalCut.byteCount() / finalCut.rowCount())
+                .put("profit", riskClient.getLastProfit())
+                .put("acks_verified", generator.getVerifier().getCheckedAckCount())
+                .put("cuts_verified", riskClient.getSamples().size())
+                .put("seed", settings.seed());
+    }
+
+    /** Returns the figures of {@code period}. The gateways must be stopped. */
+    public Figures describePeriod(Period period) {
+        Interval interval = period.interval();
+        Timeline timeline = gateways.timeline();
+        List<Interval> cuts = getCutIntervals(interval);
+        List<Interval> cutWindows = cuts.stream()
+                .map(cut -> Interval.of(
+                        cut.startNs() - Math.floorMod(cut.startNs(), Timeline.BUCKET_NS), CUT_LATENCY_WINDOW))
+                .toList();
+        return new Figures()
+                .put("fills_per_second", timeline.getResponsesPerSecond(interval))
+                .put("replica_cores", period.replicaCores())
+                .put("ack_ms", Figures.ofLatency(timeline.getLatency(interval)))
+                .put("cut_ack_ms", Figures.ofLatency(timeline.getLatency(cutWindows)))
+                .put("cut_ms", Figures.ofDurations(cuts))
+                .put("longest_ack_gap_ms", timeline.getLongestGapMs(interval))
+                .put("elections", period.electionCount())
+                .put("checkpoint_completed", period.hasCheckpoint())
+                .put("generator_cores", period.generatorCores())
+                .put("measured_seconds", interval.getSeconds());
+    }
+
+    private List<Interval> getCutIntervals(Interval interval) {
+        return riskClient.getSamples(interval).stream()
+                .map(RiskClient.Sample::interval)
+                .toList();
+    }
+
+    /** Returns the time series from the first measured period to the last. The gateways must be stopped. */
+    public ChartData getChartData() {
+        Interval span = new Interval(
+                periods.get(0).interval().startNs(),
+                periods.get(periods.size() - 1).interval().endNs());
+        return new ChartData(span, gateways.timeline().getPoints(span), getCutIntervals(span), List.copyOf(events));
+    }
+
+    /** Labels the present time in the chart and in the progress output. */
+    public void markEvent(String label) {
+        events.add(new ChartData.Event(System.nanoTime(), label));
+        reportProgress("  " + label);
+    }
+
+    public void reportProgress(String line) {
+        progress.accept(line);
+    }
+
+    public Target getTarget() {
+        return target;
+    }
+
+    public JobSettings getSettings() {
+        return settings;
+    }
+
+    public Generator getGenerator() {
+        return generator;
+    }
+
+    public Supervisor getSupervisor() {
+        return supervisor;
+    }
+
+    public RiskClient getRiskClient() {
+        return riskClient;
+    }
+
+    public GatewayGroup getGateways() {
+        return gateways;
+    }
+
+    @Override
+    public void close() {
+        generator.close();
+    }
+}

@@ -1,0 +1,12 @@
+package io.ruthven.loadgen.run;
+
+import io.ruthven.loadgen.measure.Interval;
+
+/**
+ * One measured part of a run.
+ *
+ * @param replicaCores the highest CPU use of any local replica that ran throughout, or 0 if there is none
+ * @param electionCount the increase of the leader's term
+ */
+public record Period(
+        Interval interval, double replicaCores, double generatorCores, long electionCount, boolean hasCheckpoint) {}

@@ -1,0 +1,53 @@
+package io.ruthven.loadgen.run;
+
+import io.ruthven.loadgen.measure.Interval;
+import io.ruthven.loadgen.verify.Observation;
+import io.ruthven.loadgen.verify.Verifier;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Requests and times cuts, and passes each to the verifier. Thread-safe. */
+public final class RiskClient {
+    /** A cut, and the interval from its request to its verified delivery. */
+    public record Sample(Interval interval, long position, long rowCount, long byteCount, String checksum) {}
+
+    private final Target target;
+    private final Verifier verifier;
+    private final List<Sample> samples = new CopyOnWriteArrayList<>();
+    private volatile BigDecimal lastProfit = BigDecimal.ZERO;
+
+    RiskClient(Target target, Verifier verifier) {
+        this.target = target;
+        this.verifier = verifier;
+    }
+
+    public Sample takeCut() {
+        try (Verifier.Hold ignored = verifier.acquireHold()) {
+            long startNs = System.nanoTime();
+            Target.Cut cut = target.takeCut();
+            Sample sample = new Sample(
+                    Interval.since(startNs), cut.position(), cut.rowCount(), cut.byteCount(), cut.checksum());
+            samples.add(sample);
+            verifier.addObservation(new Observation(
+                    "cut", cut.position(), model -> lastProfit = cut.check().apply(model)));
+            return sample;
+        }
+    }
+
+    public List<Sample> getSamples() {
+        return List.copyOf(samples);
+    }
+
+    /** Returns the cuts requested in {@code interval}. */
+    public List<Sample> getSamples(Interval interval) {
+        return samples.stream()
+                .filter(sample -> interval.contains(sample.interval().startNs()))
+                .toList();
+    }
+
+    /** Returns the firm's profit in the last verified cut. */
+    BigDecimal getLastProfit() {
+        return lastProfit;
+    }
+}

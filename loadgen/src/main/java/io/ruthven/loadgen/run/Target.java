@@ -1,0 +1,47 @@
+package io.ruthven.loadgen.run;
+
+import io.ruthven.loadgen.traffic.FillSession;
+import io.ruthven.loadgen.verify.ReferenceModel;
+import io.ruthven.loadgen.workload.Book;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
+import java.math.BigDecimal;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A system under test: Ruthven, or a peer that it is compared with. Methods block and are thread-safe. */
+public interface Target {
+    /**
+     * A cut whose delivery is complete.
+     *
+     * @param check compares every row with the model at {@code position} and returns the profit at the frozen marks
+     */
+    record Cut(
+            long position,
+            long rowCount,
+            long byteCount,
+            String checksum,
+            Function<ReferenceModel, BigDecimal> check) {}
+
+    /** The leader's view of the cluster. */
+    record Leader(int replicaId, long term, long checkpointPosition) {}
+
+    /** Returns a new platform for the gateways' event loops. */
+    Platform openPlatform(Consumer<Throwable> fatalErrorHandler);
+
+    /** Connects one gateway. Called on {@code loop}. */
+    FillSession openSession(Platform platform, EventLoop loop, FillSession.Listener listener);
+
+    void loadReferenceData(Book book);
+
+    Cut takeCut();
+
+    /** Starts a checkpoint without waiting for its completion. */
+    void requestCheckpoint();
+
+    Leader getLeader();
+
+    /** Returns the replicas that run on this machine, by replica ID. */
+    Map<Integer, ProcessHandle> getReplicaProcesses();
+}

@@ -1,0 +1,149 @@
+package io.ruthven.loadgen.traffic;
+
+import io.ruthven.loadgen.workload.FillCursor;
+import io.ruthven.loadgen.workload.FillSource;
+import io.ruthven.runtime.Agent;
+import io.ruthven.runtime.EventLoop;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the fills of one source through one session. One other thread controls it through the package methods. */
+public final class Gateway implements Agent, FillSession.Listener {
+    /** Bounds one poll, so that a gateway with a backlog does not delay the others on its loop. */
+    private static final int MAX_FILLS_PER_POLL = 512;
+
+    /**
+     * The options shared by all gateways.
+     *
+     * @param isPolling whether a sending gateway keeps its loop from blocking; otherwise a timer must wake the loop
+     * @param sendIntervalNs the minimum time between two batches; the wait counts as latency
+     */
+    public record Settings(long seed, boolean isPolling, long sendIntervalNs) {}
+
+    private final EventLoop loop;
+    private final Settings settings;
+    private final FillCursor cursor;
+    private final AckRing ring;
+    private final SplittableRandom random;
+    private final FillSession session;
+
+    private volatile boolean isSending;
+    private boolean isStarted;
+    private @Nullable PoissonSchedule schedule;
+    private long scheduleEndNs;
+    private long endSequence;
+    private int maxInFlightCount;
+    private long nextSequence;
+    private long nextBatchNs = System.nanoTime();
+
+    /** Must be called on {@code loop}. The gateway is polled before any agent that {@code sessionFactory} adds. */
+    public Gateway(
+            EventLoop loop,
+            Settings settings,
+            FillSource source,
+            AckRing ring,
+            Function<FillSession.Listener, FillSession> sessionFactory) {
+        this.loop = loop;
+        this.settings = settings;
+        this.ring = ring;
+        cursor = new FillCursor(source);
+        random = new SplittableRandom((settings.seed() << 16) + source.id());
+        loop.addAgent(this);
+        session = sessionFactory.apply(this);
+    }
+
+    public FillSource getSource() {
+        return cursor.getSource();
+    }
+
+    public AckRing getRing() {
+        return ring;
+    }
+
+    void startOpenLoop(double fillsPerSecond) {
+        startSending(fillsPerSecond, Long.MAX_VALUE / 2, Integer.MAX_VALUE);
+    }
+
+    void startClosedLoop(long fillCount, int maxInFlightCount) {
+        startSending(0, fillCount, maxInFlightCount);
+    }
+
+    private void startSending(double fillsPerSecond, long fillCount, int inFlightLimit) {
+        isSending = true;
+        loop.execute(() -> {
+            schedule = fillsPerSecond > 0 ? new PoissonSchedule(random, System.nanoTime(), fillsPerSecond) : null;
+            scheduleEndNs = Long.MAX_VALUE;
+            endSequence = nextSequence + fillCount;
+            maxInFlightCount = inFlightLimit;
+            isStarted = true;
+        });
+    }
+
+    /** Sends no fill that is scheduled at or after {@code endNs}. Earlier fills are sent however late they are. */
+    void endScheduleAt(long endNs) {
+        loop.execute(() -> scheduleEndNs = endNs);
+    }
+
+    /** Returns true once the schedule has ended and the verifier has checked every acknowledgement. */
+    boolean isDrained() {
+        return !isSending && ring.getVerifiedCount() == ring.getSubmittedCount();
+    }
+
+    @Override
+    public boolean poll() {
+        if (!isStarted && ring.getAcknowledgedCount() == nextSequence) {
+            return false;
+        }
+        long nowNs = System.nanoTime();
+        ring.publishResults(nowNs);
+        long sentCount = isStarted && nowNs >= nextBatchNs ? sendDueFills(nowNs) : 0;
+        boolean hasBacklog = sentCount == MAX_FILLS_PER_POLL;
+        if (sentCount > 0 && !hasBacklog) {
+            nextBatchNs = nowNs + settings.sendIntervalNs();
+        }
+        return settings.isPolling() || hasBacklog;
+    }
+
+    private long sendDueFills(long nowNs) {
+        long firstSequence = nextSequence;
+        long capacityLimit = Math.min(ring.getSequenceLimit(), ring.getAcknowledgedCount() + maxInFlightCount);
+        long limit = Math.min(capacityLimit, firstSequence + MAX_FILLS_PER_POLL);
+        while (true) {
+            long scheduledNs = schedule == null ? nowNs : schedule.getArrivalNs();
+            if (scheduledNs >= scheduleEndNs || nextSequence == endSequence) {
+                isStarted = false;
+                isSending = false;
+                break;
+            }
+            if (scheduledNs > nowNs || nextSequence >= limit || !sendFill(scheduledNs)) {
+                break;
+            }
+        }
+        return nextSequence - firstSequence;
+    }
+
+    private boolean sendFill(long scheduledNs) {
+        cursor.moveTo(nextSequence);
+        ring.beginSubmission(nextSequence, scheduledNs);
+        if (!session.offerFill(nextSequence, cursor)) {
+            ring.cancelSubmission(nextSequence);
+            return false;
+        }
+        nextSequence++;
+        if (schedule != null) {
+            schedule.advanceArrival();
+        }
+        return true;
+    }
+
+    @Override
+    public void onAcknowledged(long sequence, boolean isDuplicate, long position) {
+        ring.setResult(sequence, isDuplicate, position);
+    }
+
+    @Override
+    public void onFailed(long sequence, String description) {
+        ring.setFailure(sequence, description);
+    }
+}

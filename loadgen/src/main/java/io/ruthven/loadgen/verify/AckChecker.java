@@ -1,0 +1,91 @@
+package io.ruthven.loadgen.verify;
+
+import io.ruthven.loadgen.measure.Timeline;
+import io.ruthven.loadgen.traffic.AckRing;
+import io.ruthven.loadgen.traffic.FillSession;
+import io.ruthven.loadgen.workload.FillCursor;
+import io.ruthven.loadgen.workload.FillSource;
+
+/** Checks and times the acknowledgements of one gateway. */
+final class AckChecker {
+    private static final int MAX_BATCH_SIZE = 4096;
+
+    private final FillCursor cursor;
+    private final AckRing ring;
+    private final Timeline timeline;
+    private final PositionLog positions;
+    private final boolean isReplay;
+    private long previousAckNs = Long.MIN_VALUE;
+    private long fenceSequence;
+
+    /** If {@code isReplay}, another gateway has sent the same fills before and has recorded {@code positions}. */
+    AckChecker(FillSource source, AckRing ring, Timeline timeline, PositionLog positions, boolean isReplay) {
+        this.ring = ring;
+        this.timeline = timeline;
+        this.positions = positions;
+        this.isReplay = isReplay;
+        cursor = new FillCursor(source);
+    }
+
+    /** Checks a batch of new acknowledgements, adds their fills to {@code buffer} and returns their number. */
+    int checkBatch(ReorderBuffer buffer) {
+        String failure = ring.getFailure();
+        if (failure != null) {
+            throw new VerificationException("source " + cursor.getSource().id() + ", " + failure);
+        }
+        long first = ring.getVerifiedCount();
+        int count = (int) Math.min(ring.getAcknowledgedCount() - first, MAX_BATCH_SIZE);
+        for (long sequence = first; sequence < first + count; sequence++) {
+            cursor.moveTo(sequence);
+            if (isReplay || cursor.getOriginalSequence() != sequence) {
+                checkRetry(sequence);
+            } else {
+                checkNewFill(sequence, buffer);
+            }
+            long scheduledNs = ring.getScheduledNs(sequence);
+            long ackNs = ring.getAcknowledgedNs(sequence);
+            timeline.recordResponse(scheduledNs, ackNs, ackNs - Math.max(previousAckNs, scheduledNs));
+            previousAckNs = ackNs;
+        }
+        if (count > 0) {
+            ring.setVerifiedCount(first + count);
+        }
+        return count;
+    }
+
+    /** A new fill may be a duplicate of its own first attempt after a failover, so only its position is decisive. */
+    private void checkNewFill(long sequence, ReorderBuffer buffer) {
+        long position = ring.getPosition(sequence);
+        if (!buffer.addFill(position, cursor.getRow(), cursor.getQuantity(), cursor.getPrice())) {
+            throw createMismatch(sequence, "an unused position above " + buffer.getAppliedPosition());
+        }
+        positions.appendPosition(position);
+    }
+
+    private void checkRetry(long sequence) {
+        long position = ring.getPosition(sequence);
+        long expectedPosition = positions.getPosition(cursor.getOriginalSequence());
+        boolean isPositionValid = position == expectedPosition || position == FillSession.Listener.UNKNOWN_POSITION;
+        if (!ring.isDuplicate(sequence) || !isPositionValid) {
+            throw createMismatch(sequence, "duplicate at position " + expectedPosition);
+        }
+        if (!isReplay) {
+            positions.appendPlaceholder();
+        }
+    }
+
+    private VerificationException createMismatch(long sequence, String expected) {
+        String status = ring.isDuplicate(sequence) ? "duplicate" : "applied";
+        return new VerificationException("source %d, fill %d: expected %s, found %s at position %d"
+                .formatted(cursor.getSource().id(), sequence, expected, status, ring.getPosition(sequence)));
+    }
+
+    void setFence() {
+        fenceSequence = ring.getSubmittedCount();
+    }
+
+    /** Returns true once every fill submitted before {@link #setFence} is checked or its submission was cancelled. */
+    boolean hasPassedFence() {
+        return ring.getVerifiedCount() >= Math.min(fenceSequence, ring.getSubmittedCount());
+    }
+}

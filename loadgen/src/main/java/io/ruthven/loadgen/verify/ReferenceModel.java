@@ -1,0 +1,55 @@
+package io.ruthven.loadgen.verify;
+
+import io.ruthven.loadgen.workload.Book;
+
+/** The expected positions: plain sums in an array indexed by the rows of a {@link Book}. */
+public final class ReferenceModel {
+    private static final int FILL_COUNT = 0;
+    private static final int QUANTITY = 1;
+    private static final int COST = 2;
+    private static final int FIELD_COUNT = 3;
+
+    private final Book book;
+    private final long[] sums;
+
+    public ReferenceModel(Book book) {
+        this.book = book;
+        sums = new long[book.getRowCapacity() * FIELD_COUNT];
+    }
+
+    void applyFill(int row, long quantity, long price) {
+        int offset = row * FIELD_COUNT;
+        sums[offset + FILL_COUNT]++;
+        sums[offset + QUANTITY] += quantity;
+        sums[offset + COST] = Math.addExact(sums[offset + COST], quantity * price);
+    }
+
+    public Book getBook() {
+        return book;
+    }
+
+    public boolean hasRow(int row) {
+        return sums[row * FIELD_COUNT + FILL_COUNT] > 0;
+    }
+
+    public long getQuantity(int row) {
+        return sums[row * FIELD_COUNT + QUANTITY];
+    }
+
+    /** Returns the sum of quantity times price, with {@link Book#PRICE_SCALE} decimals. */
+    public long getCost(int row) {
+        return sums[row * FIELD_COUNT + COST];
+    }
+
+    /** Returns the cash, with {@link Book#PRICE_SCALE} decimals. */
+    public long getCash(int row) {
+        return Math.multiplyExact(-getCost(row), book.getMultiplier(book.getInstrumentIndex(row)));
+    }
+
+    /** Returns the profit at the frozen mark, with {@link Book#PRICE_SCALE} decimals. */
+    public long getProfit(int row) {
+        int instrumentIndex = book.getInstrumentIndex(row);
+        long marketValue = Math.multiplyExact(getQuantity(row), book.getMark(instrumentIndex));
+        return Math.multiplyExact(marketValue - getCost(row), book.getMultiplier(instrumentIndex));
+    }
+}

@@ -1,0 +1,77 @@
+package io.ruthven.loadgen.verify;
+
+/** Sorts acknowledged fills into log order: a growing ring with one slot for each position above the model's. */
+final class ReorderBuffer {
+    private static final int INITIAL_CAPACITY = 1 << 16;
+    private static final int MAX_CAPACITY = 1 << 28;
+    private static final int ROW = 0;
+    private static final int QUANTITY = 1;
+    private static final int PRICE = 2;
+    private static final int FIELD_COUNT = 3;
+
+    private final ReferenceModel model;
+    private int capacity = INITIAL_CAPACITY;
+
+    /** A slot is empty if its quantity is zero. Positions of commands other than fills stay empty. */
+    private int[] slots = new int[capacity * FIELD_COUNT];
+
+    private long appliedPosition;
+    private long highestPosition;
+
+    ReorderBuffer(ReferenceModel model) {
+        this.model = model;
+    }
+
+    long getAppliedPosition() {
+        return appliedPosition;
+    }
+
+    long getHighestPosition() {
+        return highestPosition;
+    }
+
+    /** Returns false, and adds nothing, if another fill has {@code position} or the model has passed it. */
+    boolean addFill(long position, int row, long quantity, long price) {
+        while (position - appliedPosition > capacity) {
+            doubleCapacity(position);
+        }
+        int offset = getOffset(position, capacity);
+        if (position <= appliedPosition || slots[offset + QUANTITY] != 0) {
+            return false;
+        }
+        slots[offset + ROW] = row;
+        slots[offset + QUANTITY] = Math.toIntExact(quantity);
+        slots[offset + PRICE] = Math.toIntExact(price);
+        highestPosition = Math.max(highestPosition, position);
+        return true;
+    }
+
+    void applyThrough(long position) {
+        while (appliedPosition < Math.min(position, highestPosition)) {
+            int offset = getOffset(++appliedPosition, capacity);
+            if (slots[offset + QUANTITY] != 0) {
+                model.applyFill(slots[offset + ROW], slots[offset + QUANTITY], slots[offset + PRICE]);
+                slots[offset + QUANTITY] = 0;
+            }
+        }
+        appliedPosition = Math.max(appliedPosition, position);
+    }
+
+    private void doubleCapacity(long newPosition) {
+        if (newPosition - appliedPosition > MAX_CAPACITY) {
+            throw new VerificationException("position %d is more than %d above the last verified position %d"
+                    .formatted(newPosition, MAX_CAPACITY, appliedPosition));
+        }
+        int[] grown = new int[2 * slots.length];
+        for (long position = appliedPosition + 1; position <= highestPosition; position++) {
+            System.arraycopy(
+                    slots, getOffset(position, capacity), grown, getOffset(position, 2 * capacity), FIELD_COUNT);
+        }
+        slots = grown;
+        capacity *= 2;
+    }
+
+    private static int getOffset(long position, int capacity) {
+        return ((int) position & (capacity - 1)) * FIELD_COUNT;
+    }
+}

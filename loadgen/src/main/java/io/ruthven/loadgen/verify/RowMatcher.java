@@ -1,0 +1,65 @@
+package io.ruthven.loadgen.verify;
+
+import io.ruthven.loadgen.workload.Book;
+import java.math.BigDecimal;
+
+/** Checks that a sequence of rows equals, in key order, exactly the model's rows in a range. */
+public final class RowMatcher {
+    private final ReferenceModel model;
+    private final Book book;
+    private final int endRow;
+    private int row;
+
+    public RowMatcher(ReferenceModel model, int firstRow, int endRow) {
+        this.model = model;
+        this.endRow = endRow;
+        book = model.getBook();
+        row = firstRow;
+    }
+
+    /** Checks the next row and returns its index in the model. {@code cash} has {@link Book#PRICE_SCALE} decimals. */
+    public int matchRow(int accountId, int instrumentId, long quantity, long cash) {
+        if (!advanceToExpectedRow()
+                || accountId != getExpectedAccountId()
+                || instrumentId != getExpectedInstrumentId()
+                || quantity != model.getQuantity(row)
+                || cash != model.getCash(row)) {
+            throw createMismatch(describeRow(accountId, instrumentId, quantity, cash));
+        }
+        return row++;
+    }
+
+    public void matchEnd() {
+        if (advanceToExpectedRow()) {
+            throw createMismatch("no more rows");
+        }
+    }
+
+    private boolean advanceToExpectedRow() {
+        while (row < endRow && !model.hasRow(row)) {
+            row++;
+        }
+        return row < endRow;
+    }
+
+    private int getExpectedAccountId() {
+        return book.getAccountId(book.getAccountIndex(row));
+    }
+
+    private int getExpectedInstrumentId() {
+        return book.getInstrumentId(book.getInstrumentIndex(row));
+    }
+
+    private VerificationException createMismatch(String actual) {
+        String expected = row == endRow
+                ? "no more rows"
+                : describeRow(
+                        getExpectedAccountId(), getExpectedInstrumentId(), model.getQuantity(row), model.getCash(row));
+        return new VerificationException("expected " + expected + ", found " + actual);
+    }
+
+    private static String describeRow(int accountId, int instrumentId, long quantity, long cash) {
+        return "(account_id=%d, instrument_id=%d, quantity=%d, cash=%s)"
+                .formatted(accountId, instrumentId, quantity, BigDecimal.valueOf(cash, Book.PRICE_SCALE));
+    }
+}

@@ -1,0 +1,143 @@
+package io.ruthven.loadgen.verify;
+
+import io.ruthven.loadgen.measure.Timeline;
+import io.ruthven.loadgen.traffic.AckRing;
+import io.ruthven.loadgen.workload.Book;
+import io.ruthven.loadgen.workload.FillSource;
+import io.ruthven.runtime.Agent;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Replays acknowledged fills into the model in log order, and checks each observation when the model reaches it.
+ *
+ * <p>The model may advance only to a <i>settled</i> position, at or below which no fill is still unacknowledged. To find
+ * one, the verifier notes the highest position that it has seen and then sets a fence behind every fill submitted so
+ * far. A later fill must get a higher position, so the noted one is settled when all gateways have passed the fence.
+ *
+ * <p>{@link #poll} belongs to one thread. The other methods are thread-safe.
+ */
+public final class Verifier implements Agent {
+    /** Keeps the model from passing the position of a response that has not arrived yet. */
+    public final class Hold implements AutoCloseable {
+        private volatile long position;
+
+        /** Declares that no later observation of this holder is below {@code minPosition}. */
+        public void advanceTo(long minPosition) {
+            position = minPosition;
+        }
+
+        @Override
+        public void close() {
+            holds.remove(this);
+        }
+    }
+
+    /** Below this number of acknowledgements per poll, the verifier is keeping up and its thread may sleep. */
+    private static final int BACKLOG_THRESHOLD = 2048;
+
+    private final ReferenceModel model;
+    private final ReorderBuffer buffer;
+    private final Map<Integer, PositionLog> positionLogsBySource = new HashMap<>();
+    private final List<AckChecker> checkers = new CopyOnWriteArrayList<>();
+    private final List<Hold> holds = new CopyOnWriteArrayList<>();
+    private final Queue<Observation> inbox = new ConcurrentLinkedQueue<>();
+    private final Queue<Observation> observations =
+            new PriorityQueue<>(Comparator.comparingLong(Observation::position));
+    private final AtomicLong uncheckedObservationCount = new AtomicLong();
+    private final AtomicLong checkedAckCount = new AtomicLong();
+    private long highestObservedPosition;
+    private long fencedPosition;
+    private long settledPosition;
+
+    public Verifier(Book book) {
+        model = new ReferenceModel(book);
+        buffer = new ReorderBuffer(model);
+    }
+
+    /** Registers a gateway before it sends. A second gateway of one source must only replay fills of the first. */
+    public synchronized void addGateway(FillSource source, AckRing ring, Timeline timeline) {
+        boolean isReplay = positionLogsBySource.containsKey(source.id());
+        PositionLog positions = positionLogsBySource.computeIfAbsent(source.id(), id -> new PositionLog());
+        checkers.add(new AckChecker(source, ring, timeline, positions, isReplay));
+    }
+
+    /** Stops the model. Call this before sending a request, and close the result after {@link #addObservation}. */
+    public Hold acquireHold() {
+        Hold hold = new Hold();
+        holds.add(hold);
+        return hold;
+    }
+
+    public void addObservation(Observation observation) {
+        uncheckedObservationCount.incrementAndGet();
+        inbox.add(observation);
+    }
+
+    public long getUncheckedObservationCount() {
+        return uncheckedObservationCount.get();
+    }
+
+    public long getCheckedAckCount() {
+        return checkedAckCount.get();
+    }
+
+    /**
+     * {@inheritDoc}
+     *
+     * @throws VerificationException at the first wrong answer
+     */
+    @Override
+    public boolean poll() {
+        int ackCount = 0;
+        for (AckChecker checker : checkers) {
+            ackCount += checker.checkBatch(buffer);
+        }
+        checkedAckCount.addAndGet(ackCount);
+        if (checkers.stream().allMatch(AckChecker::hasPassedFence)) {
+            settledPosition = fencedPosition;
+            fencedPosition = Math.max(buffer.getHighestPosition(), highestObservedPosition);
+            checkers.forEach(AckChecker::setFence);
+        }
+        advanceModel();
+        return ackCount >= BACKLOG_THRESHOLD;
+    }
+
+    private void advanceModel() {
+        // Holds are read before the inbox: a holder adds its observation before it releases the hold.
+        long limit = settledPosition;
+        for (Hold hold : holds) {
+            limit = Math.min(limit, hold.position);
+        }
+        for (Observation received = inbox.poll(); received != null; received = inbox.poll()) {
+            highestObservedPosition = Math.max(highestObservedPosition, received.position());
+            observations.add(received);
+        }
+        while (!observations.isEmpty() && observations.element().position() <= limit) {
+            checkObservation(observations.remove());
+        }
+        buffer.applyThrough(limit);
+    }
+
+    private void checkObservation(Observation observation) {
+        try {
+            if (observation.position() < buffer.getAppliedPosition()) {
+                throw new VerificationException(
+                        "stale response; position " + buffer.getAppliedPosition() + " was visible before the request");
+            }
+            buffer.applyThrough(observation.position());
+            observation.check().accept(model);
+            uncheckedObservationCount.decrementAndGet();
+        } catch (VerificationException e) {
+            throw new VerificationException(
+                    observation.kind() + " at position " + observation.position() + ": " + e.getMessage(), e);
+        }
+    }
+}

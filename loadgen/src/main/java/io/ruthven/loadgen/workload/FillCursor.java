@@ -1,0 +1,123 @@
+package io.ruthven.loadgen.workload;
+
+/** A flyweight that computes any fill of a source from its sequence number, without allocation or history. */
+public final class FillCursor {
+    private static final int FILLS_PER_RETRY = 100;
+    private static final int FILLS_PER_NEW_ROW = 5_000;
+    private static final int ROUND_LOT = 100;
+
+    /** A price differs from the mark by at most 2 to the power of minus this value: 1.6%, or 25% at the opening. */
+    private static final int PRICE_RANGE_SHIFT = 6;
+
+    private static final int OPENING_PRICE_RANGE_SHIFT = 2;
+
+    private final FillSource source;
+    private final Book book;
+    private final long seed;
+    private long originalSequence;
+    private int row;
+    private int instrumentIndex;
+    private long quantity;
+    private long price;
+
+    public FillCursor(FillSource source) {
+        this.source = source;
+        book = source.book();
+        seed = book.getSourceSeed(source.id());
+    }
+
+    public void moveTo(long sequence) {
+        boolean isOpening = source.keyPattern() == KeyPattern.OPENING_BALANCES;
+        originalSequence = isOpening ? sequence : findOriginal(sequence);
+        row = chooseRow(RandomBits.getLong(seed + 1, originalSequence));
+        instrumentIndex = book.getInstrumentIndex(row);
+        AssetClass assetClass = AssetClass.fromInstrumentIndex(instrumentIndex);
+
+        long quantityBits = RandomBits.getLong(seed + 2, originalSequence);
+        long size = isOpening
+                ? RandomBits.scaleLogUniform(quantityBits, 1, assetClass.maxOpeningQuantity)
+                : chooseTradeSize(quantityBits, assetClass);
+        quantity = size * (1 - 2 * (quantityBits & 1));
+
+        long priceBits = RandomBits.getLong(seed + 3, originalSequence);
+        price = choosePrice(priceBits, assetClass, isOpening ? OPENING_PRICE_RANGE_SHIFT : PRICE_RANGE_SHIFT);
+    }
+
+    /** Follows retries, each of a uniformly chosen earlier fill, back to a fill that is not a retry. */
+    private long findOriginal(long sequence) {
+        long candidate = sequence;
+        long bits = RandomBits.getLong(seed, candidate);
+        while (candidate > 0 && RandomBits.scaleToBound(bits << 40, FILLS_PER_RETRY) == 0) {
+            candidate = RandomBits.scaleToBound(bits, candidate);
+            bits = RandomBits.getLong(seed, candidate);
+        }
+        return candidate;
+    }
+
+    private int chooseRow(long bits) {
+        int openingRowCount = book.getSize().rowCount();
+        int newRowCount = book.getRowCapacity() - openingRowCount;
+        return switch (source.keyPattern()) {
+            case ZIPF ->
+                RandomBits.scaleToBound(bits << 40, FILLS_PER_NEW_ROW) == 0
+                        ? book.getRowOfRank(openingRowCount + RandomBits.scaleToBound(bits, newRowCount))
+                        : book.sampleRow(bits);
+            case OPENING_BALANCES -> book.getRowOfRank(originalSequence);
+            case NEW_ROWS -> book.getRowOfRank(openingRowCount + originalSequence % newRowCount);
+            case HOT_ROW -> book.getRowOfRank(0);
+            case HOT_ACCOUNT -> (int) RandomBits.scaleToBound(bits, book.getFirstRow(1));
+        };
+    }
+
+    /** Returns 1 to 128 units, mostly few. The unit is a round lot for half of the equity trades. */
+    private static long chooseTradeSize(long bits, AssetClass assetClass) {
+        long unitCount = 1 + ((bits >>> 57) >>> ((bits >>> 2) & 7));
+        long roundLotFlag = assetClass == AssetClass.EQUITY ? (bits >>> 1) & 1 : 0;
+        return unitCount * (1 + roundLotFlag * (ROUND_LOT - 1));
+    }
+
+    /** Returns a multiple of the tick size near the mark. One equity price in eight has a sub-penny part. */
+    private long choosePrice(long bits, AssetClass assetClass, int rangeShift) {
+        long markTicks = book.getMarkTicks(instrumentIndex);
+        long maxDeviation = 1 + (markTicks >> rangeShift);
+        long ticks = markTicks - maxDeviation + RandomBits.scaleToBound(bits, 2 * maxDeviation + 1);
+        boolean isSubPenny = (bits & 7) == 0 && assetClass == AssetClass.EQUITY;
+        return ticks * assetClass.tickSize
+                + (isSubPenny ? RandomBits.scaleToBound(bits << 32, assetClass.tickSize) : 0);
+    }
+
+    public FillSource getSource() {
+        return source;
+    }
+
+    /** Returns the sequence number at which this fill was first sent, which is lower than the current for a retry. */
+    public long getOriginalSequence() {
+        return originalSequence;
+    }
+
+    public int getRow() {
+        return row;
+    }
+
+    public int getAccountId() {
+        return book.getAccountId(book.getAccountIndex(row));
+    }
+
+    public int getInstrumentId() {
+        return book.getInstrumentId(instrumentIndex);
+    }
+
+    public long getQuantity() {
+        return quantity;
+    }
+
+    /** Returns the price, with {@link Book#PRICE_SCALE} decimals. */
+    public long getPrice() {
+        return price;
+    }
+
+    /** Writes the ASCII fill ID to {@code target}, which has {@link IdFormat#MAX_LENGTH} bytes; returns its length. */
+    public int writeId(byte[] target) {
+        return source.idFormat().writeId(seed + 4, originalSequence, target);
+    }
+}
