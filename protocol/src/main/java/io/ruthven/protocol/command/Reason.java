@@ -39,7 +39,8 @@ public enum Reason {
     CLOSES_SEVERAL_DATES("more than one open date would be closed; confirm to proceed"),
     END_OF_DAY_NOT_PINNED("the trade date has no pinned cut"),
     ARCHIVE_INCOMPLETE("a date to be closed has a booking after the archived position"),
-    NOT_BOOTSTRAPPED("the log has no genesis command yet");
+    NOT_BOOTSTRAPPED("the log has no genesis command yet"),
+    HISTORY_CONFLICT("the cluster is not the one, or lacks a log position, that this client has seen");
 
     private static final Reason[] VALUES = values();
 

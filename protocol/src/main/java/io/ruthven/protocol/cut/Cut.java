@@ -42,7 +42,8 @@ public final class Cut implements AutoCloseable {
             int firstPartIndex = header.getFirstPartIndex(section);
             int entryCount = header.getEntryCount(section);
             for (int index = 0; index < section.countParts(entryCount); index++) {
-                section.readPrefix(parts.get(firstPartIndex + index).openReader(), section.countEntries(index, entryCount));
+                section.readPrefix(
+                        parts.get(firstPartIndex + index).openReader(), section.countEntries(index, entryCount));
             }
         }
     }

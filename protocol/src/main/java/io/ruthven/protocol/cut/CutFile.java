@@ -30,7 +30,8 @@ public final class CutFile {
         for (int index = 0; index < manifest.getPartCount(); index++) {
             byte[] bytes = new byte[manifest.getPartLength(index)];
             if (input.readNBytes(bytes, 0, bytes.length) < bytes.length) {
-                throw new MalformedDataException("cut is truncated in part " + index + "; expected " + manifest.getFileLength() + " bytes");
+                throw new MalformedDataException(
+                        "cut is truncated in part " + index + "; expected " + manifest.getFileLength() + " bytes");
             }
             parts.add(CompletableFuture.supplyAsync(() -> CutPart.of(bytes)));
         }

@@ -49,7 +49,8 @@ public record CutHeader(
     }
 
     public CutPart toPart() {
-        ByteWriter writer = new ByteWriter().writeUuid(clusterId).writeLong(position).writeLong(timestampMicros);
+        ByteWriter writer =
+                new ByteWriter().writeUuid(clusterId).writeLong(position).writeLong(timestampMicros);
         writer.writeLong(previousEndOfDayPosition).writeString(marksVersion);
         for (CutSection section : CutSection.values()) {
             writer.writeVarLong(getEntryCount(section));
@@ -60,7 +61,12 @@ public record CutHeader(
     public static CutHeader decode(CutPart part) {
         ByteReader reader = part.openReader();
         CutHeader header = new CutHeader(
-                reader.readUuid(), reader.readLong(), reader.readLong(), reader.readLong(), reader.readString(), readEntryCounts(reader));
+                reader.readUuid(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readString(),
+                readEntryCounts(reader));
         reader.requireEnd();
         CutManifest.checkPartCount(header.getPartCount());
         return header;

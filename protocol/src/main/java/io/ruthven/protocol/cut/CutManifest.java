@@ -33,7 +33,9 @@ public final class CutManifest {
     /** Describes {@code parts}, the first of which is the encoded {@code header}. */
     public static CutManifest of(CutHeader header, List<CutPart> parts) {
         ByteWriter writer = new ByteWriter(getEntryOffset(parts.size()) + Sha256.DIGEST_BYTES);
-        writer.writeRaw(MAGIC, 0, MAGIC.length).writeInt(CreateCut.FORMAT_VERSION).writeInt(parts.size());
+        writer.writeRaw(MAGIC, 0, MAGIC.length)
+                .writeInt(CreateCut.FORMAT_VERSION)
+                .writeInt(parts.size());
         writer.writeLong(header.position()).writeLong(header.getEntryCount(CutSection.ROWS));
         for (CutPart part : parts) {
             writer.writeInt(part.length()).writeRaw(part.digest(), 0, Sha256.DIGEST_BYTES);
@@ -49,7 +51,8 @@ public final class CutManifest {
             throw new MalformedDataException("cut manifest has " + length + " bytes, expected " + expectedLength);
         }
         CutManifest manifest = new CutManifest(Arrays.copyOfRange(buffer, offset, offset + length));
-        if (!manifest.hasDigestAt(length - Sha256.DIGEST_BYTES, Sha256.computeDigest(buffer, offset, length - Sha256.DIGEST_BYTES))) {
+        if (!manifest.hasDigestAt(
+                length - Sha256.DIGEST_BYTES, Sha256.computeDigest(buffer, offset, length - Sha256.DIGEST_BYTES))) {
             throw new MalformedDataException("cut manifest does not match its root checksum");
         }
         for (int index = 0; index < manifest.getPartCount(); index++) {
@@ -67,7 +70,8 @@ public final class CutManifest {
         }
         int version = reader.readInt();
         if (version != CreateCut.FORMAT_VERSION) {
-            throw new MalformedDataException("cut format version " + version + " is not supported; this release reads version " + CreateCut.FORMAT_VERSION);
+            throw new MalformedDataException("cut format version " + version
+                    + " is not supported; this release reads version " + CreateCut.FORMAT_VERSION);
         }
         int partCount = reader.readInt();
         checkPartCount(partCount);
@@ -116,7 +120,9 @@ public final class CutManifest {
     }
 
     public boolean matchesPart(int index, CutPart part) {
-        return index < getPartCount() && part.length() == getPartLength(index) && hasDigestAt(getEntryOffset(index) + Integer.BYTES, part.digest());
+        return index < getPartCount()
+                && part.length() == getPartLength(index)
+                && hasDigestAt(getEntryOffset(index) + Integer.BYTES, part.digest());
     }
 
     private boolean hasDigestAt(int offset, byte[] digest) {

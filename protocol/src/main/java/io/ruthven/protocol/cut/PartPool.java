@@ -34,7 +34,9 @@ public final class PartPool {
     public synchronized void recyclePart(CutPart part) {
         byte[] bytes = part.bytes();
         if (bytes.length >= SIZE_CLASS_BYTES && freeBytes + bytes.length <= maxFreeBytes) {
-            freeArrays.computeIfAbsent(bytes.length, length -> new ArrayDeque<>()).push(bytes);
+            freeArrays
+                    .computeIfAbsent(bytes.length, length -> new ArrayDeque<>())
+                    .push(bytes);
             freeBytes += bytes.length;
         }
     }

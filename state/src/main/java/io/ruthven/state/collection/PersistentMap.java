@@ -2,11 +2,9 @@ package io.ruthven.state.collection;
 
 import java.util.AbstractCollection;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.Iterator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,13 +64,6 @@ public final class PersistentMap<K extends Comparable<? super K>, V> {
         return values;
     }
 
-    /** Returns the values of the keys from {@code first} to {@code last} inclusive, in key order. */
-    public List<V> getRange(K first, K last) {
-        List<V> range = new ArrayList<>();
-        collectRange(root, first, last, range);
-        return range;
-    }
-
     private @Nullable Node<K, V> findFloor(K key) {
         Node<K, V> floor = null;
         Node<K, V> node = root;
@@ -85,21 +76,6 @@ public final class PersistentMap<K extends Comparable<? super K>, V> {
             }
         }
         return floor;
-    }
-
-    private void collectRange(@Nullable Node<K, V> node, K first, K last, List<V> range) {
-        if (node == null) {
-            return;
-        }
-        if (node.key.compareTo(first) < 0) {
-            collectRange(node.right, first, last, range);
-        } else if (node.key.compareTo(last) > 0) {
-            collectRange(node.left, first, last, range);
-        } else {
-            collectRange(node.left, first, last, range);
-            range.add(node.value);
-            collectRange(node.right, first, last, range);
-        }
     }
 
     private Node<K, V> insertNode(@Nullable Node<K, V> node, K key, V value) {

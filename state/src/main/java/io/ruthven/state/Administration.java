@@ -1,0 +1,199 @@
+package io.ruthven.state;
+
+import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.protocol.command.CloseDates;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommitMarks;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.DismissPending;
+import io.ruthven.protocol.command.EndOfDay;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.MarksChunk;
+import io.ruthven.protocol.command.MarksVersion;
+import io.ruthven.protocol.command.PinEndOfDay;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SetRetention;
+import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.state.booking.Ledger;
+import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.catalog.Closure;
+import io.ruthven.state.catalog.CutCatalog;
+import io.ruthven.state.catalog.LogState;
+import java.time.LocalDate;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides and applies the commands that are not bookings. */
+final class Administration {
+    private final ReplicatedState state;
+    private final Catalogs catalogs;
+    private final LogState log;
+    private final CutCatalog cuts;
+    private final int requiredReportCount;
+
+    Administration(ReplicatedState state, int requiredReportCount) {
+        this.state = state;
+        this.catalogs = state.getCatalogs();
+        this.log = catalogs.getLog();
+        this.cuts = catalogs.getCuts();
+        this.requiredReportCount = requiredReportCount;
+    }
+
+    Result applyCommand(Command command) {
+        Ledger ledger = state.getLedger();
+        return switch (command.getType()) {
+            case PUT_INSTRUMENT ->
+                selectResult(
+                        ledger.putInstrument(((PutInstrument) command).instrument()), Reason.INSTRUMENT_HAS_POSITIONS);
+            case PUT_ACCOUNT -> applyAction(() -> ledger.putAccount(((PutAccount) command).account()));
+            case MARKS_CHUNK ->
+                catalogs.getMarks().stageChunk((MarksChunk) command, catalogs.getReference(), log.getPosition());
+            case COMMIT_MARKS -> catalogs.getMarks().commitVersion((CommitMarks) command, log.getPosition());
+            case CREATE_CUT -> createCut((CreateCut) command, null);
+            case RELEASE_CUT -> selectResult(cuts.releaseCut(((ReleaseCut) command).position()), Reason.CUT_NOT_FOUND);
+            case SET_RETENTION -> applyAction(() -> setRetention((SetRetention) command));
+            case PIN_END_OF_DAY -> pinEndOfDay((PinEndOfDay) command);
+            case CLOSE_DATES -> closeDates((CloseDates) command);
+            case DISMISS_PENDING ->
+                selectResult(ledger.dismissPending(((DismissPending) command).amendmentId()), Reason.PENDING_NOT_FOUND);
+            case GENESIS -> applyAction(() -> state.applyGenesis((Genesis) command));
+            case CHECKPOINT -> applyAction(this::addCheckpoint);
+            case CHECKSUM_REPORT -> addReport((ChecksumReport) command);
+            default -> throw new IllegalArgumentException(command.getType() + " is a booking");
+        };
+    }
+
+    private Result createCut(CreateCut request, @Nullable EndOfDay endOfDay) {
+        CutInfo existing = cuts.findCutByRequestId(request.requestId());
+        if (existing != null) {
+            return Result.ofDuplicate(existing.position());
+        }
+        if (request.formatVersion() != CreateCut.FORMAT_VERSION) {
+            return Result.ofRejected(Reason.UNSUPPORTED_VERSION);
+        }
+        MarksVersion marks = catalogs.getMarks().findVersion(request.marksVersion());
+        if (marks == null && !request.marksVersion().isEmpty()) {
+            return Result.ofRejected(Reason.UNKNOWN_MARKS_VERSION);
+        }
+        cuts.releaseExpiredCuts(log.getTimestampMicros());
+        cuts.putCut(new CutInfo(
+                log.getPosition(),
+                Objects.requireNonNull(log.getGenesis()).clusterId(),
+                request.requestId(),
+                log.getTimestampMicros(),
+                request.formatVersion(),
+                marks == null ? "" : marks.name(),
+                endOfDay,
+                0,
+                ""));
+        return Result.ofApplied(log.getPosition());
+    }
+
+    private void setRetention(SetRetention retention) {
+        cuts.setRetentionSeconds(retention.periodSeconds());
+        cuts.releaseExpiredCuts(log.getTimestampMicros());
+    }
+
+    private Result pinEndOfDay(PinEndOfDay pin) {
+        CutInfo sameRequest = cuts.findCutByRequestId(pin.requestId());
+        if (sameRequest != null) {
+            EndOfDay endOfDay = sameRequest.endOfDay();
+            return endOfDay != null && endOfDay.tradeDate().equals(pin.tradeDate())
+                    ? Result.ofDuplicate(sameRequest.position())
+                    : Result.ofConflict(sameRequest.position());
+        }
+        CutInfo latest = cuts.findEndOfDay(pin.tradeDate());
+        if (latest != null && !pin.restate()) {
+            return Result.ofDuplicate(latest.position());
+        }
+        if (catalogs.getClosure().isClosed((int) pin.tradeDate().toEpochDay())) {
+            return Result.ofRejected(Reason.DATE_CLOSED);
+        }
+        long fillCount = selectStatistics(pin.tradeDate()::equals)
+                .mapToLong(SourceStatistics::fillCount)
+                .sum();
+        if (!pin.confirmed() && (fillCount == 0 || closesSeveralDates(pin.tradeDate()))) {
+            return Result.ofRejected(fillCount == 0 ? Reason.DATE_HAS_NO_FILLS : Reason.CLOSES_SEVERAL_DATES);
+        }
+        int revision =
+                latest == null ? 1 : Objects.requireNonNull(latest.endOfDay()).revision() + 1;
+        Result result = createCut(
+                new CreateCut(pin.requestId(), pin.marksVersion(), pin.formatVersion()),
+                new EndOfDay(pin.tradeDate(), revision, fillCount));
+        if (result.status() == Status.APPLIED) {
+            addCheckpoint();
+        }
+        return result;
+    }
+
+    private Result closeDates(CloseDates close) {
+        LocalDate tradeDate = close.tradeDate();
+        Closure current = catalogs.getClosure();
+        if (tradeDate.toEpochDay() <= current.firstOpenEpochDay()) {
+            return Result.ofDuplicate(current.position());
+        }
+        if (cuts.findEndOfDay(tradeDate) == null) {
+            return Result.ofRejected(Reason.END_OF_DAY_NOT_PINNED);
+        }
+        if (!close.confirmed() && closesSeveralDates(tradeDate)) {
+            return Result.ofRejected(Reason.CLOSES_SEVERAL_DATES);
+        }
+        if (close.archivedPosition() >= log.getPosition()
+                || selectStatistics(tradeDate::isAfter)
+                        .anyMatch(source -> source.lastPosition() > close.archivedPosition())) {
+            return Result.ofRejected(Reason.ARCHIVE_INCOMPLETE);
+        }
+        long archivedPosition = Math.max(current.archivedPosition(), close.archivedPosition());
+        state.getLedger().closeDates(new Closure((int) tradeDate.toEpochDay(), log.getPosition(), archivedPosition));
+        catalogs.getMarks().unloadVersionsBefore(cuts.getEndOfDayPositionBefore(tradeDate));
+        return Result.ofApplied(log.getPosition());
+    }
+
+    private boolean closesSeveralDates(LocalDate tradeDate) {
+        return selectStatistics(tradeDate::isAfter)
+                        .map(SourceStatistics::tradeDate)
+                        .distinct()
+                        .count()
+                > 1;
+    }
+
+    private Stream<SourceStatistics> selectStatistics(Predicate<LocalDate> dateFilter) {
+        return state.getLedger().getSourceStatistics().stream().filter(source -> dateFilter.test(source.tradeDate()));
+    }
+
+    private void addCheckpoint() {
+        cuts.releaseExpiredCuts(log.getTimestampMicros());
+        catalogs.getCheckpoints()
+                .addCheckpoint(log.getPosition(), state.getRecorder().pollMaxEpochDay(), cuts, catalogs.getClosure());
+    }
+
+    private Result addReport(ChecksumReport report) {
+        String confirmed = catalogs.findChecksum(report.subject(), report.position());
+        if (confirmed == null) {
+            return Result.ofRejected(Reason.CUT_NOT_FOUND);
+        }
+        if (!confirmed.isEmpty()) {
+            return confirmed.equals(report.checksum())
+                    ? Result.ofDuplicate(report.position())
+                    : Result.ofConflict(report.position());
+        }
+        return applyAction(() -> catalogs.addReport(report, requiredReportCount));
+    }
+
+    private Result applyAction(Runnable action) {
+        action.run();
+        return Result.ofApplied(log.getPosition());
+    }
+
+    private Result selectResult(boolean applied, Reason rejectionReason) {
+        return applied ? Result.ofApplied(log.getPosition()) : Result.ofRejected(rejectionReason);
+    }
+}

@@ -1,0 +1,90 @@
+package io.ruthven.state;
+
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.EndOfDay;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.state.booking.HistoryRecorder;
+import io.ruthven.state.booking.Ledger;
+import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.cut.CutSource;
+import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.position.PositionStore;
+import java.time.LocalDate;
+import java.util.List;
+
+/** The parts of the state, wired together. */
+final class ReplicatedState {
+    private final Catalogs catalogs;
+    private final FillHistory history;
+    private final PositionStore positions;
+    private final HistoryRecorder recorder;
+    private Ledger ledger;
+
+    ReplicatedState(
+            Catalogs catalogs, FillHistory history, PositionStore positions, List<SourceStatistics> statistics) {
+        this.catalogs = catalogs;
+        this.history = history;
+        this.positions = positions;
+        this.recorder = new HistoryRecorder(history, catalogs.getLog());
+        Genesis genesis = catalogs.getLog().getGenesis();
+        if (genesis != null) {
+            checkVersion(genesis);
+            history.setHashSeed(genesis.hashSeed());
+            history.closeDatesBefore(catalogs.getClosure().firstOpenEpochDay());
+        }
+        this.ledger = new Ledger(catalogs, history, recorder, positions, statistics);
+    }
+
+    Catalogs getCatalogs() {
+        return catalogs;
+    }
+
+    PositionStore getPositions() {
+        return positions;
+    }
+
+    HistoryRecorder getRecorder() {
+        return recorder;
+    }
+
+    Ledger getLedger() {
+        return ledger;
+    }
+
+    void applyGenesis(Genesis genesis) {
+        checkVersion(genesis);
+        boolean isFirst = catalogs.getLog().getGenesis() == null;
+        catalogs.getLog().setGenesis(genesis);
+        if (isFirst) {
+            // No command applies before the first genesis, so the unseeded tables are empty.
+            history.setHashSeed(genesis.hashSeed());
+            ledger = new Ledger(catalogs, history, recorder, positions, List.of());
+        }
+    }
+
+    /** Returns the cut that the current command took. */
+    CutSource createCutSource() {
+        long position = catalogs.getLog().getPosition();
+        CutInfo cut = catalogs.getCuts().findCut(position);
+        if (cut == null) {
+            throw new IllegalStateException("the command at position " + position + " took no cut");
+        }
+        EndOfDay endOfDay = cut.endOfDay();
+        return new CutSource(
+                cut,
+                catalogs.getCuts().getEndOfDayPositionBefore(endOfDay == null ? LocalDate.MAX : endOfDay.tradeDate()),
+                ledger.getSourceStatistics(),
+                catalogs.getReference().getInstruments(),
+                catalogs.getReference().getAccounts(),
+                catalogs.getMarks().findVersion(cut.marksVersion()),
+                positions.takeSnapshot());
+    }
+
+    private static void checkVersion(Genesis genesis) {
+        if (genesis.stateMachineVersion() > StateMachine.VERSION) {
+            throw new UnsupportedOperationException("state machine version " + genesis.stateMachineVersion()
+                    + " is newer than the supported version " + StateMachine.VERSION);
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package io.ruthven.state;
+
+import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.state.cut.CutSource;
+
+/** Receives the state machine's events on the sequencer, after the command that caused them is in the history. */
+public interface StateListener {
+    /** Discards every event. */
+    StateListener NONE = new StateListener() {};
+
+    /** The receiver must render or discard {@code cut}. */
+    default void onCut(CutSource cut) {
+        cut.discard();
+    }
+
+    /** The receiver must seal the fill history at the snapshot's position during the call, and close the snapshot. */
+    default void onCheckpoint(StateSnapshot snapshot) {
+        snapshot.close();
+    }
+
+    /** {@code report} has reached the required number of equal reports. */
+    default void onChecksumConfirmed(ChecksumReport report) {}
+}

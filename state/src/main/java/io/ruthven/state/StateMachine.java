@@ -1,0 +1,229 @@
+package io.ruthven.state;
+
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.LedgerSummary;
+import io.ruthven.protocol.command.PendingAmendment;
+import io.ruthven.protocol.command.PinEndOfDay;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.ResultSink;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.state.booking.CommandBatch;
+import io.ruthven.state.booking.RepeatFinder;
+import io.ruthven.state.booking.RepeatHandler;
+import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.catalog.CutCatalog;
+import io.ruthven.state.catalog.LogState;
+import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.cut.CutSource;
+import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.history.HistoryCursor;
+import io.ruthven.state.history.HistorySegment;
+import io.ruthven.state.position.PositionSettings;
+import io.ruthven.state.position.PositionStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.LocalDate;
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies committed commands. Results, history records, cuts and checkpoints depend on the log alone: not on the shard
+ * count, on how commands are batched, or on whether the state was restored. One thread owns an instance.
+ */
+public final class StateMachine {
+    /** The version of the rules, which {@link Genesis} logs. */
+    public static final int VERSION = 1;
+
+    private final ReplicatedState state;
+    private final Catalogs catalogs;
+    private final LogState log;
+    private final Administration administration;
+    private final CommandBatch batch;
+    private final RepeatFinder repeatFinder;
+    private StateListener listener = StateListener.NONE;
+
+    /**
+     * Creates the empty state at position 0.
+     *
+     * @param requiredReportCount equal reports that confirm a checksum: 2, or 1 in a cluster of one voter
+     */
+    public StateMachine(
+            FillHistory history, PositionSettings settings, Executor shardWorkers, int requiredReportCount) {
+        this(
+                new ReplicatedState(new Catalogs(), history, new PositionStore(settings, shardWorkers), List.of()),
+                history,
+                requiredReportCount);
+    }
+
+    private StateMachine(ReplicatedState state, FillHistory history, int requiredReportCount) {
+        this.state = state;
+        this.catalogs = state.getCatalogs();
+        this.log = catalogs.getLog();
+        this.administration = new Administration(state, requiredReportCount);
+        this.batch = new CommandBatch(history);
+        this.repeatFinder = new RepeatFinder(history, catalogs);
+    }
+
+    /** Loads what {@link StateSnapshot#writeTo} wrote, and sets the hash seed and closed dates of {@code history}. */
+    public static StateMachine restore(
+            InputStream input,
+            FillHistory history,
+            PositionSettings settings,
+            Executor shardWorkers,
+            int requiredReportCount)
+            throws IOException {
+        return new StateMachine(
+                StateSnapshot.readState(input, history, settings, shardWorkers), history, requiredReportCount);
+    }
+
+    public void setListener(StateListener listener) {
+        this.listener = listener;
+    }
+
+    /** Sets the term and the leader's time for the commands that follow. */
+    public void beginEntry(long term, long timestampMicros) {
+        log.beginEntry(term, timestampMicros);
+    }
+
+    /**
+     * Applies a run of length-prefixed commands. Each takes one log position and gets one result, also if malformed.
+     *
+     * @throws UnsupportedOperationException at a {@link Genesis} with a newer version, whose rules this replica lacks
+     */
+    public void apply(byte[] buffer, int offset, int length, String principal, ResultSink results) {
+        batch.beginRun(buffer, offset, length);
+        for (int count = batch.parseNext(false); count > 0; count = batch.parseNext(false)) {
+            for (int index = 0; index < count; index++) {
+                log.advancePosition();
+                if (state.getLedger().tryApplyFill(batch, index)) {
+                    results.onResult(Status.APPLIED, log.getPosition(), Reason.NONE);
+                } else {
+                    Result result = applyCommand(batch.decodeCommand(index), principal);
+                    results.onResult(result.status(), result.position(), result.reason());
+                }
+            }
+        }
+    }
+
+    /** Does {@link RepeatFinder#findRepeats} for commands that are not yet logged. Changes no state. */
+    public int findRepeats(byte[] buffer, int offset, int length, RepeatHandler handler) {
+        return repeatFinder.findRepeats(buffer, offset, length, handler);
+    }
+
+    /**
+     * Rebuilds an old cut. This instance must be the cut's restored {@linkplain #getBaseCheckpoint base checkpoint}, and
+     * is unusable afterwards.
+     *
+     * @param records the history after the checkpoint, up to and including {@code cutPosition}
+     */
+    public CutSource replayToCut(HistoryCursor records, long cutPosition) {
+        return new HistoryReplay(state, administration).replayToCut(records, cutPosition);
+    }
+
+    /** Returns the position of the last applied command. */
+    public long getPosition() {
+        return log.getPosition();
+    }
+
+    /** Returns the term of the entry that holds an applied {@code position}, or 0 for position 0. */
+    public long getTermAt(long position) {
+        return log.getTermAt(position);
+    }
+
+    /** Returns the cluster ID of the latest {@link Genesis}, or null before the first. */
+    public @Nullable UUID getClusterId() {
+        Genesis genesis = log.getGenesis();
+        return genesis == null ? null : genesis.clusterId();
+    }
+
+    /** Returns the position shards, for reads only. */
+    public PositionStore getPositions() {
+        return state.getPositions();
+    }
+
+    /** Returns a copy, made in constant time, that any thread may read. */
+    public ReferenceCatalog getReferenceData() {
+        return catalogs.getReference().copy();
+    }
+
+    /** Returns a copy, made in constant time, that any thread may read. */
+    public CutCatalog getCuts() {
+        return catalogs.getCuts().copy();
+    }
+
+    /** Returns an immutable view in identity order. */
+    public Collection<PendingAmendment> getPendingAmendments() {
+        return catalogs.getPending().getAll();
+    }
+
+    public LedgerSummary getSummary() {
+        return new LedgerSummary(
+                getPosition(),
+                LocalDate.ofEpochDay(catalogs.getClosure().firstOpenEpochDay()),
+                state.getLedger().getSourceStatistics(),
+                getPendingAmendments().size(),
+                catalogs.getCuts().getRetentionSeconds(),
+                catalogs.getMarks().getVersionNames(),
+                List.copyOf(catalogs.getCuts().getEndOfDayCuts()));
+    }
+
+    /** Returns the confirmed checksum, an empty string while unconfirmed, or null if the subject is not retained. */
+    public @Nullable String findChecksum(ChecksumReport.Subject subject, long position) {
+        return catalogs.findChecksum(subject, position);
+    }
+
+    /** Returns the checkpoint from which a retained cut is rebuilt; 0 is the empty state. */
+    public long getBaseCheckpoint(long cutPosition) {
+        return catalogs.getCheckpoints().getBaseCheckpoint(cutPosition);
+    }
+
+    /** Directly after {@link #restore}, equals {@link StateSnapshot#getRetainedCheckpoints}. */
+    public List<Long> getRetainedCheckpoints() {
+        return catalogs.getRetainedCheckpoints();
+    }
+
+    /** Directly after {@link #restore}, equals {@link StateSnapshot#getRetainedSegments}. */
+    public List<HistorySegment> getRetainedSegments() {
+        return catalogs.getRetainedSegments();
+    }
+
+    private Result applyCommand(@Nullable Command command, String principal) {
+        if (command == null) {
+            return Result.ofRejected(Reason.MALFORMED);
+        }
+        if (log.getGenesis() == null && !(command instanceof Genesis)) {
+            return Result.ofRejected(Reason.NOT_BOOTSTRAPPED);
+        }
+        if (command instanceof Booking || command instanceof Group) {
+            return state.getLedger().applyBookings(command, principal);
+        }
+        Result result = administration.applyCommand(command);
+        state.getRecorder().recordCommand(command, result, principal);
+        if (result.status() == Status.APPLIED) {
+            notifyListener(command);
+        }
+        return result;
+    }
+
+    private void notifyListener(Command command) {
+        if (command instanceof CreateCut || command instanceof PinEndOfDay) {
+            listener.onCut(state.createCutSource());
+        }
+        if (command.getType().takesCheckpoint()) {
+            listener.onCheckpoint(new StateSnapshot(state));
+        }
+        if (command instanceof ChecksumReport report
+                && report.checksum().equals(findChecksum(report.subject(), report.position()))) {
+            listener.onChecksumConfirmed(report);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.ruthven.state;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.Bytes;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.history.HistorySegment;
+import io.ruthven.state.position.PositionSettings;
+import io.ruthven.state.position.PositionSnapshot;
+import io.ruthven.state.position.PositionStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * The immutable state at a checkpoint, readable on any thread. Its bytes depend on the log alone: a 4-byte length, that
+ * many bytes of format version, catalogs and source statistics, and then the rows.
+ */
+public final class StateSnapshot implements AutoCloseable {
+    private static final int FORMAT_VERSION = 1;
+
+    private final Catalogs catalogs;
+    private final List<SourceStatistics> statistics;
+    private final CompletableFuture<PositionSnapshot> positions;
+
+    StateSnapshot(ReplicatedState state) {
+        catalogs = state.getCatalogs().copy();
+        statistics = state.getLedger().getSourceStatistics();
+        positions = state.getPositions().takeSnapshot();
+    }
+
+    public long getPosition() {
+        return catalogs.getLog().getPosition();
+    }
+
+    /** Returns the checkpoints that must be kept while this one is in use, itself included, in ascending order. */
+    public List<Long> getRetainedCheckpoints() {
+        return catalogs.getRetainedCheckpoints();
+    }
+
+    /** Returns the history segments that must be kept while this checkpoint is in use, in ascending order. */
+    public List<HistorySegment> getRetainedSegments() {
+        return catalogs.getRetainedSegments();
+    }
+
+    /** Returns a future that completes, on any thread, once the shards have reached the snapshot's position. */
+    public CompletableFuture<Void> whenReady() {
+        return positions.thenRun(() -> {});
+    }
+
+    /** Writes the checkpoint. The future of {@link #whenReady} must be complete. */
+    public void writeTo(OutputStream output) throws IOException {
+        if (!positions.isDone()) {
+            throw new IllegalStateException("the shards have not reached position " + getPosition());
+        }
+        ByteWriter header = new ByteWriter().writeInt(0).writeVarLong(FORMAT_VERSION);
+        catalogs.encode(header);
+        header.writeList(statistics, SourceStatistics::encode);
+        Bytes.putInt(header.getArray(), 0, header.getLength() - Integer.BYTES);
+        output.write(header.getArray(), 0, header.getLength());
+        positions.join().writeTo(output);
+    }
+
+    /** Unpins the position pages. */
+    @Override
+    public void close() {
+        positions.minimalCompletionStage().thenAccept(PositionSnapshot::close);
+    }
+
+    static ReplicatedState readState(
+            InputStream input, FillHistory history, PositionSettings settings, Executor shardWorkers)
+            throws IOException {
+        int length = new ByteReader(input.readNBytes(Integer.BYTES)).readInt();
+        ByteReader header = new ByteReader(input.readNBytes(Math.max(length, 0)));
+        long version = header.readVarLong();
+        if (version != FORMAT_VERSION) {
+            throw new MalformedDataException(
+                    "checkpoint format version " + version + " is not supported; expected " + FORMAT_VERSION);
+        }
+        Catalogs catalogs = Catalogs.decode(header);
+        List<SourceStatistics> statistics = header.readList(SourceStatistics::decode);
+        header.requireEnd();
+        return new ReplicatedState(
+                catalogs, history, PositionStore.readFrom(input, settings, shardWorkers), statistics);
+    }
+}

@@ -1,0 +1,43 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.history.RowChange;
+import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.history.FillHistory;
+
+/** The state that bookings read and change. */
+record BookingContext(
+        Catalogs catalogs,
+        FillHistory history,
+        HistoryRecorder recorder,
+        PositionBook book,
+        SourceCounters counters,
+        PendingFilter pendingFilter) {
+    Instrument requireInstrument(int instrumentId) {
+        Instrument instrument = catalogs.getReference().findInstrument(instrumentId);
+        if (instrument == null) {
+            throw new RejectionException(Reason.UNKNOWN_INSTRUMENT);
+        }
+        return instrument;
+    }
+
+    void requireAccount(int accountId) {
+        RejectionException.rejectIf(!book.hasAccount(accountId), Reason.UNKNOWN_ACCOUNT);
+    }
+
+    /** Validates the contents of a fill, a correction or one side of a transfer, and returns their effect. */
+    RowChange evaluateExecution(Execution execution) {
+        requireAccount(execution.accountId());
+        Instrument instrument = requireInstrument(execution.instrumentId());
+        RejectionException.rejectIf(execution.quantity().signum() == 0, Reason.ZERO_QUANTITY);
+        RejectionException.rejectIf(execution.price().scale() > instrument.priceScale(), Reason.EXCESS_DECIMALS);
+        return RowChange.ofExecution(execution, instrument.multiplier());
+    }
+
+    Delta convertToDelta(RowChange change, Booking booking) {
+        return Delta.of(change, requireInstrument(change.instrumentId()), booking);
+    }
+}

@@ -1,0 +1,91 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.history.HistoryEntry;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transaction's view of amendment chains. Chains live in the append-only fill history, so that neither memory nor
+ * checkpoints grow with the number of amendments: revision 0 of an amendment's identity is its {@link Link}, and
+ * revisions 1 to n of a fill's identity are its successive states.
+ */
+final class ChainStore {
+    private static final int LINK_REVISION = 0;
+
+    /** Where a fill (depth 0) or an attached amendment lies in its chain. */
+    record Link(FillId rootId, int depth) {
+        void encode(ByteWriter writer) {
+            rootId.encode(writer);
+            writer.writeVarLong(depth);
+        }
+
+        static Link decode(ByteReader reader) {
+            return new Link(FillId.decode(reader), reader.readVarInt(Integer.MAX_VALUE));
+        }
+    }
+
+    private final HistoryRecorder recorder;
+    private final Map<FillId, Chain> chains = new LinkedHashMap<>();
+    private final Map<FillId, Link> newLinks = new LinkedHashMap<>();
+
+    ChainStore(HistoryRecorder recorder) {
+        this.recorder = recorder;
+    }
+
+    Chain createChain(Fill fill, long position) {
+        Chain chain = new Chain(fill, position, 0, Chain.State.UNAMENDED);
+        chains.put(fill.id(), chain);
+        return chain;
+    }
+
+    /** Returns the chain of an applied fill of an open date. */
+    Chain getChain(FillId rootId) {
+        return chains.computeIfAbsent(rootId, this::loadChain);
+    }
+
+    /** Returns the link of {@code id}, or null if it is unknown or a pending amendment. */
+    @Nullable
+    Link findLink(FillId id) {
+        if (newLinks.containsKey(id)) {
+            return newLinks.get(id);
+        }
+        HistoryEntry entry = recorder.findBooking(id);
+        if (chains.containsKey(id) || (entry != null && entry.command() instanceof Fill)) {
+            return new Link(id, 0);
+        }
+        return recorder.findChain(id, LINK_REVISION, Link::decode);
+    }
+
+    void addLink(FillId amendmentId, Link link) {
+        newLinks.put(amendmentId, link);
+    }
+
+    void recordChanges() {
+        newLinks.forEach((id, link) -> recorder.recordChain(id, LINK_REVISION, link::encode));
+        chains.values().forEach(chain -> chain.recordIfChanged(recorder));
+    }
+
+    /** Finds the latest revision by galloping: the step doubles after a hit and halves after a miss. */
+    private Chain loadChain(FillId rootId) {
+        int revision = 0;
+        Chain.State state = Chain.State.UNAMENDED;
+        for (int step = 1; step > 0; ) {
+            Chain.State later = recorder.findChain(rootId, revision + step, Chain.State::decode);
+            if (later == null) {
+                step /= 2;
+            } else {
+                state = later;
+                revision += step;
+                step *= 2;
+            }
+        }
+        HistoryEntry root = Objects.requireNonNull(recorder.findBooking(rootId));
+        return new Chain((Fill) root.command(), root.position(), revision, state);
+    }
+}

@@ -1,0 +1,166 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.FillView;
+import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.history.RecordKind;
+import io.ruthven.protocol.history.RowChange;
+import io.ruthven.protocol.number.Decimals;
+import io.ruthven.state.catalog.LogState;
+import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.history.HistoryRecord;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Writes and finds typed records in the fill history, at the current log position. */
+public final class HistoryRecorder {
+    /** The trade date of records that no booking owns. */
+    private static final int NO_DATE = 0;
+
+    /** Keeps the longest command with its principal within one record. */
+    private static final int MAX_PRINCIPAL_LENGTH = 100;
+
+    private final FillHistory history;
+    private final LogState log;
+    private final ByteWriter record = new ByteWriter();
+    private int maxEpochDay = NO_DATE;
+
+    public HistoryRecorder(FillHistory history, LogState log) {
+        this.history = history;
+        this.log = log;
+    }
+
+    /** Records a command that reserved no identity: an administrative command, or a booking that was not applied. */
+    public void recordCommand(Command command, Result result, String principal) {
+        for (Command member : command instanceof Group group ? group.members() : List.of(command)) {
+            record.clear();
+            writeEntry(member, result, principal, List.of(), false);
+            appendRecord(NO_DATE, 0);
+        }
+    }
+
+    /** Returns the latest trade date recorded since the previous call. */
+    public int pollMaxEpochDay() {
+        int epochDay = maxEpochDay;
+        maxEpochDay = NO_DATE;
+        return epochDay;
+    }
+
+    /** Records an applied fill whose body is in {@code buffer} from its key to {@code bodyEnd}. Allocates nothing. */
+    void recordFill(
+            byte[] buffer, FillView fill, int bodyEnd, long hash, long unscaledMultiplier, int multiplierScale) {
+        record.clear();
+        record.writeRaw(buffer, fill.getKeyOffset(), bodyEnd - fill.getKeyOffset());
+        HistoryEntry.writeFillTrailer(record, unscaledMultiplier, multiplierScale, log.getTimestampMicros());
+        appendRecord(fill.getEpochDay(), fill.getKeyLength(), hash);
+    }
+
+    void recordFill(Fill fill, BigDecimal multiplier) {
+        record.clear();
+        fill.encodeBody(record);
+        HistoryEntry.writeFillTrailer(
+                record, Decimals.getUnscaledLong(multiplier), multiplier.scale(), log.getTimestampMicros());
+        appendRecord(fill.id().getEpochDay(), fill.id().toBytes().length);
+    }
+
+    /** Records an applied booking other than a fill under its identity. */
+    void recordBooking(Booking booking, Result result, String principal, List<RowChange> changes) {
+        int changeCount = Math.min(changes.size(), HistoryEntry.MAX_CHANGE_COUNT);
+        record.clear();
+        booking.id().encode(record);
+        int keyLength = record.getLength();
+        writeEntry(booking, result, principal, changes.subList(0, changeCount), false);
+        appendRecord(booking.id().getEpochDay(), keyLength);
+        recordContinuations(booking, result, principal, changes.subList(changeCount, changes.size()));
+    }
+
+    void recordContinuations(Booking booking, Result result, String principal, List<RowChange> changes) {
+        for (int start = 0; start < changes.size(); start += HistoryEntry.MAX_CHANGE_COUNT) {
+            int end = Math.min(changes.size(), start + HistoryEntry.MAX_CHANGE_COUNT);
+            record.clear();
+            writeEntry(booking, result, principal, changes.subList(start, end), true);
+            appendRecord(booking.id().getEpochDay(), 0);
+        }
+    }
+
+    /** Records chain state under the key ({@code id}, {@code revision}), which no booking's key can equal. */
+    void recordChain(FillId id, int revision, Consumer<ByteWriter> encoder) {
+        int keyLength = writeChainKey(id, revision);
+        encoder.accept(RecordKind.CHAIN.writeTag(record));
+        appendRecord(id.getEpochDay(), keyLength);
+    }
+
+    <T> @Nullable T findChain(FillId id, int revision, Function<ByteReader, T> decoder) {
+        int keyLength = writeChainKey(id, revision);
+        HistoryRecord found = findRecord(record.getArray(), keyLength);
+        if (found == null) {
+            return null;
+        }
+        ByteReader value = new ByteReader(found.getBuffer(), found.getValueOffset(), found.getValueLength());
+        RecordKind.readTag(value);
+        return decoder.apply(value);
+    }
+
+    /** Returns the entry of the applied booking with this identity, or null if there is none in an open date. */
+    @Nullable
+    HistoryEntry findBooking(FillId id) {
+        byte[] key = id.toBytes();
+        HistoryRecord found = findRecord(key, key.length);
+        return found == null ? null : decodeEntry(found);
+    }
+
+    public static @Nullable HistoryEntry decodeEntry(HistoryRecord record) {
+        return HistoryEntry.decode(
+                record.getPosition(),
+                record.getBuffer(),
+                record.getKeyOffset(),
+                record.getKeyLength(),
+                record.getValueLength());
+    }
+
+    private @Nullable HistoryRecord findRecord(byte[] key, int keyLength) {
+        return history.find(history.hashKey(key, 0, keyLength), key, 0, keyLength);
+    }
+
+    private int writeChainKey(FillId id, int revision) {
+        record.clear();
+        id.encode(record);
+        return record.writeVarLong(revision).getLength();
+    }
+
+    private void writeEntry(
+            Command command, Result result, String principal, List<RowChange> changes, boolean continuation) {
+        String name = principal.substring(0, Math.min(principal.length(), MAX_PRINCIPAL_LENGTH));
+        new HistoryEntry(log.getPosition(), log.getTimestampMicros(), name, command, result, changes, continuation)
+                .encode(record);
+    }
+
+    private void appendRecord(int epochDay, int keyLength) {
+        appendRecord(epochDay, keyLength, keyLength == 0 ? 0 : history.hashKey(record.getArray(), 0, keyLength));
+    }
+
+    private void appendRecord(int epochDay, int keyLength, long hash) {
+        maxEpochDay = Math.max(maxEpochDay, epochDay);
+        byte[] bytes = record.getArray();
+        history.append(
+                log.getPosition(),
+                epochDay,
+                hash,
+                bytes,
+                0,
+                keyLength,
+                bytes,
+                keyLength,
+                record.getLength() - keyLength);
+    }
+}

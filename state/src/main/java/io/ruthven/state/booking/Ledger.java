@@ -1,0 +1,152 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.FillView;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PendingAmendment;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.history.RowChange;
+import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.catalog.Closure;
+import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.position.PositionStore;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** The entry point for everything that changes positions, and for the reference data that bookings are checked against. */
+public final class Ledger {
+    private final BookingContext context;
+    private final Catalogs catalogs;
+    private final FillFastPath fastPath;
+
+    /** Builds the primitive tables from {@code catalogs} and {@code positions}, in time linear in their size. */
+    public Ledger(
+            Catalogs catalogs,
+            FillHistory history,
+            HistoryRecorder recorder,
+            PositionStore positions,
+            List<SourceStatistics> statistics) {
+        Genesis genesis = catalogs.getLog().getGenesis();
+        long hashSeed = genesis == null ? 0 : genesis.hashSeed();
+        PositionBook book = new PositionBook(positions, hashSeed);
+        catalogs.getReference().getAccounts().forEach(book::defineAccount);
+        catalogs.getReference().getInstruments().forEach(book::defineInstrument);
+        book.recomputeBounds();
+        PendingFilter pendingFilter = new PendingFilter(history);
+        catalogs.getPending().getAll().forEach(pending -> pendingFilter.addAmendment(pending.amendment()));
+        this.catalogs = catalogs;
+        this.context = new BookingContext(
+                catalogs, history, recorder, book, new SourceCounters(statistics, hashSeed), pendingFilter);
+        this.fastPath = new FillFastPath(context);
+    }
+
+    /** Applies the command at {@code index} if it is a fill that certainly succeeds. Allocates nothing. */
+    public boolean tryApplyFill(CommandBatch batch, int index) {
+        return batch.isFill(index)
+                && fastPath.tryApplyFill(
+                        batch.getBuffer(), batch.getFill(index), batch.getEndOffset(index), batch.getHash(index));
+    }
+
+    /** Decides, applies and records a booking or a group. */
+    public Result applyBookings(Command command, String principal) {
+        List<? extends Booking> bookings = IdentityCheck.getBookings(command);
+        List<Optional<HistoryEntry>> originals = new ArrayList<>();
+        for (Booking booking : bookings) {
+            originals.add(Optional.ofNullable(context.recorder().findBooking(booking.id())));
+        }
+        Result result = IdentityCheck.findResult(bookings, originals, catalogs.getClosure());
+        if (result == null) {
+            result = applyNewBookings(bookings, principal);
+        }
+        if (result.status() != Status.APPLIED) {
+            context.recorder().recordCommand(command, result, principal);
+        }
+        return result;
+    }
+
+    /** Returns false, and changes nothing, if the new definition would reinterpret rows or pending corrections. */
+    public boolean putInstrument(Instrument instrument) {
+        Instrument previous = catalogs.getReference().findInstrument(instrument.id());
+        if (previous != null && !previous.hasSameUnits(instrument) && isInUse(instrument.id())) {
+            return false;
+        }
+        catalogs.getReference().putInstrument(instrument);
+        context.book().defineInstrument(instrument);
+        return true;
+    }
+
+    public void putAccount(Account account) {
+        catalogs.getReference().putAccount(account);
+        context.book().defineAccount(account);
+    }
+
+    /** Returns false if no amendment with this identity is pending. The identity stays reserved. */
+    public boolean dismissPending(FillId amendmentId) {
+        PendingAmendment pending = catalogs.getPending().findAmendment(amendmentId);
+        if (pending == null) {
+            return false;
+        }
+        catalogs.setPending(catalogs.getPending().withoutAmendment(pending.amendment()));
+        context.pendingFilter().removeAmendment(pending.amendment());
+        return true;
+    }
+
+    public void closeDates(Closure closure) {
+        catalogs.setClosure(closure);
+        context.counters().removeDatesBefore(closure.firstOpenEpochDay());
+        context.history().closeDatesBefore(closure.firstOpenEpochDay());
+    }
+
+    public List<SourceStatistics> getSourceStatistics() {
+        return context.counters().getStatistics();
+    }
+
+    /** Repeats the effect of a recorded fill without allocation. Returns false if it needs {@link #replayBooking}. */
+    public boolean tryReplayFill(FillView fill, long position, long timestampMicros) {
+        return fastPath.tryAddToRow(
+                context.book().findInstrumentSlot(fill.getInstrumentId()), fill, position, timestampMicros);
+    }
+
+    /** Repeats the effect that an applied booking had on positions and statistics. */
+    public void replayBooking(Booking booking, HistoryEntry entry) {
+        for (RowChange change : entry.changes()) {
+            context.book().addDelta(context.convertToDelta(change, booking));
+        }
+        if (!entry.continuation()) {
+            context.counters().countBooking(booking, entry.position(), entry.timestampMicros());
+        }
+    }
+
+    private Result applyNewBookings(List<? extends Booking> bookings, String principal) {
+        Transaction transaction = new Transaction(context);
+        Set<FillId> ids = new HashSet<>();
+        try {
+            for (Booking booking : bookings) {
+                RejectionException.rejectIf(!ids.add(booking.id()), Reason.REPEATED_GROUP_MEMBER);
+                transaction.stageBooking(booking);
+            }
+            return transaction.commit(principal);
+        } catch (RejectionException e) {
+            return Result.ofRejected(e.getReason());
+        }
+    }
+
+    private boolean isInUse(int instrumentId) {
+        return context.book().hasRows(instrumentId)
+                || catalogs.getPending().getAll().stream()
+                        .anyMatch(pending -> pending.amendment() instanceof Correction correction
+                                && correction.execution().instrumentId() == instrumentId);
+    }
+}

@@ -1,0 +1,135 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.number.Decimals;
+import io.ruthven.state.collection.IntKeyTable;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Accumulates {@link SourceStatistics} without allocation per fill. */
+final class SourceCounters {
+    private final long hashSeed;
+    private final List<Counter> counters = new ArrayList<>();
+
+    /** Maps (epoch day, source) to an index of {@code counters}. */
+    private IntKeyTable indexes;
+
+    private static final class Counter {
+        final int epochDay;
+        final int source;
+        final long firstPosition;
+
+        /** Unscaled sums by scale. One that would overflow moves to {@code carriedQuantity}. */
+        final long[] quantitySums = new long[Decimals.MAX_SCALE + 1];
+
+        BigDecimal carriedQuantity = BigDecimal.ZERO;
+        long fillCount;
+        long lastPosition;
+        long lastTimestampMicros;
+
+        Counter(int epochDay, int source, long firstPosition) {
+            this.epochDay = epochDay;
+            this.source = source;
+            this.firstPosition = firstPosition;
+        }
+
+        SourceStatistics toStatistics() {
+            BigDecimal total = carriedQuantity;
+            for (int scale = 0; scale < quantitySums.length; scale++) {
+                if (quantitySums[scale] != 0) {
+                    total = total.add(BigDecimal.valueOf(quantitySums[scale], scale));
+                }
+            }
+            return new SourceStatistics(
+                    LocalDate.ofEpochDay(epochDay),
+                    source,
+                    fillCount,
+                    total,
+                    firstPosition,
+                    lastPosition,
+                    lastTimestampMicros);
+        }
+    }
+
+    SourceCounters(List<SourceStatistics> initialStatistics, long hashSeed) {
+        this.hashSeed = hashSeed;
+        this.indexes = new IntKeyTable(1, hashSeed);
+        initialStatistics.forEach(this::restoreCounter);
+    }
+
+    /** Counts one booking. The quantity is 0 for a booking other than a fill. */
+    void countBooking(int epochDay, int source, long unscaledQuantity, int scale, long position, long timestampMicros) {
+        Counter counter = getCounter(epochDay, source, position);
+        counter.fillCount++;
+        counter.lastPosition = position;
+        counter.lastTimestampMicros = timestampMicros;
+        long quantity = Math.abs(unscaledQuantity);
+        if (counter.quantitySums[scale] + quantity < 0) {
+            counter.carriedQuantity =
+                    counter.carriedQuantity.add(BigDecimal.valueOf(counter.quantitySums[scale], scale));
+            counter.quantitySums[scale] = 0;
+        }
+        counter.quantitySums[scale] += quantity;
+    }
+
+    void countBooking(Booking booking, long position, long timestampMicros) {
+        BigDecimal quantity = booking instanceof Fill fill ? fill.execution().quantity() : BigDecimal.ZERO;
+        FillId id = booking.id();
+        countBooking(
+                id.getEpochDay(),
+                id.source(),
+                Decimals.getUnscaledLong(quantity),
+                quantity.scale(),
+                position,
+                timestampMicros);
+    }
+
+    /** Returns the statistics ordered by trade date, then source. */
+    List<SourceStatistics> getStatistics() {
+        return counters.stream()
+                .map(Counter::toStatistics)
+                .sorted(Comparator.comparing(SourceStatistics::tradeDate).thenComparingInt(SourceStatistics::source))
+                .toList();
+    }
+
+    void removeDatesBefore(int epochDay) {
+        List<Counter> remaining = counters.stream()
+                .filter(counter -> counter.epochDay >= epochDay)
+                .toList();
+        counters.clear();
+        indexes = new IntKeyTable(1, hashSeed);
+        remaining.forEach(this::addCounter);
+    }
+
+    private void restoreCounter(SourceStatistics statistics) {
+        Counter counter =
+                getCounter((int) statistics.tradeDate().toEpochDay(), statistics.source(), statistics.firstPosition());
+        counter.carriedQuantity = statistics.quantityTotal();
+        counter.fillCount = statistics.fillCount();
+        counter.lastPosition = statistics.lastPosition();
+        counter.lastTimestampMicros = statistics.lastTimestampMicros();
+    }
+
+    private Counter getCounter(int epochDay, int source, long position) {
+        int slot = indexes.findSlot(packKey(epochDay, source));
+        return slot == IntKeyTable.NO_SLOT
+                ? addCounter(new Counter(epochDay, source, position))
+                : counters.get((int) indexes.getField(slot, 0));
+    }
+
+    private Counter addCounter(Counter counter) {
+        indexes.setField(indexes.insertKey(packKey(counter.epochDay, counter.source)), 0, counters.size());
+        counters.add(counter);
+        return counter;
+    }
+
+    private static int packKey(int epochDay, int source) {
+        return (epochDay << Short.SIZE) | source;
+    }
+}

@@ -1,0 +1,95 @@
+package io.ruthven.state.catalog;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.state.collection.PersistentMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The position, time and term of the command being applied, and the cluster's genesis. */
+public final class LogState {
+    private record TermStart(long position, long term) {}
+
+    private long position;
+    private long timestampMicros;
+    private long term;
+    private PersistentMap<Long, TermStart> termStarts = new PersistentMap<>();
+    private @Nullable Genesis genesis;
+
+    /** Starts a log entry. Log time never decreases, even if a new leader's clock is behind. */
+    public void beginEntry(long entryTerm, long entryTimestampMicros) {
+        timestampMicros = Math.max(timestampMicros, entryTimestampMicros);
+        if (entryTerm != term) {
+            addTermStart(new TermStart(position + 1, entryTerm));
+        }
+    }
+
+    public void advancePosition() {
+        position++;
+    }
+
+    /** Moves to a recorded command, when replaying the fill history. */
+    public void seekCommand(long commandPosition, long commandTimestampMicros) {
+        position = commandPosition;
+        timestampMicros = commandTimestampMicros;
+    }
+
+    public long getPosition() {
+        return position;
+    }
+
+    public long getTimestampMicros() {
+        return timestampMicros;
+    }
+
+    /** Returns the term of the entry that holds {@code appliedPosition}, or 0 for position 0. */
+    public long getTermAt(long appliedPosition) {
+        TermStart start = termStarts.getFloor(appliedPosition);
+        return start == null ? 0 : start.term();
+    }
+
+    public @Nullable Genesis getGenesis() {
+        return genesis;
+    }
+
+    /** Adopts the cluster ID and version of {@code next}. The first hash seed stays, because indexes depend on it. */
+    public void setGenesis(Genesis next) {
+        genesis =
+                genesis == null ? next : new Genesis(next.clusterId(), genesis.hashSeed(), next.stateMachineVersion());
+    }
+
+    LogState copy() {
+        LogState copy = new LogState();
+        copy.position = position;
+        copy.timestampMicros = timestampMicros;
+        copy.term = term;
+        copy.termStarts = termStarts;
+        copy.genesis = genesis;
+        return copy;
+    }
+
+    void encode(ByteWriter writer) {
+        Objects.requireNonNull(genesis).encodeBody(writer);
+        writer.writeVarLong(position).writeLong(timestampMicros);
+        writer.writeList(
+                termStarts.values(),
+                (start, output) -> output.writeVarLong(start.position()).writeVarLong(start.term()));
+    }
+
+    static LogState decode(ByteReader reader) {
+        LogState log = new LogState();
+        log.genesis = (Genesis) CommandType.GENESIS.decodeBody(reader);
+        log.position = reader.readVarLong();
+        log.timestampMicros = reader.readLong();
+        reader.readList(input -> new TermStart(input.readVarLong(), input.readVarLong()))
+                .forEach(log::addTermStart);
+        return log;
+    }
+
+    private void addTermStart(TermStart start) {
+        term = start.term();
+        termStarts = termStarts.put(start.position(), start);
+    }
+}

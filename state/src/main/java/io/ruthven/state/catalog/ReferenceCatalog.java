@@ -1,0 +1,78 @@
+package io.ruthven.state.catalog;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.state.collection.PersistentMap;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** Instruments, accounts, and the position of each instrument's latest split or expiry. */
+public final class ReferenceCatalog {
+    private record CorporateAction(int instrumentId, long position) {}
+
+    private PersistentMap<Integer, Instrument> instruments = new PersistentMap<>();
+    private PersistentMap<Integer, Account> accounts = new PersistentMap<>();
+    private PersistentMap<Integer, CorporateAction> corporateActions = new PersistentMap<>();
+
+    public @Nullable Instrument findInstrument(int instrumentId) {
+        return instruments.get(instrumentId);
+    }
+
+    /** Returns an immutable view in ID order, which is the same object until an instrument changes. */
+    public Collection<Instrument> getInstruments() {
+        return instruments.values();
+    }
+
+    /** Returns an immutable view in ID order, which is the same object until an account changes. */
+    public Collection<Account> getAccounts() {
+        return accounts.values();
+    }
+
+    public void putInstrument(Instrument instrument) {
+        if (!instrument.equals(instruments.get(instrument.id()))) {
+            instruments = instruments.put(instrument.id(), instrument);
+        }
+    }
+
+    public void putAccount(Account account) {
+        if (!account.equals(accounts.get(account.id()))) {
+            accounts = accounts.put(account.id(), account);
+        }
+    }
+
+    public void recordCorporateAction(int instrumentId, long position) {
+        corporateActions = corporateActions.put(instrumentId, new CorporateAction(instrumentId, position));
+    }
+
+    public boolean hasCorporateActionAfter(int instrumentId, long position) {
+        CorporateAction action = corporateActions.get(instrumentId);
+        return action != null && action.position() > position;
+    }
+
+    public ReferenceCatalog copy() {
+        ReferenceCatalog copy = new ReferenceCatalog();
+        copy.instruments = instruments;
+        copy.accounts = accounts;
+        copy.corporateActions = corporateActions;
+        return copy;
+    }
+
+    void encode(ByteWriter writer) {
+        writer.writeList(instruments.values(), Instrument::encode).writeList(accounts.values(), Account::encode);
+        writer.writeList(
+                corporateActions.values(),
+                (action, output) -> output.writeInt(action.instrumentId()).writeVarLong(action.position()));
+    }
+
+    static ReferenceCatalog decode(ByteReader reader) {
+        ReferenceCatalog catalog = new ReferenceCatalog();
+        reader.readList(Instrument::decode).forEach(catalog::putInstrument);
+        reader.readList(Account::decode).forEach(catalog::putAccount);
+        for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
+            catalog.recordCorporateAction(reader.readInt(), reader.readVarLong());
+        }
+        return catalog;
+    }
+}
