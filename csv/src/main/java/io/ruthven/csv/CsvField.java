@@ -41,6 +41,11 @@ public final class CsvField {
         return normalizedName;
     }
 
+    /** Returns the index in {@link CsvInput#getColumnNames} of a column that is present. */
+    public int getIndex() {
+        return index;
+    }
+
     public boolean isEmpty() {
         return input.getRow().getLength(index) == 0;
     }

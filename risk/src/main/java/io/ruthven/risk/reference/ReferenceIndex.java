@@ -4,21 +4,15 @@ import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Finds the ID of an instrument or account that a user gave by ID or by name. A name matches exactly or, failing that,
- * without regard to letter case. The reference data is loaded when the first name needs it.
+ * Finds the ID of an instrument or account that a user gave by ID or by name. The reference data is loaded when the first name needs it.
  */
 public final class ReferenceIndex {
     public static final int UNKNOWN = 0;
@@ -32,13 +26,14 @@ public final class ReferenceIndex {
 
     private final String kind;
     private final Supplier<Stream<Entry>> loader;
-    private final Map<String, List<Entry>> entriesByLowerCaseName = new HashMap<>();
+    private final NameIndex names;
     private final Set<Integer> ids = new HashSet<>();
     private boolean loaded;
 
     private ReferenceIndex(String kind, Supplier<Stream<Entry>> loader) {
         this.kind = kind;
         this.loader = loader;
+        this.names = new NameIndex(kind);
     }
 
     public static ReferenceIndex ofInstruments(Supplier<? extends Collection<Instrument>> loader) {
@@ -91,29 +86,16 @@ public final class ReferenceIndex {
         return (int) number;
     }
 
-    /** Returns the ID or {@link #UNKNOWN}. Throws {@link IllegalArgumentException} if several entries have the name. */
-    public int findIdByName(String name) {
+    private int findIdByName(String name) {
         loadEntries();
-        List<Entry> candidates = entriesByLowerCaseName.getOrDefault(name.toLowerCase(Locale.ROOT), List.of());
-        if (candidates.size() <= 1) {
-            return candidates.isEmpty() ? UNKNOWN : candidates.get(0).id();
-        }
-        List<Entry> exactMatches =
-                candidates.stream().filter(entry -> entry.name().equals(name)).toList();
-        if (exactMatches.size() != 1) {
-            throw new IllegalArgumentException("'" + name + "' is ambiguous: it names the " + kind + "s "
-                    + candidates.stream().map(Entry::id).limit(10).toList());
-        }
-        return exactMatches.get(0).id();
+        return names.findNumber(name).orElse(UNKNOWN);
     }
 
     private void loadEntries() {
         if (!loaded) {
             loader.get().forEach(entry -> {
                 ids.add(entry.id());
-                entriesByLowerCaseName
-                        .computeIfAbsent(entry.name().toLowerCase(Locale.ROOT), name -> new ArrayList<>(1))
-                        .add(entry);
+                names.addName(entry.name(), entry.id());
             });
             loaded = true;
         }

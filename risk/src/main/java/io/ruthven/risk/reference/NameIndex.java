@@ -1,0 +1,49 @@
+package io.ruthven.risk.reference;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/** Maps names to numbers. A name matches exactly or, failing that, without regard to letter case. */
+public final class NameIndex {
+    private static final int MAX_LISTED_NUMBERS = 10;
+
+    private record Entry(String name, int number) {}
+
+    private final String kind;
+    private final Map<String, List<Entry>> entriesByLowerCaseName = new HashMap<>();
+
+    /** {@code kind} says what the numbers identify, such as "instrument". */
+    public NameIndex(String kind) {
+        this.kind = kind;
+    }
+
+    public void addName(String name, int number) {
+        entriesByLowerCaseName
+                .computeIfAbsent(name.toLowerCase(Locale.ROOT), key -> new ArrayList<>(1))
+                .add(new Entry(name, number));
+    }
+
+    /** Throws {@link IllegalArgumentException} if several entries match equally well. */
+    public OptionalInt findNumber(String name) {
+        List<Entry> candidates = entriesByLowerCaseName.getOrDefault(name.toLowerCase(Locale.ROOT), List.of());
+        if (candidates.size() <= 1) {
+            return candidates.isEmpty()
+                    ? OptionalInt.empty()
+                    : OptionalInt.of(candidates.get(0).number());
+        }
+        List<Entry> exactMatches =
+                candidates.stream().filter(entry -> entry.name().equals(name)).toList();
+        if (exactMatches.size() != 1) {
+            throw new IllegalArgumentException("'" + name + "' is ambiguous: it names the " + kind + "s "
+                    + candidates.stream()
+                            .map(Entry::number)
+                            .limit(MAX_LISTED_NUMBERS)
+                            .toList());
+        }
+        return OptionalInt.of(exactMatches.get(0).number());
+    }
+}

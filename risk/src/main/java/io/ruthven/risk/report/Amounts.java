@@ -1,0 +1,13 @@
+package io.ruthven.risk.report;
+
+import java.math.BigDecimal;
+
+/** Exact amounts in the report's currency. Exposure sums quantity x mark x multiplier; gross ignores each row's sign. */
+public record Amounts(BigDecimal profit, BigDecimal grossExposure, BigDecimal netExposure) {
+    static final Amounts ZERO = new Amounts(BigDecimal.ZERO, BigDecimal.ZERO, BigDecimal.ZERO);
+
+    Amounts add(Amounts other) {
+        return new Amounts(
+                profit.add(other.profit), grossExposure.add(other.grossExposure), netExposure.add(other.netExposure));
+    }
+}

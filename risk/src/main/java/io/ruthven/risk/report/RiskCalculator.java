@@ -1,0 +1,169 @@
+package io.ruthven.risk.report;
+
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.risk.report.RiskFigures.Contributor;
+import io.ruthven.risk.report.RiskReport.AccountRisk;
+import io.ruthven.risk.report.RiskReport.DeskRisk;
+import io.ruthven.risk.scenario.MarketData;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Historical simulation with a linear model. A desk's and the firm's figures come from summed scenario vectors. */
+public final class RiskCalculator {
+    /** Sums are split at fixed boundaries, so their rounding does not depend on the thread count. */
+    private static final int ACCOUNTS_PER_PARTIAL_SUM = 1024;
+
+    private record Sum(Amounts amounts, double[] scenarioProfits) {}
+
+    private final Portfolio portfolio;
+    private final AccountValuation valuation;
+    private final ScenarioMatrix matrix;
+    private final int scenarioCount;
+    private final int contributorCount;
+    private final LossTail.Size varSize;
+    private final LossTail.Size shortfallSize;
+    private final AccountRisk[] accounts;
+
+    private RiskCalculator(Cut cut, MarketData marketData, RiskSettings settings) {
+        portfolio = Portfolio.decodeCut(cut);
+        valuation = new AccountValuation(cut, portfolio, settings.currency());
+        matrix = new ScenarioMatrix(portfolio, valuation, marketData);
+        scenarioCount = marketData.getScenarioDates().size();
+        contributorCount = settings.contributorCount();
+        varSize = LossTail.Size.of(scenarioCount, settings.confidence());
+        shortfallSize = LossTail.Size.of(scenarioCount, settings.shortfallConfidence());
+        accounts = new AccountRisk[portfolio.accounts.size()];
+    }
+
+    /** Throws {@link io.ruthven.risk.scenario.MissingDataException} rather than leave a position out. */
+    public static RiskReport computeReport(Cut cut, MarketData marketData, RiskSettings settings) {
+        RiskCalculator calculator = new RiskCalculator(cut, marketData, settings);
+        ParallelLoop.forEachIndex(calculator.accounts.length, () -> calculator, RiskCalculator::computeAccount);
+        return new RiskReport(
+                cut.getHeader(),
+                cut.getChecksum(),
+                cut.decodeSources(),
+                marketData,
+                settings,
+                calculator.valuation.getCurrency(),
+                calculator.matrix.getOverrides(),
+                calculator.combineAccounts(
+                        IntStream.range(0, calculator.accounts.length).boxed().toList()),
+                calculator.computeDesks(),
+                List.of(calculator.accounts));
+    }
+
+    private void computeAccount(int account) {
+        double[] profits = matrix.computeAccountProfits(account);
+        LossTail tail = new LossTail(profits, varSize, shortfallSize);
+        LowestValues instruments = new LowestValues(1);
+        for (int row = portfolio.firstRows[account]; row < portfolio.firstRows[account + 1]; row++) {
+            offerInstrument(instruments, portfolio.instrumentIndexes[row], (double) portfolio.quantities[row], tail);
+        }
+        accounts[account] = new AccountRisk(
+                portfolio.accounts.get(account),
+                new RiskFigures(
+                        valuation.valueAccount(account),
+                        tail.getValueAtRisk(),
+                        tail.computeShortfall(profits),
+                        profits,
+                        listInstruments(instruments),
+                        List.of()));
+    }
+
+    private List<DeskRisk> computeDesks() {
+        Map<String, List<Integer>> membersByDesk = new TreeMap<>();
+        for (int account = 0; account < accounts.length; account++) {
+            membersByDesk
+                    .computeIfAbsent(portfolio.accounts.get(account).desk(), desk -> new ArrayList<>())
+                    .add(account);
+        }
+        membersByDesk.remove("");
+        return List.copyOf(membersByDesk.entrySet()).parallelStream()
+                .map(desk -> new DeskRisk(
+                        desk.getKey(),
+                        desk.getValue().stream().map(portfolio.accounts::get).toList(),
+                        combineAccounts(desk.getValue())))
+                .toList();
+    }
+
+    private RiskFigures combineAccounts(List<Integer> members) {
+        Sum sum = sumAccounts(members);
+        double[] profits = sum.scenarioProfits();
+        LossTail tail = new LossTail(profits, varSize, shortfallSize);
+        return new RiskFigures(
+                sum.amounts(),
+                tail.getValueAtRisk(),
+                tail.computeShortfall(profits),
+                profits,
+                findTopInstruments(members, tail),
+                findTopAccounts(members, tail));
+    }
+
+    private Sum sumAccounts(List<Integer> members) {
+        List<Sum> summands = members.size() <= ACCOUNTS_PER_PARTIAL_SUM
+                ? members.stream()
+                        .map(account -> accounts[account].figures())
+                        .map(figures -> new Sum(figures.amounts(), figures.scenarioProfits()))
+                        .toList()
+                : List.of(members.subList(0, members.size() / 2), members.subList(members.size() / 2, members.size()))
+                        .parallelStream()
+                        .map(this::sumAccounts)
+                        .toList();
+        Amounts amounts = Amounts.ZERO;
+        double[] profits = new double[scenarioCount];
+        for (Sum summand : summands) {
+            amounts = amounts.add(summand.amounts());
+            ScenarioMatrix.addScaled(profits, 1, summand.scenarioProfits());
+        }
+        return new Sum(amounts, profits);
+    }
+
+    private List<Contributor> findTopInstruments(List<Integer> members, LossTail tail) {
+        double[] netQuantities = new double[portfolio.instruments.size()];
+        for (int account : members) {
+            for (int row = portfolio.firstRows[account]; row < portfolio.firstRows[account + 1]; row++) {
+                netQuantities[portfolio.instrumentIndexes[row]] += (double) portfolio.quantities[row];
+            }
+        }
+        LowestValues instruments = new LowestValues(contributorCount);
+        for (int instrument = 0; instrument < netQuantities.length; instrument++) {
+            offerInstrument(instruments, instrument, netQuantities[instrument], tail);
+        }
+        return listInstruments(instruments);
+    }
+
+    private void offerInstrument(LowestValues instruments, int instrument, double quantity, LossTail tail) {
+        if (quantity != 0) {
+            instruments.offerValue(-matrix.computeContribution(instrument, quantity, tail), instrument);
+        }
+    }
+
+    private List<Contributor> listInstruments(LowestValues negatedLosses) {
+        List<Contributor> contributors = new ArrayList<>(negatedLosses.getCount());
+        for (int rank = 0; rank < negatedLosses.getCount() && negatedLosses.getValue(rank) < 0; rank++) {
+            Instrument instrument = portfolio.instruments.get(negatedLosses.getIndex(rank));
+            contributors.add(new Contributor(instrument.id(), instrument.symbol(), -negatedLosses.getValue(rank)));
+        }
+        return contributors;
+    }
+
+    private List<Contributor> findTopAccounts(List<Integer> members, LossTail tail) {
+        LowestValues negatedLosses = new LowestValues(contributorCount);
+        for (int account : members) {
+            negatedLosses.offerValue(
+                    -tail.computeShortfall(accounts[account].figures().scenarioProfits()), account);
+        }
+        List<Contributor> contributors = new ArrayList<>();
+        for (int rank = 0; rank < negatedLosses.getCount() && negatedLosses.getValue(rank) < 0; rank++) {
+            Account account = portfolio.accounts.get(negatedLosses.getIndex(rank));
+            contributors.add(new Contributor(account.id(), account.name(), -negatedLosses.getValue(rank)));
+        }
+        return contributors;
+    }
+}

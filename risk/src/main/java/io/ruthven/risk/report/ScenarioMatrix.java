@@ -1,0 +1,109 @@
+package io.ruthven.risk.report;
+
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.risk.scenario.InstrumentScenarios;
+import io.ruthven.risk.scenario.MarketData;
+import io.ruthven.risk.scenario.MissingDataException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The profit of each instrument in each scenario, per unit of unscaled quantity, in the report's currency. */
+final class ScenarioMatrix {
+    private final Portfolio portfolio;
+    private final int scenarioCount;
+    private final double[] factors;
+    /** One array per instrument, because C2 vectorizes a loop over several arrays only if all use the same index. */
+    private final double[][] changes;
+
+    private final Map<Instrument, InstrumentScenarios> overrides = new LinkedHashMap<>();
+
+    /** Throws {@link MissingDataException} naming every instrument that has an open position and no scenarios. */
+    ScenarioMatrix(Portfolio portfolio, AccountValuation valuation, MarketData marketData) {
+        this.portfolio = portfolio;
+        scenarioCount = marketData.getScenarioDates().size();
+        factors = new double[portfolio.instruments.size()];
+        changes = new double[factors.length][];
+        Arrays.fill(changes, new double[scenarioCount]);
+        Set<String> symbols =
+                portfolio.instruments.stream().map(Instrument::symbol).collect(Collectors.toSet());
+        List<String> failures = new ArrayList<>();
+        for (int index = 0; index < factors.length; index++) {
+            if (!portfolio.hasOpenPosition[index]) {
+                continue;
+            }
+            Instrument instrument = portfolio.instruments.get(index);
+            try {
+                InstrumentScenarios scenarios =
+                        marketData.getScenarios(instrument, valuation.getMark(instrument), symbols);
+                factors[index] = scenarios.factor()
+                        * valuation.getQuantityUnit(instrument).doubleValue();
+                changes[index] = scenarios.changes();
+                if (!scenarios.isDefault()) {
+                    overrides.put(instrument, scenarios);
+                }
+            } catch (MissingDataException e) {
+                failures.add(instrument.symbol() + " (" + e.getMessage() + ")");
+            }
+        }
+        if (!failures.isEmpty()) {
+            throw new MissingDataException("open positions lack a usable price history", failures);
+        }
+    }
+
+    Map<Instrument, InstrumentScenarios> getOverrides() {
+        return overrides;
+    }
+
+    double[] computeAccountProfits(int account) {
+        double[] profits = new double[scenarioCount];
+        int row = portfolio.firstRows[account];
+        int endRow = portfolio.firstRows[account + 1];
+        for (; row + 4 <= endRow; row += 4) {
+            addFourRows(profits, row);
+        }
+        for (; row < endRow; row++) {
+            addScaled(profits, getWeight(row), getChanges(row));
+        }
+        return profits;
+    }
+
+    /** Returns the share of the expected shortfall of {@code tail} that is due to {@code quantity} of one instrument. */
+    double computeContribution(int instrument, double quantity, LossTail tail) {
+        return quantity * factors[instrument] * tail.computeShortfall(changes[instrument]);
+    }
+
+    static void addScaled(double[] sums, double weight, double[] values) {
+        for (int s = 0; s < sums.length; s++) {
+            sums[s] += weight * values[s];
+        }
+    }
+
+    /** Loads and stores {@code profits} once for four rows, and keeps four streams of cache misses in flight. */
+    private void addFourRows(double[] profits, int row) {
+        double weight0 = getWeight(row);
+        double weight1 = getWeight(row + 1);
+        double weight2 = getWeight(row + 2);
+        double weight3 = getWeight(row + 3);
+        double[] changes0 = getChanges(row);
+        double[] changes1 = getChanges(row + 1);
+        double[] changes2 = getChanges(row + 2);
+        double[] changes3 = getChanges(row + 3);
+        for (int s = 0; s < profits.length; s++) {
+            profits[s] +=
+                    (weight0 * changes0[s] + weight1 * changes1[s]) + (weight2 * changes2[s] + weight3 * changes3[s]);
+        }
+    }
+
+    private double getWeight(int row) {
+        return portfolio.quantities[row] * factors[portfolio.instrumentIndexes[row]];
+    }
+
+    private double[] getChanges(int row) {
+        return changes[portfolio.instrumentIndexes[row]];
+    }
+}

@@ -1,0 +1,119 @@
+package io.ruthven.risk.scenario;
+
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.CsvException;
+import io.ruthven.csv.CsvField;
+import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.CsvOptions;
+import io.ruthven.risk.reference.NameIndex;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** A CSV file with a date and one number per symbol in each row. An invalid cell is an error only if it is used. */
+final class DateTable {
+    private static final CsvColumn DATE = CsvColumn.ofText("date", "trade_date");
+
+    /** {@code values} is NaN where the cell is empty or, with an entry in {@code errors}, invalid. */
+    private record Row(long lineNumber, double[] values, Map<Integer, String> errors) {}
+
+    private final Path file;
+    private final List<String> columnNames;
+    private final NameIndex columnNumbers = new NameIndex("column");
+    private final NavigableMap<LocalDate, Row> rows = new TreeMap<>();
+
+    /** Reads {@code file}, in any order of dates, and keeps the latest {@code maxDateCount} that pass the filter. */
+    DateTable(Path file, CsvOptions options, Predicate<LocalDate> dateFilter, int maxDateCount) {
+        this.file = file;
+        try (CsvInput input = CsvInput.open(file, options, List.of(DATE))) {
+            columnNames = input.getColumnNames();
+            CsvField dateField = input.getField(DATE);
+            List<CsvField> fields = IntStream.range(0, columnNames.size())
+                    .filter(index -> index != dateField.getIndex())
+                    .mapToObj(input::getNumberField)
+                    .toList();
+            for (CsvField field : fields) {
+                columnNumbers.addName(columnNames.get(field.getIndex()), field.getIndex() + 1);
+            }
+            Map<LocalDate, Long> lineNumbers = new HashMap<>();
+            while (input.nextRow()) {
+                LocalDate date = dateField.getDate();
+                Long earlierLineNumber = lineNumbers.put(date, input.getLineNumber());
+                if (earlierLineNumber != null) {
+                    throw dateField.createError("line " + earlierLineNumber + " has the same date");
+                }
+                if (dateFilter.test(date)) {
+                    rows.put(date, readRow(input, fields));
+                }
+                if (rows.size() > maxDateCount) {
+                    rows.pollFirstEntry();
+                }
+            }
+        }
+    }
+
+    /** Returns the dates in ascending order. */
+    List<LocalDate> getDates() {
+        return List.copyOf(rows.keySet());
+    }
+
+    /** Finds the column of {@code symbol}. A column in another letter case counts unless it is one of {@code allSymbols}. */
+    OptionalInt findColumn(String symbol, Set<String> allSymbols) {
+        try {
+            return columnNumbers.findNumber(symbol).stream()
+                    .map(number -> number - 1)
+                    .filter(index ->
+                            columnNames.get(index).equals(symbol) || !allSymbols.contains(columnNames.get(index)))
+                    .findFirst();
+        } catch (IllegalArgumentException e) {
+            throw createError(String.valueOf(e.getMessage()));
+        }
+    }
+
+    double[] getValues(int columnIndex, List<LocalDate> dates) {
+        double[] values = new double[dates.size()];
+        for (int i = 0; i < values.length; i++) {
+            Row row = rows.get(dates.get(i));
+            if (row == null) {
+                throw createError("no row for " + dates.get(i));
+            }
+            values[i] = row.values()[columnIndex];
+            if (Double.isNaN(values[i])) {
+                throw new MissingDataException(row.errors()
+                        .getOrDefault(
+                                columnIndex,
+                                file + ", line " + row.lineNumber() + ", field " + columnNames.get(columnIndex)
+                                        + ": no value for " + dates.get(i)));
+            }
+        }
+        return values;
+    }
+
+    MissingDataException createError(String problem) {
+        return new MissingDataException(file + ": " + problem);
+    }
+
+    private static Row readRow(CsvInput input, List<CsvField> fields) {
+        Row row = new Row(input.getLineNumber(), new double[fields.size() + 1], new HashMap<>());
+        for (CsvField field : fields) {
+            double value = Double.NaN;
+            try {
+                if (!field.isEmpty()) {
+                    value = field.getDecimal().doubleValue();
+                }
+            } catch (CsvException e) {
+                row.errors().put(field.getIndex(), String.valueOf(e.getMessage()));
+            }
+            row.values()[field.getIndex()] = value;
+        }
+        return row;
+    }
+}
