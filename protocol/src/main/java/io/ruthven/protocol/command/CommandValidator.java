@@ -11,6 +11,7 @@ public final class CommandValidator {
     private final IntPredicate allowedSources;
     private final ByteReader body = new ByteReader(new byte[0]);
     private final FillView fill = new FillView();
+    private CommandType lastType = CommandType.FILL;
 
     public CommandValidator(Predicate<CommandType.Category> allowedCategories, IntPredicate allowedSources) {
         this.allowedCategories = allowedCategories;
@@ -27,13 +28,18 @@ public final class CommandValidator {
         int length = commands.readVarInt(commands.getRemaining());
         body.wrap(commands.getArray(), commands.skip(length), length);
         try {
-            CommandType type = CommandType.fromCode(body.readUnsignedByte());
-            return allowedCategories.test(type.getCategory()) && hasAllowedSources(type)
+            lastType = CommandType.fromCode(body.readUnsignedByte());
+            return allowedCategories.test(lastType.getCategory()) && hasAllowedSources(lastType)
                     ? Reason.NONE
                     : Reason.FORBIDDEN;
         } catch (MalformedDataException e) {
             return Reason.MALFORMED;
         }
+    }
+
+    /** Returns the type of the command that {@link #validateNext} has just accepted. */
+    public CommandType getLastType() {
+        return lastType;
     }
 
     private boolean hasAllowedSources(CommandType type) {
