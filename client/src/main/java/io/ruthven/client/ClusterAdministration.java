@@ -1,0 +1,144 @@
+package io.ruthven.client;
+
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.ReplicaStatus;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+
+/** The operations that address replicas individually instead of the log. */
+final class ClusterAdministration {
+    private static final long MAX_STATUS_TIMEOUT_NS = 3_000_000_000L;
+    private static final long LEADER_POLL_INTERVAL_NS = 5_000_000;
+
+    private final Platform platform;
+    private final EventLoop loop;
+    private final ClusterSessions sessions;
+    private final int voterCount;
+    private final long timeoutNs;
+
+    ClusterAdministration(Platform platform, EventLoop loop, ClusterSessions sessions, int voterCount, long timeoutNs) {
+        this.platform = platform;
+        this.loop = loop;
+        this.sessions = sessions;
+        this.voterCount = voterCount;
+        this.timeoutNs = timeoutNs;
+    }
+
+    CompletableFuture<ClusterStatus> getStatus() {
+        SortedMap<Integer, ReplicaStatus> replicas = new TreeMap<>();
+        SortedMap<Integer, String> unreachable = new TreeMap<>();
+        long statusTimeoutNs = Math.min(timeoutNs, MAX_STATUS_TIMEOUT_NS);
+        CompletableFuture<?>[] calls = sessions.getSessions().stream()
+                .map(ReplicaSession::getReplicaId)
+                .map(id -> sessions.callReplica(id, new Request.GetStatus(), ReplicaStatus.class, statusTimeoutNs)
+                        .handle((status, error) -> error == null
+                                ? replicas.put(id, status)
+                                : unreachable.put(id, String.valueOf(error.getMessage()))))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(calls).thenApply(done -> {
+            Response.Failure refusal = sessions.findPermanentFailure();
+            if (refusal != null) {
+                throw new RequestFailedException(refusal.code(), refusal.message());
+            }
+            return new ClusterStatus(List.copyOf(replicas.values()), unreachable);
+        });
+    }
+
+    /** Reuses the ID of an interrupted run. Voters are addressed in order, so one of two concurrent runs fails. */
+    CompletableFuture<UUID> bootstrapCluster() {
+        return getStatus().thenCompose(status -> {
+            if (status.replicas().size() < voterCount) {
+                throw new RequestFailedException(
+                        ErrorCode.UNAVAILABLE,
+                        "bootstrap requires all " + voterCount + " replicas; "
+                                + String.join("; ", status.unreachable().values()));
+            }
+            if (status.replicas().stream().anyMatch(replica -> replica.term() > 0)) {
+                throw new RequestFailedException(ErrorCode.FAILED_PRECONDITION, "the cluster is already bootstrapped");
+            }
+            UUID clusterId = status.replicas().stream()
+                    .map(ReplicaStatus::clusterId)
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElseGet(() -> new UUID(
+                            platform.getRandom().nextLong(),
+                            platform.getRandom().nextLong()));
+            return callInOrder(status.replicas(), new Request.Bootstrap(clusterId))
+                    .thenApply(done -> clusterId);
+        });
+    }
+
+    CompletableFuture<List<Integer>> forceQuorum() {
+        return getStatus().thenCompose(status -> {
+            List<ReplicaStatus> members = status.replicas().stream()
+                    .filter(replica -> !replica.damaged())
+                    .toList();
+            List<Integer> memberIds =
+                    members.stream().map(ReplicaStatus::replicaId).toList();
+            if (members.size() <= voterCount / 2) {
+                throw new RequestFailedException(
+                        ErrorCode.FAILED_PRECONDITION,
+                        "force-quorum requires a majority of the " + voterCount
+                                + " replicas running and undamaged; found " + memberIds);
+            }
+            Request request = new Request.ForceQuorum(members.stream()
+                    .map(member -> new Request.ForceQuorum.Voter(member.replicaId(), member.incarnation()))
+                    .toList());
+            return callInOrder(members, request).thenApply(done -> memberIds);
+        });
+    }
+
+    CompletableFuture<Integer> transferLeadership(int targetId) {
+        return awaitLeader(id -> true)
+                .thenCompose(previousId -> previousId == targetId
+                        ? CompletableFuture.completedFuture(previousId)
+                        : sessions.callReplica(
+                                        previousId,
+                                        new Request.TransferLeadership(targetId),
+                                        Response.Done.class,
+                                        timeoutNs)
+                                .thenCompose(done -> awaitLeader(id ->
+                                        targetId == ClientSettings.ANY_REPLICA ? id != previousId : id == targetId)));
+    }
+
+    CompletableFuture<Integer> awaitLeader(IntPredicate isExpected) {
+        CompletableFuture<Integer> future = new CompletableFuture<>();
+        pollLeader(isExpected, platform.getClock().getMonotonicNs() + timeoutNs, future);
+        return future;
+    }
+
+    private void pollLeader(IntPredicate isExpected, long deadlineNs, CompletableFuture<Integer> future) {
+        ReplicaSession leader = sessions.findSubmissionTarget();
+        Response.Failure refusal = sessions.findPermanentFailure();
+        if (leader != null && leader.isLeader() && leader.isServing() && isExpected.test(leader.getReplicaId())) {
+            future.complete(leader.getReplicaId());
+        } else if (refusal != null) {
+            future.completeExceptionally(new RequestFailedException(refusal.code(), refusal.message()));
+        } else if (platform.getClock().getMonotonicNs() - deadlineNs >= 0) {
+            future.completeExceptionally(new RequestFailedException(
+                    ErrorCode.UNAVAILABLE,
+                    ("timed out waiting for the expected leader. " + sessions.describeFailures()).strip()));
+        } else if (!sessions.isClosed()) {
+            loop.schedule(LEADER_POLL_INTERVAL_NS, () -> pollLeader(isExpected, deadlineNs, future));
+        }
+    }
+
+    private CompletableFuture<Response.Done> callInOrder(List<ReplicaStatus> replicas, Request request) {
+        CompletableFuture<Response.Done> chain = CompletableFuture.completedFuture(new Response.Done());
+        for (ReplicaStatus replica : replicas) {
+            chain = chain.thenCompose(
+                    done -> sessions.callReplica(replica.replicaId(), request, Response.Done.class, timeoutNs));
+        }
+        return chain;
+    }
+}

@@ -1,0 +1,167 @@
+package io.ruthven.client;
+
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ConfigException;
+import io.ruthven.client.transport.Dialer;
+import io.ruthven.client.transport.RequestConnection;
+import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's view of the cluster: a session with every replica, the pinned cluster ID and the highest position seen.
+ * Because the session with the next leader is already open, a failover costs the client one notice.
+ */
+final class ClusterSessions {
+    private final EventLoop loop;
+    private final Dialer dialer;
+    private final boolean isPinned;
+    private final Runnable onChanged;
+    private final List<ReplicaSession> sessions = new ArrayList<>();
+    private boolean isClosed;
+
+    // Written on the event loop, read from any thread.
+    private volatile @Nullable UUID clusterId;
+    private volatile Watermark watermark = Watermark.NONE;
+    private volatile int leaderId;
+    private volatile String failureText = "";
+
+    ClusterSessions(Platform platform, EventLoop loop, ClusterConfig config, int pinnedReplicaId, Runnable onChanged) {
+        this.loop = loop;
+        this.dialer = new Dialer(platform, config);
+        this.isPinned = pinnedReplicaId != ClientSettings.ANY_REPLICA;
+        this.onChanged = onChanged;
+        this.clusterId = config.getClusterId();
+        if (isPinned && !config.getReplicaIds().contains(pinnedReplicaId)) {
+            throw new ConfigException("replica " + pinnedReplicaId + " is not one of " + config.getReplicaIds());
+        }
+        for (int replicaId : isPinned ? List.of(pinnedReplicaId) : config.getReplicaIds()) {
+            sessions.add(new ReplicaSession(this, platform.getClock(), replicaId));
+        }
+    }
+
+    List<ReplicaSession> getSessions() {
+        return sessions;
+    }
+
+    @Nullable
+    UUID getClusterId() {
+        return clusterId;
+    }
+
+    Watermark getWatermark() {
+        return watermark;
+    }
+
+    int getLeaderId() {
+        return leaderId;
+    }
+
+    String describeFailures() {
+        return failureText;
+    }
+
+    void advanceWatermark(Watermark observed) {
+        if (observed.position() > watermark.position()) {
+            watermark = observed;
+        }
+    }
+
+    /** Returns the pinned replica, or else the self-declared leader with the highest term. */
+    @Nullable
+    ReplicaSession findSubmissionTarget() {
+        return sessions.stream()
+                .filter(isPinned ? ReplicaSession::isClusterVerified : ReplicaSession::isLeader)
+                .max(Comparator.comparingLong(ReplicaSession::getTerm))
+                .orElse(null);
+    }
+
+    /** Returns a refusal if a majority has refused this client and none admits it, so that waiting is pointless. */
+    @Nullable
+    Failure findPermanentFailure() {
+        Failure refusal = null;
+        int refusalCount = 0;
+        for (ReplicaSession session : sessions) {
+            Failure failure = session.getLastFailure();
+            if (failure == null) {
+                return null;
+            }
+            if (!failure.code().isRetryable()) {
+                refusal = failure;
+                refusalCount++;
+            }
+        }
+        return refusalCount > sessions.size() / 2 ? refusal : null;
+    }
+
+    /** Sends {@code request} once, to one replica. */
+    <T extends Response> CompletableFuture<T> callReplica(
+            int replicaId, Request request, Class<T> type, long timeoutNs) {
+        ReplicaSession session = findSession(replicaId);
+        if (isClosed || session == null) {
+            return CompletableFuture.failedFuture(
+                    new IllegalStateException("the client has no session with replica " + replicaId));
+        }
+        return session.openConnection().call(request, type, timeoutNs);
+    }
+
+    RequestConnection connectSession(int replicaId, RequestConnection.Observer observer) {
+        return new RequestConnection(dialer, loop, replicaId, Purpose.SESSION, clusterId, observer);
+    }
+
+    void connectToLeader(int reportedLeaderId) {
+        ReplicaSession session = findSession(reportedLeaderId);
+        if (session != null) {
+            session.openConnection();
+        }
+    }
+
+    /** Returns the pinned ID, which is {@code observed} on the first call unless the configuration has one. */
+    UUID pinClusterId(UUID observed) {
+        UUID pinned = Objects.requireNonNullElse(clusterId, observed);
+        clusterId = pinned;
+        return pinned;
+    }
+
+    void notifyChanged() {
+        if (isClosed) {
+            return;
+        }
+        ReplicaSession target = findSubmissionTarget();
+        leaderId = target != null && target.isLeader() ? target.getReplicaId() : 0;
+        failureText = sessions.stream()
+                .map(ReplicaSession::getLastFailure)
+                .filter(Objects::nonNull)
+                .map(Failure::message)
+                .collect(Collectors.joining("; "));
+        onChanged.run();
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    void close() {
+        isClosed = true;
+        sessions.forEach(ReplicaSession::close);
+    }
+
+    private @Nullable ReplicaSession findSession(int replicaId) {
+        return sessions.stream()
+                .filter(session -> session.getReplicaId() == replicaId)
+                .findFirst()
+                .orElse(null);
+    }
+}

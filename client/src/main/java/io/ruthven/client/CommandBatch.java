@@ -1,0 +1,143 @@
+package io.ruthven.client;
+
+import io.ruthven.client.transport.RequestConnection;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.runtime.nio.NioPlatform;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The commands of one submission frame, with their listeners and the outcome so far. Instances are reused. */
+final class CommandBatch {
+    private static final int INITIAL_CAPACITY = 4;
+
+    private final ByteWriter commands = new ByteWriter();
+    private long[] tokens = new long[INITIAL_CAPACITY];
+    private ResultListener[] listeners = new ResultListener[INITIAL_CAPACITY];
+    private int commandCount;
+    private long sealedNs;
+
+    private int sendCount;
+    private long sentTerm;
+    private @Nullable RequestConnection sentConnection;
+
+    /** The highest term in which a connection other than the latest carried this batch, or -1. */
+    private long abandonedTerm = -1;
+
+    private byte @Nullable [] results;
+
+    int getCommandCount() {
+        return commandCount;
+    }
+
+    int getByteCount() {
+        return commands.getLength();
+    }
+
+    long getSealedNs() {
+        return sealedNs;
+    }
+
+    boolean isAnswered() {
+        return results != null;
+    }
+
+    void addCommand(byte[] command, int offset, int length, long token, ResultListener listener) {
+        commands.writeRaw(command, offset, length);
+        if (commandCount == tokens.length) {
+            tokens = Arrays.copyOf(tokens, commandCount * 2);
+            listeners = Arrays.copyOf(listeners, commandCount * 2);
+        }
+        tokens[commandCount] = token;
+        listeners[commandCount++] = listener;
+    }
+
+    void markSealed(long nowNs) {
+        sealedNs = nowNs;
+    }
+
+    /** Sends the commands as the trailing field of {@code header}. */
+    void sendCommands(RequestConnection connection, Request.Submit header, Consumer<Response> consumer) {
+        if (sentConnection != null && sentConnection != connection) {
+            abandonedTerm = Math.max(abandonedTerm, sentTerm);
+        }
+        sendCount++;
+        sentTerm = header.term();
+        sentConnection = connection;
+        connection.send(header, commands.getArray(), commands.getLength(), consumer);
+    }
+
+    /** Stores the replica's results, or throws {@link MalformedDataException} unless there is one per command. */
+    void setResults(byte[] encoded) {
+        ByteReader reader = new ByteReader(encoded);
+        for (int index = 0; index < commandCount; index++) {
+            Result.decode(reader);
+        }
+        reader.requireEnd();
+        results = encoded;
+    }
+
+    void setAllResults(Result result) {
+        ByteWriter writer = new ByteWriter();
+        for (int index = 0; index < commandCount; index++) {
+            result.encode(writer);
+        }
+        results = writer.toByteArray();
+    }
+
+    void notifyListeners() {
+        ByteReader reader = new ByteReader(Objects.requireNonNull(results));
+        ByteReader resent = sendCount > 1 ? new ByteReader(commands.getArray(), 0, commands.getLength()) : null;
+        for (int index = 0; index < commandCount; index++) {
+            Result result = Result.decode(reader);
+            Status status = resent == null ? result.status() : resolveRetryStatus(result, resent);
+            try {
+                listeners[index].onResult(tokens[index], status, result.reason(), result.position());
+            } catch (RuntimeException e) {
+                // An application's bug must not cost the other commands their results.
+                NioPlatform.reportUncaught(e);
+            }
+        }
+    }
+
+    boolean wasSent() {
+        return sendCount > 0;
+    }
+
+    void clear() {
+        Arrays.fill(listeners, 0, commandCount, null);
+        commands.clear();
+        commandCount = 0;
+        sendCount = 0;
+        sentConnection = null;
+        abandonedTerm = -1;
+        results = null;
+    }
+
+    /**
+     * The rejection of a retry says nothing about an earlier attempt unless the retry was checked against the command's
+     * identity, and no earlier attempt can still enter the log. One from another connection can until the term ends.
+     */
+    private Status resolveRetryStatus(Result result, ByteReader resent) {
+        int length = resent.readVarInt(resent.getRemaining());
+        int offset = resent.skip(length);
+        if (result.status() != Status.REJECTED || result.reason() == Reason.MALFORMED) {
+            return result.status();
+        }
+        if (result.reason() == Reason.FORBIDDEN || abandonedTerm >= sentTerm) {
+            return Status.UNKNOWN;
+        }
+        Command command = Command.decodeUnframed(commands.getArray(), offset, length);
+        return command instanceof Booking || command instanceof Group ? Status.REJECTED : Status.UNKNOWN;
+    }
+}

@@ -1,0 +1,109 @@
+package io.ruthven.client;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.wire.Request;
+import java.util.ArrayDeque;
+import java.util.Collection;
+
+/** The bounded, thread-safe hand-off of commands to the event loop. A command counts until it has its result. */
+final class CommandQueue {
+    private static final int MAX_PENDING_BYTES = 64 << 20;
+    private static final int MAX_POOLED_BATCHES = 64;
+
+    private final int maxPendingCommands;
+    private final Runnable onNonEmpty;
+    private final ArrayDeque<CommandBatch> batches = new ArrayDeque<>();
+    private final ArrayDeque<CommandBatch> pool = new ArrayDeque<>();
+    private int pendingCommands;
+    private int pendingBytes;
+    private int waiterCount;
+    private boolean isClosed;
+
+    CommandQueue(int maxPendingCommands, Runnable onNonEmpty) {
+        this.maxPendingCommands = maxPendingCommands;
+        this.onNonEmpty = onNonEmpty;
+    }
+
+    synchronized boolean offerCommand(byte[] command, int offset, int length, long token, ResultListener listener) {
+        checkFraming(command, offset, length);
+        if (isClosed) {
+            throw new IllegalStateException("the client is closed");
+        }
+        if (isFull()) {
+            return false;
+        }
+        CommandBatch batch = batches.peekLast();
+        if (batch == null) {
+            onNonEmpty.run();
+        }
+        if (batch == null || batch.getByteCount() + length > Request.Submit.MAX_COMMAND_BYTES) {
+            batch = pool.isEmpty() ? new CommandBatch() : pool.removeLast();
+            batches.add(batch);
+        }
+        batch.addCommand(command, offset, length, token, listener);
+        pendingCommands++;
+        pendingBytes += length;
+        return true;
+    }
+
+    /** The wait is bounded by the client's timeout, so an interrupt is left for the caller to see afterwards. */
+    synchronized void awaitCapacity() {
+        boolean isInterrupted = false;
+        waiterCount++;
+        while (isFull() && !isClosed) {
+            try {
+                wait();
+            } catch (InterruptedException e) {
+                isInterrupted = true;
+            }
+        }
+        waiterCount--;
+        if (isInterrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    synchronized void drainBatches(Collection<CommandBatch> target, long nowNs) {
+        for (CommandBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
+            batch.markSealed(nowNs);
+            target.add(batch);
+        }
+    }
+
+    synchronized void releaseCapacity(CommandBatch batch) {
+        pendingCommands -= batch.getCommandCount();
+        pendingBytes -= batch.getByteCount();
+        if (waiterCount > 0) {
+            notifyAll();
+        }
+    }
+
+    synchronized void recycleBatch(CommandBatch batch) {
+        if (pool.size() < MAX_POOLED_BATCHES) {
+            batch.clear();
+            pool.add(batch);
+        }
+    }
+
+    synchronized int getPendingCount() {
+        return pendingCommands;
+    }
+
+    synchronized void close() {
+        isClosed = true;
+        notifyAll();
+    }
+
+    private boolean isFull() {
+        return pendingCommands >= maxPendingCommands || pendingBytes >= MAX_PENDING_BYTES;
+    }
+
+    /** A wrong length prefix would misalign the commands that follow, and so their results. */
+    private static void checkFraming(byte[] command, int offset, int length) {
+        ByteReader reader = new ByteReader(command, offset, length);
+        if (reader.readVarLong() != reader.getRemaining() || length > Request.Submit.MAX_COMMAND_BYTES) {
+            throw new IllegalArgumentException("expected one length-prefixed command of at most "
+                    + Request.Submit.MAX_COMMAND_BYTES + " bytes; length is " + length);
+        }
+    }
+}

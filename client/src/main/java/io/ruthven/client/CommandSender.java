@@ -1,0 +1,208 @@
+package io.ruthven.client;
+
+import io.ruthven.client.transport.RequestConnection;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.runtime.Clock;
+import io.ruthven.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends batches to the leader until each has a result. After any failure it starts a new attempt from the oldest
+ * unanswered batch (go-back-N), so commands first apply in submission order.
+ */
+final class CommandSender {
+    private static final long MIN_RETRY_DELAY_NS = 1_000_000;
+    private static final long MAX_RETRY_DELAY_NS = 64_000_000;
+    private static final byte[] NO_COMMANDS = {};
+
+    private final EventLoop loop;
+    private final Clock clock;
+    private final ClusterSessions sessions;
+    private final long timeoutNs;
+    private final CommandQueue queue;
+
+    /** Batches of the current attempt. They precede those in {@link #unsent} in submission order. */
+    private final ArrayDeque<CommandBatch> inFlight = new ArrayDeque<>();
+
+    private final ArrayDeque<CommandBatch> unsent = new ArrayDeque<>();
+    private @Nullable RequestConnection target;
+    private long targetTerm;
+    private long attempt;
+    private long lastProgressNs;
+
+    /** Not zero after a refusal; then only one batch is in flight, which spares an overloaded leader. */
+    private long retryDelayNs;
+
+    private boolean isBackingOff;
+    private Reason timeoutReason = Reason.TIMEOUT;
+
+    CommandSender(EventLoop loop, Clock clock, ClusterSessions sessions, ClientSettings settings) {
+        this.loop = loop;
+        this.clock = clock;
+        this.sessions = sessions;
+        this.timeoutNs = settings.timeout().toNanos();
+        this.lastProgressNs = clock.getMonotonicNs();
+        Runnable sendTask = this::sendBatches;
+        this.queue = new CommandQueue(settings.maxPendingCommands(), () -> loop.execute(sendTask));
+    }
+
+    CommandQueue getQueue() {
+        return queue;
+    }
+
+    void onSessionsChanged() {
+        ReplicaSession leader = sessions.findSubmissionTarget();
+        RequestConnection connection = leader == null ? null : leader.openConnection();
+        long term = leader == null ? 0 : leader.getTerm();
+        if (connection != target || term != targetTerm) {
+            target = connection;
+            targetTerm = term;
+            retryDelayNs = 0;
+            startAttempt();
+            sendBatches();
+        }
+    }
+
+    void checkTimeouts(long nowNs) {
+        queue.drainBatches(unsent, nowNs);
+        Failure refusal = sessions.findPermanentFailure();
+        if (refusal != null) {
+            abandonBatches(toReason(refusal.code()), batch -> true);
+        }
+        CommandBatch oldest = inFlight.isEmpty() ? unsent.peek() : inFlight.peek();
+        if (oldest != null && nowNs - lastProgressNs >= timeoutNs && nowNs - oldest.getSealedNs() >= timeoutNs) {
+            abandonBatches(
+                    target == null ? Reason.NO_QUORUM : timeoutReason,
+                    batch -> nowNs - batch.getSealedNs() >= timeoutNs);
+        }
+        sendBatches();
+    }
+
+    void close() {
+        queue.drainBatches(unsent, clock.getMonotonicNs());
+        abandonBatches(Reason.CLIENT_CLOSED, batch -> true);
+    }
+
+    /** Without a leader, commands stay in the queue, where they merge into large batches for the retry burst. */
+    private void sendBatches() {
+        if (target == null || isBackingOff || (retryDelayNs > 0 && !inFlight.isEmpty())) {
+            return;
+        }
+        queue.drainBatches(unsent, clock.getMonotonicNs());
+        while (!unsent.isEmpty() && (retryDelayNs == 0 || inFlight.isEmpty())) {
+            CommandBatch batch = unsent.remove();
+            inFlight.add(batch);
+            if (!batch.isAnswered()) {
+                Request.Submit header = new Request.Submit(targetTerm, attempt, sessions.getWatermark(), NO_COMMANDS);
+                batch.sendCommands(target, header, response -> {
+                    // The batch of an earlier attempt may have been reused for other commands.
+                    if (header.attempt() == attempt && !batch.isAnswered()) {
+                        onResponse(batch, response);
+                    }
+                });
+            }
+        }
+    }
+
+    private void onResponse(CommandBatch batch, Response response) {
+        if (response instanceof Response.Results results) {
+            acceptResults(batch, results);
+        } else if (response instanceof Failure failure && failure.code().isRetryable()) {
+            timeoutReason = toReason(failure.code());
+            scheduleRetry();
+        } else if (response instanceof Failure failure) {
+            Reason reason = toReason(failure.code());
+            batch.setAllResults(reason == Reason.FORBIDDEN ? Result.ofRejected(reason) : Result.ofUnknown(reason));
+            scheduleRetry();
+            deliverResults(true);
+        } else {
+            Objects.requireNonNull(target).close("unexpected response to a submission");
+        }
+    }
+
+    private void acceptResults(CommandBatch batch, Response.Results results) {
+        try {
+            batch.setResults(results.results());
+        } catch (MalformedDataException e) {
+            Objects.requireNonNull(target).close("malformed results: " + e.getMessage());
+            return;
+        }
+        sessions.advanceWatermark(results.watermark());
+        lastProgressNs = clock.getMonotonicNs();
+        timeoutReason = Reason.TIMEOUT;
+        deliverResults(true);
+        if (retryDelayNs > 0) {
+            retryDelayNs = 0;
+            sendBatches();
+        }
+    }
+
+    private void scheduleRetry() {
+        startAttempt();
+        isBackingOff = true;
+        retryDelayNs = Math.min(Math.max(retryDelayNs * 2, MIN_RETRY_DELAY_NS), MAX_RETRY_DELAY_NS);
+        long scheduledAttempt = attempt;
+        loop.schedule(retryDelayNs, () -> {
+            if (attempt == scheduledAttempt) {
+                isBackingOff = false;
+                sendBatches();
+            }
+        });
+    }
+
+    private void startAttempt() {
+        attempt++;
+        isBackingOff = false;
+        while (!inFlight.isEmpty()) {
+            unsent.addFirst(inFlight.removeLast());
+        }
+    }
+
+    private void abandonBatches(Reason reason, Predicate<CommandBatch> filter) {
+        Stream.concat(inFlight.stream(), unsent.stream())
+                .filter(batch -> !batch.isAnswered() && filter.test(batch))
+                .forEach(batch -> batch.setAllResults(
+                        reason == Reason.FORBIDDEN && !batch.wasSent()
+                                ? Result.ofRejected(reason)
+                                : Result.ofUnknown(reason)));
+        // A response of the current attempt may still arrive and must find its batch answered, not reused.
+        deliverResults(false);
+    }
+
+    private void deliverResults(boolean mayReuseBatches) {
+        while (true) {
+            ArrayDeque<CommandBatch> oldest = inFlight.isEmpty() ? unsent : inFlight;
+            if (oldest.isEmpty() || !oldest.element().isAnswered()) {
+                return;
+            }
+            CommandBatch batch = oldest.remove();
+            queue.releaseCapacity(batch);
+            batch.notifyListeners();
+            if (mayReuseBatches) {
+                queue.recycleBatch(batch);
+            }
+        }
+    }
+
+    private static Reason toReason(ErrorCode code) {
+        return switch (code) {
+            case NOT_LEADER, UNAVAILABLE -> Reason.NO_QUORUM;
+            case OVERLOADED -> Reason.OVERLOADED;
+            case DISK_FULL -> Reason.DISK_FULL;
+            case MEMORY_FULL -> Reason.MEMORY_FULL;
+            case FORBIDDEN -> Reason.FORBIDDEN;
+            case HISTORY_CONFLICT -> Reason.HISTORY_CONFLICT;
+            default -> Reason.MALFORMED;
+        };
+    }
+}

@@ -1,0 +1,227 @@
+package io.ruthven.client;
+
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.runtime.Clock;
+import io.ruthven.runtime.Platform;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends queries to one serving replica and moves to the next when it fails or is silent. Each query carries the
+ * client's watermark. Concurrent position reads also complete with positions that never decrease.
+ */
+final class QuerySender {
+    private static final long FIRST_ATTEMPT_TIMEOUT_NS = 250_000_000;
+
+    private final Clock clock;
+    private final ClusterSessions sessions;
+    private final long timeoutNs;
+    private final Set<PendingQuery> unanswered = new LinkedHashSet<>();
+
+    /** Position reads in the order sent, which is the order of their positions unless the replica changed. */
+    private final ArrayDeque<Attempt> orderedAttempts = new ArrayDeque<>();
+
+    private int sessionIndex;
+    private long lastReadPosition;
+
+    /** Whether the watermark is known to cover everything that was acknowledged before this client started. */
+    private boolean hasReadIndex;
+
+    private static final class PendingQuery {
+        final Query query;
+        final long minPosition;
+        final CompletableFuture<Versioned<byte[]>> future = new CompletableFuture<>();
+        long lastProgressNs;
+        long attemptTimeoutNs = FIRST_ATTEMPT_TIMEOUT_NS;
+
+        @Nullable
+        Attempt attempt;
+
+        @Nullable
+        Failure lastFailure;
+
+        PendingQuery(Query query, long minPosition, long nowNs) {
+            this.query = query;
+            this.minPosition = minPosition;
+            this.lastProgressNs = nowNs;
+        }
+    }
+
+    private static final class Attempt {
+        final PendingQuery pending;
+        final ReplicaSession session;
+        final long sentNs;
+        final ByteWriter answer = new ByteWriter(0);
+        long answerPosition = -1;
+
+        Attempt(PendingQuery pending, ReplicaSession session, long sentNs) {
+            this.pending = pending;
+            this.session = session;
+            this.sentNs = sentNs;
+        }
+
+        boolean isAwaitingAnswer() {
+            return pending.attempt == this && answerPosition < 0;
+        }
+    }
+
+    QuerySender(Platform platform, ClusterSessions sessions, ClientSettings settings) {
+        this.clock = platform.getClock();
+        this.sessions = sessions;
+        this.timeoutNs = settings.timeout().toNanos();
+        this.sessionIndex = platform.getRandom().nextInt(sessions.getSessions().size());
+    }
+
+    CompletableFuture<Versioned<byte[]>> startQuery(Query query, long minPosition) {
+        PendingQuery pending = new PendingQuery(query, minPosition, clock.getMonotonicNs());
+        unanswered.add(pending);
+        sendQuery(pending);
+        return pending.future;
+    }
+
+    void onSessionsChanged() {
+        for (PendingQuery pending : unanswered) {
+            if (pending.attempt == null) {
+                sendQuery(pending);
+            }
+        }
+    }
+
+    void checkTimeouts(long nowNs) {
+        if (unanswered.isEmpty()) {
+            return;
+        }
+        Failure refusal = sessions.findPermanentFailure();
+        for (PendingQuery pending : List.copyOf(unanswered)) {
+            Attempt attempt = pending.attempt;
+            long idleNs = nowNs - pending.lastProgressNs;
+            if (refusal != null) {
+                failQuery(pending, refusal);
+            } else if (attempt != null && !attempt.isAwaitingAnswer()) {
+                pending.lastProgressNs = nowNs;
+            } else if (idleNs >= timeoutNs) {
+                failQuery(pending, describeTimeout(pending));
+            } else if (attempt != null && Math.min(idleNs, nowNs - attempt.sentNs) >= pending.attemptTimeoutNs) {
+                // Doubling lets a query that is slow on every replica finish.
+                pending.attemptTimeoutNs *= 2;
+                abandonAttempt(attempt);
+            }
+        }
+        completeOrderedAttempts();
+        onSessionsChanged();
+    }
+
+    private void sendQuery(PendingQuery pending) {
+        ReplicaSession session = selectSession();
+        if (session == null) {
+            pending.attempt = null;
+            return;
+        }
+        Attempt attempt = new Attempt(pending, session, clock.getMonotonicNs());
+        pending.attempt = attempt;
+        boolean isPositionRead = pending.query instanceof Query.Positions;
+        if (isPositionRead) {
+            orderedAttempts.add(attempt);
+        }
+        Watermark seen = sessions.getWatermark();
+        Watermark minimum = pending.minPosition > seen.position() ? new Watermark(pending.minPosition, 0) : seen;
+        ReadBarrier barrier = new ReadBarrier(minimum, !hasReadIndex || !isPositionRead);
+        session.openConnection()
+                .send(new Request.Read(barrier, pending.query), response -> onResponse(attempt, response));
+    }
+
+    /** Prefers a replica that knows a leader, because one that does not may be partitioned and out of date. */
+    private @Nullable ReplicaSession selectSession() {
+        List<ReplicaSession> candidates = sessions.getSessions();
+        ReplicaSession fallback = null;
+        for (int step = 0; step < candidates.size(); step++) {
+            ReplicaSession session = candidates.get((sessionIndex + step) % candidates.size());
+            if (session.isServing() && session.knowsLeader()) {
+                return session;
+            }
+            if (session.isServing() && fallback == null) {
+                fallback = session;
+            }
+        }
+        return fallback;
+    }
+
+    private void onResponse(Attempt attempt, Response response) {
+        if (!attempt.isAwaitingAnswer()) {
+            return;
+        }
+        if (response instanceof Response.Answer answer) {
+            appendFragment(attempt, answer);
+        } else if (response instanceof Failure failure && failure.code().isRetryable()) {
+            attempt.pending.lastFailure = failure;
+            abandonAttempt(attempt);
+        } else if (response instanceof Failure failure) {
+            failQuery(attempt.pending, failure);
+        }
+        completeOrderedAttempts();
+    }
+
+    private void appendFragment(Attempt attempt, Response.Answer answer) {
+        attempt.answer.writeRaw(answer.fragment(), 0, answer.fragment().length);
+        if (!answer.isLast()) {
+            attempt.pending.lastProgressNs = clock.getMonotonicNs();
+            return;
+        }
+        attempt.answerPosition = answer.watermark().position();
+        sessions.advanceWatermark(answer.watermark());
+        hasReadIndex = true;
+        if (!(attempt.pending.query instanceof Query.Positions)) {
+            completeQuery(attempt);
+        }
+    }
+
+    private void completeOrderedAttempts() {
+        while (!orderedAttempts.isEmpty() && !orderedAttempts.element().isAwaitingAnswer()) {
+            Attempt attempt = orderedAttempts.remove();
+            if (attempt.pending.attempt != attempt) {
+                continue;
+            }
+            if (attempt.answerPosition < lastReadPosition) {
+                sendQuery(attempt.pending);
+            } else {
+                lastReadPosition = attempt.answerPosition;
+                completeQuery(attempt);
+            }
+        }
+    }
+
+    private void completeQuery(Attempt attempt) {
+        unanswered.remove(attempt.pending);
+        attempt.pending.future.complete(new Versioned<>(attempt.answerPosition, attempt.answer.toByteArray()));
+    }
+
+    private void abandonAttempt(Attempt attempt) {
+        attempt.pending.attempt = null;
+        sessionIndex = sessions.getSessions().indexOf(attempt.session) + 1;
+    }
+
+    private void failQuery(PendingQuery pending, Failure failure) {
+        pending.attempt = null;
+        unanswered.remove(pending);
+        pending.future.completeExceptionally(new RequestFailedException(failure.code(), failure.message()));
+    }
+
+    private Failure describeTimeout(PendingQuery pending) {
+        String cause = pending.lastFailure != null ? pending.lastFailure.message() : sessions.describeFailures();
+        return new Failure(
+                ErrorCode.UNAVAILABLE,
+                "no replica answered within " + timeoutNs / 1_000_000 + " ms" + (cause.isEmpty() ? "" : ": " + cause));
+    }
+}

@@ -1,0 +1,164 @@
+package io.ruthven.client;
+
+import io.ruthven.client.transport.RequestConnection;
+import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.ReplicaStatus;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.Response.LeaderNotice;
+import io.ruthven.runtime.Clock;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one connection to one replica open, and tracks what that replica says about itself. */
+final class ReplicaSession implements RequestConnection.Observer {
+    private static final long MIN_RECONNECT_DELAY_NS = 10_000_000;
+    private static final long MAX_RECONNECT_DELAY_NS = 500_000_000;
+    private static final long PROBE_INTERVAL_NS = 1_000_000_000;
+    private static final long PROBE_TIMEOUT_NS = 2_000_000_000;
+    private static final LeaderNotice NO_NOTICE = new LeaderNotice(0, 0, false);
+
+    private final ClusterSessions cluster;
+    private final Clock clock;
+    private final int replicaId;
+    private @Nullable RequestConnection connection;
+    private @Nullable Failure lastFailure;
+    private LeaderNotice notice = NO_NOTICE;
+    private boolean isAuthenticated;
+
+    /** False while the replica has named no cluster. It might join another, so its notices do not count yet. */
+    private boolean isClusterVerified;
+
+    private long reconnectDelayNs;
+    private long observedFrameCount;
+    private boolean isProbing;
+
+    /** When to reconnect, to probe or to give up on a probe, whichever comes next. */
+    private long deadlineNs;
+
+    ReplicaSession(ClusterSessions cluster, Clock clock, int replicaId) {
+        this.cluster = cluster;
+        this.clock = clock;
+        this.replicaId = replicaId;
+        this.deadlineNs = clock.getMonotonicNs();
+    }
+
+    int getReplicaId() {
+        return replicaId;
+    }
+
+    long getTerm() {
+        return notice.term();
+    }
+
+    boolean isClusterVerified() {
+        return isClusterVerified;
+    }
+
+    boolean isLeader() {
+        return isClusterVerified && notice.leaderId() == replicaId;
+    }
+
+    boolean isServing() {
+        return isClusterVerified && notice.isServing();
+    }
+
+    boolean knowsLeader() {
+        return notice.leaderId() != 0;
+    }
+
+    /** Returns why the previous connection closed, or null once another is authenticated. */
+    @Nullable
+    Failure getLastFailure() {
+        return lastFailure;
+    }
+
+    /** Returns the current connection, or starts one without waiting for the reconnect delay. */
+    RequestConnection openConnection() {
+        if (connection == null) {
+            connection = cluster.connectSession(replicaId, this);
+        }
+        return connection;
+    }
+
+    void checkTimeouts(long nowNs) {
+        boolean isDue = nowNs - deadlineNs >= 0;
+        if (connection == null || !isAuthenticated) {
+            if (isDue) {
+                openConnection();
+            }
+        } else if (connection.getReceivedFrameCount() != observedFrameCount) {
+            observedFrameCount = connection.getReceivedFrameCount();
+            isProbing = false;
+            deadlineNs = nowNs + PROBE_INTERVAL_NS;
+        } else if (isDue && isProbing) {
+            connection.close("no response to a liveness probe");
+        } else if (isDue) {
+            isProbing = true;
+            deadlineNs = nowNs + PROBE_TIMEOUT_NS;
+            sendProbe();
+        }
+    }
+
+    void close() {
+        if (connection != null) {
+            connection.close("the client is closed");
+        }
+    }
+
+    @Override
+    public void onWelcome(Welcome welcome) {
+        isAuthenticated = true;
+        lastFailure = null;
+        reconnectDelayNs = 0;
+        observedFrameCount = -1;
+        verifyCluster(welcome.clusterId());
+    }
+
+    @Override
+    public void onNotice(LeaderNotice received) {
+        notice = received;
+        if (!isClusterVerified) {
+            sendProbe();
+        }
+        cluster.connectToLeader(received.leaderId());
+        cluster.notifyChanged();
+    }
+
+    @Override
+    public void onClosed(Failure failure) {
+        connection = null;
+        lastFailure = failure;
+        notice = NO_NOTICE;
+        isAuthenticated = false;
+        isClusterVerified = false;
+        deadlineNs = clock.getMonotonicNs() + reconnectDelayNs;
+        reconnectDelayNs = Math.min(Math.max(reconnectDelayNs * 2, MIN_RECONNECT_DELAY_NS), MAX_RECONNECT_DELAY_NS);
+        cluster.notifyChanged();
+    }
+
+    private void sendProbe() {
+        openConnection().send(new Request.GetStatus(), response -> {
+            if (response instanceof ReplicaStatus status) {
+                verifyCluster(status.clusterId());
+            }
+        });
+    }
+
+    private void verifyCluster(@Nullable UUID clusterId) {
+        if (clusterId == null || isClusterVerified) {
+            return;
+        }
+        UUID pinned = cluster.pinClusterId(clusterId);
+        if (pinned.equals(clusterId)) {
+            isClusterVerified = true;
+            cluster.notifyChanged();
+        } else {
+            openConnection()
+                    .close(
+                            ErrorCode.HISTORY_CONFLICT,
+                            "the replica belongs to cluster " + clusterId + ", not " + pinned);
+        }
+    }
+}

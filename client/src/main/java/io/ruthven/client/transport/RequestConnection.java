@@ -1,0 +1,202 @@
+package io.ruthven.client.transport;
+
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.handshake.HandshakeMessage.Refusal;
+import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
+import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Frame;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.runtime.Connection;
+import io.ruthven.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pipelined requests on one connection, which may be used from its construction on. When it closes, for any reason,
+ * each unanswered request receives a {@link Failure}. Only the thread of its event loop may use it.
+ */
+public final class RequestConnection {
+    /** Receives the events that belong to no request. */
+    public interface Observer {
+        default void onWelcome(Welcome welcome) {}
+
+        default void onNotice(Response.LeaderNotice notice) {}
+
+        /** Runs before the unanswered requests fail. */
+        default void onClosed(Failure failure) {}
+    }
+
+    private static final byte[] NO_BYTES = {};
+
+    private final EventLoop loop;
+    private final int replicaId;
+    private final Observer observer;
+    private final Connection connection;
+    private final ByteWriter writer = new ByteWriter();
+    private final Map<Long, Consumer<Response>> pendingRequests = new LinkedHashMap<>();
+    private final List<byte[]> framesBeforeWelcome = new ArrayList<>();
+    private long lastRequestId;
+    private long receivedFrameCount;
+    private boolean isAuthenticated;
+    private @Nullable Failure closeCause;
+
+    public RequestConnection(Dialer dialer, EventLoop loop, int replicaId, Purpose purpose, @Nullable UUID clusterId) {
+        this(dialer, loop, replicaId, purpose, clusterId, new Observer() {});
+    }
+
+    public RequestConnection(
+            Dialer dialer,
+            EventLoop loop,
+            int replicaId,
+            Purpose purpose,
+            @Nullable UUID clusterId,
+            Observer observer) {
+        this.loop = loop;
+        this.replicaId = replicaId;
+        this.observer = observer;
+        this.connection = dialer.connect(loop, replicaId, purpose, clusterId, new Handler());
+    }
+
+    /** Sends {@code request}. {@code consumer} runs later: once, or once for each fragment of an answer. */
+    public void send(Request request, Consumer<Response> consumer) {
+        send(request, NO_BYTES, 0, consumer);
+    }
+
+    /** Sends {@code request} with the first {@code length} bytes of {@code trailer} appended to its trailing field. */
+    public void send(Request request, byte[] trailer, int length, Consumer<Response> consumer) {
+        Failure failure = closeCause;
+        if (failure != null) {
+            loop.execute(() -> consumer.accept(failure));
+            return;
+        }
+        pendingRequests.put(++lastRequestId, consumer);
+        new Frame(lastRequestId, request).encode(writer);
+        writer.writeRaw(trailer, 0, length);
+        if (isAuthenticated) {
+            connection.send(writer.getArray(), 0, writer.getLength());
+        } else {
+            framesBeforeWelcome.add(writer.toByteArray());
+        }
+    }
+
+    /**
+     * Sends a request that has one response, whose bytes stay valid. The future fails with {@link
+     * RequestFailedException}, which is retryable after a timeout.
+     */
+    public <T extends Response> CompletableFuture<T> call(Request request, Class<T> responseType, long timeoutNs) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        send(request, response -> {
+            if (response instanceof Failure failure) {
+                future.completeExceptionally(new RequestFailedException(failure.code(), failure.message()));
+            } else if (responseType.isInstance(response)) {
+                future.complete(responseType.cast(response instanceof Response.Data data ? copyData(data) : response));
+            } else {
+                future.completeExceptionally(new MalformedDataException("expected " + responseType.getSimpleName()
+                        + ", received " + response.getClass().getSimpleName()));
+            }
+        });
+        long requestId = lastRequestId;
+        loop.schedule(
+                timeoutNs,
+                () -> deliverResponse(requestId, createFailure(ErrorCode.UNAVAILABLE, "the request timed out")));
+        return future;
+    }
+
+    /** Returns a count that grows as long as the replica is alive and has anything to say. */
+    public long getReceivedFrameCount() {
+        return receivedFrameCount;
+    }
+
+    public boolean isClosed() {
+        return closeCause != null;
+    }
+
+    public void close(String reason) {
+        close(ErrorCode.UNAVAILABLE, reason);
+    }
+
+    public void close(ErrorCode code, String reason) {
+        if (closeCause != null) {
+            return;
+        }
+        Failure failure = createFailure(code, reason);
+        closeCause = failure;
+        connection.close();
+        observer.onClosed(failure);
+        List.copyOf(pendingRequests.keySet()).forEach(requestId -> deliverResponse(requestId, failure));
+    }
+
+    private void deliverResponse(long requestId, Response response) {
+        boolean isPartial = response instanceof Response.Answer answer && !answer.isLast();
+        Consumer<Response> consumer = isPartial ? pendingRequests.get(requestId) : pendingRequests.remove(requestId);
+        if (consumer != null) {
+            consumer.accept(response);
+        }
+    }
+
+    private Failure createFailure(ErrorCode code, String reason) {
+        return new Failure(code, "replica " + replicaId + ": " + reason);
+    }
+
+    private static Response.Data copyData(Response.Data data) {
+        return new Response.Data(Arrays.copyOfRange(data.array(), data.offset(), data.offset() + data.length()));
+    }
+
+    private final class Handler implements DialHandler {
+        @Override
+        public void onAuthenticated(Connection authenticated, Welcome welcome) {
+            isAuthenticated = true;
+            framesBeforeWelcome.forEach(frame -> authenticated.send(frame, 0, frame.length));
+            framesBeforeWelcome.clear();
+            observer.onWelcome(welcome);
+        }
+
+        @Override
+        public void onFrame(byte[] buffer, int offset, int length) {
+            receivedFrameCount++;
+            Frame frame;
+            try {
+                frame = Frame.decode(buffer, offset, length);
+            } catch (MalformedDataException e) {
+                close("malformed frame: " + e.getMessage());
+                return;
+            }
+            if (frame.message() instanceof Response.LeaderNotice notice) {
+                observer.onNotice(notice);
+            } else if (frame.message() instanceof Response response) {
+                deliverResponse(frame.requestId(), response);
+            } else {
+                close("expected a response, received a request");
+            }
+        }
+
+        @Override
+        public void onRefused(Refusal refusal) {
+            ErrorCode code = switch (refusal.cause()) {
+                case PROTOCOL_ERROR -> ErrorCode.MALFORMED_REQUEST;
+                case UNAUTHENTICATED, FORBIDDEN -> ErrorCode.FORBIDDEN;
+                case WRONG_CLUSTER -> ErrorCode.HISTORY_CONFLICT;
+                case WRONG_REPLICA -> ErrorCode.UNAVAILABLE;
+                case TOO_MANY_CONNECTIONS -> ErrorCode.OVERLOADED;
+            };
+            close(code, refusal.message());
+        }
+
+        @Override
+        public void onClosed(String reason) {
+            close(reason);
+        }
+    }
+}
