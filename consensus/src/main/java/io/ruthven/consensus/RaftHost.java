@@ -11,7 +11,8 @@ public interface RaftHost {
      * that it refers to are durable, the host calls {@link RaftNode#onCheckpointLoaded}.
      *
      * <p>Called by the first tick, and whenever the leader has compacted entries that this voter lacks. At most one
-     * load is in progress, and no entry is delivered meanwhile.
+     * load is in progress, and no entry is delivered meanwhile. A load is never cancelled, so every replica must write
+     * each checkpoint: the leader that asked for it may lose its disk.
      */
     void loadCheckpoint(long minIndex);
 

@@ -53,14 +53,27 @@ final class TestVoter implements RaftHost {
         }
         for (LogEntry entry = node.pollCommittedEntry(); entry != null; entry = node.pollCommittedEntry()) {
             cluster.invariants.checkAppliedEntry(this, entry);
+            if (cluster.checkpointIndexes.contains(entry.index())) {
+                writeCheckpoint();
+            }
         }
         node.tick(cluster.nowNs);
     }
 
+    /** Compacts this voter's log. As {@link RaftHost#loadCheckpoint} requires, the others write the checkpoint too. */
     void takeCheckpoint() {
-        if (requestedCheckpointIndex == RaftNode.NO_INDEX && node.getAppliedIndex() > log.disk.checkpoint.index()) {
-            log.disk.checkpoint = node.getCheckpointMetadata();
+        if (requestedCheckpointIndex == RaftNode.NO_INDEX && node.getAppliedIndex() > log.getBaseIndex()) {
+            cluster.checkpointIndexes.add(node.getAppliedIndex());
+            cluster.getRunningVoters().stream()
+                    .filter(voter -> voter.node.getAppliedIndex() >= node.getAppliedIndex())
+                    .forEach(TestVoter::writeCheckpoint);
             log.compact(node.getAppliedIndex());
+        }
+    }
+
+    private void writeCheckpoint() {
+        if (node.getAppliedIndex() > log.disk.checkpoint.index()) {
+            log.disk.checkpoint = node.getCheckpointMetadata();
         }
     }
 
