@@ -1,0 +1,100 @@
+package io.ruthven.simulator.platform;
+
+import io.ruthven.runtime.Connection;
+import io.ruthven.runtime.ConnectionHandler;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Machines, named by host, and the directed links between them. As in TCP, a blocked link delays data and loses none. */
+public final class Network {
+    private static final long TYPICAL_RETRANSMISSION_NS = 5_000_000;
+
+    record Listener(SimulatedEventLoop loop, Function<Connection, ConnectionHandler> handlerFactory) {}
+
+    final Scheduler scheduler;
+
+    /** The bytes that a connection accepts before its peer reads any. */
+    final int socketBufferBytes;
+
+    private final long typicalLatencyNs;
+    private final Map<String, Listener> listeners = new HashMap<>();
+    private final Set<String> unpoweredHosts = new HashSet<>();
+    private final List<Runnable> retransmissions = new ArrayList<>();
+    private BiPredicate<String, String> blockedLinks = (sender, recipient) -> false;
+    private FrameInterceptor interceptor = FrameInterceptor.NONE;
+
+    /** Draws the latency and the socket buffer size from the scheduler's seed. */
+    public Network(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        typicalLatencyNs = 30_000L << scheduler.getRandom().nextInt(6);
+        socketBufferBytes = 512 << scheduler.getRandom().nextInt(10);
+    }
+
+    /** Replaces the partition: {@code blockedLinks} tells whether packets from one host to another are dropped. */
+    public void setPartition(BiPredicate<String, String> blockedLinks) {
+        this.blockedLinks = blockedLinks;
+        retransmitBlockedPackets();
+    }
+
+    public void healPartition() {
+        setPartition((sender, recipient) -> false);
+    }
+
+    public void setInterceptor(FrameInterceptor interceptor) {
+        this.interceptor = interceptor;
+    }
+
+    FrameInterceptor getInterceptor() {
+        return interceptor;
+    }
+
+    void setPowered(String host, boolean powered) {
+        if (!powered) {
+            unpoweredHosts.add(host);
+        } else if (unpoweredHosts.remove(host)) {
+            retransmitBlockedPackets();
+        }
+    }
+
+    boolean isPowered(String host) {
+        return !unpoweredHosts.contains(host);
+    }
+
+    /** Runs {@code arrival} once a packet has got from one host to the other. */
+    void sendPacket(String senderHost, String recipientHost, Runnable arrival) {
+        scheduler.scheduleEvent(scheduler.drawDelayNs(typicalLatencyNs), () -> {
+            if (isPowered(recipientHost) && !blockedLinks.test(senderHost, recipientHost)) {
+                arrival.run();
+            } else {
+                retransmissions.add(() -> sendPacket(senderHost, recipientHost, arrival));
+            }
+        });
+    }
+
+    void addListener(
+            InetSocketAddress address,
+            SimulatedEventLoop loop,
+            Function<Connection, ConnectionHandler> handlerFactory) {
+        listeners.put(address.getHostString(), new Listener(loop, handlerFactory));
+    }
+
+    @Nullable
+    Listener findListener(String host) {
+        Listener listener = listeners.get(host);
+        return listener != null && listener.loop().process.isRunning() ? listener : null;
+    }
+
+    private void retransmitBlockedPackets() {
+        retransmissions.forEach(
+                send -> scheduler.scheduleEvent(scheduler.drawDelayNs(TYPICAL_RETRANSMISSION_NS), send));
+        retransmissions.clear();
+    }
+}
