@@ -195,9 +195,9 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
         hostEnvironment.mergeExecutor().execute(indexFileWriter::close);
     }
 
-    /** PolymurHash is a universal hash: without the seed, no choice of keys collides more often than chance. */
+    /** The seed is secret, so a client cannot compute colliding keys. A collision costs a read, never a wrong answer. */
     private static Hasher64 createHasher(long seed) {
-        return Hashing.polymurHash2_0(0, seed);
+        return Hashing.komihash5_0(seed);
     }
 
     private Executor guardExecutor(Executor executor) {

@@ -17,8 +17,9 @@ public record HistorySettings(long cacheBytes, int bufferBytes, int memtableSlot
     public static final HistorySettings TINY = new HistorySettings(2 * BLOCK_BYTES, BLOCK_BYTES, 64);
 
     public HistorySettings {
-        if (bufferBytes <= 0 || bufferBytes % BLOCK_BYTES != 0) {
-            throw new IllegalArgumentException("bufferBytes " + bufferBytes + " is not a positive multiple of 4096");
+        if (bufferBytes <= 0 || bufferBytes > 16 << 20 || bufferBytes % BLOCK_BYTES != 0) {
+            throw new IllegalArgumentException(
+                    "bufferBytes " + bufferBytes + " is not a positive multiple of 4096 up to 16 MiB");
         }
         if (cacheBytes < 2L * bufferBytes) {
             throw new IllegalArgumentException("cacheBytes " + cacheBytes + " is below " + 2L * bufferBytes);

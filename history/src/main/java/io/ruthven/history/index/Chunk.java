@@ -6,10 +6,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The packed entries of consecutive buckets, in one array laid out as a slotted page: entries grow from the start, and
  * the directory of bucket offsets grows from the end. A merge fills a chunk and then publishes it as immutable.
+ *
+ * <p>A 64-bit directory slot holds the end offset of a bucket and a Bloom filter of its entries, so four in five probes
+ * for an absent key end at the directory.
  */
 final class Chunk {
-    /** The directory's extra offset, and space for an 8-byte store of the last entry. */
-    private static final int RESERVED_BYTES = Integer.BYTES + Long.BYTES;
+    /** The directory's extra slot, and space for an 8-byte store of the last entry. */
+    private static final int RESERVED_BYTES = 2 * Long.BYTES;
+
+    private static final int FILTER_BITS = 40;
 
     private final byte[] data;
     private final int remainderBits;
@@ -19,12 +24,15 @@ final class Chunk {
     private int bucketCount;
 
     Chunk(byte[] data, Layout layout, long firstBucket) {
+        if (data.length > 1 << (Long.SIZE - FILTER_BITS)) {
+            throw new IllegalArgumentException("chunk length " + data.length + " exceeds the range of a bucket offset");
+        }
         this.data = data;
         this.remainderBits = layout.getRemainderBits();
         this.entryBytes = layout.entryBytes();
         this.baseBlock = layout.baseBlock();
         this.firstBucket = firstBucket;
-        setBucketOffset(0, 0);
+        setSlot(-1, 0);
     }
 
     byte[] getData() {
@@ -37,6 +45,9 @@ final class Chunk {
 
     void findCandidates(long fingerprint, Candidates candidates) {
         int bucket = getBucket(fingerprint);
+        if (!passesFilter(getSlot(bucket), fingerprint)) {
+            return;
+        }
         long remainderMask = (1L << remainderBits) - 1;
         int end = getBucketOffset(bucket + 1);
         for (int offset = getBucketOffset(bucket); offset < end; offset += entryBytes) {
@@ -47,15 +58,19 @@ final class Chunk {
         }
     }
 
-    int prefetchDirectory(long fingerprint) {
-        return getBucketOffset(getBucket(fingerprint));
+    /** Returns the index in {@link #getData} of the directory slot for {@code fingerprint}. */
+    int locateSlot(long fingerprint) {
+        return getSlotIndex(getBucket(fingerprint));
     }
 
-    int prefetchEntries(long fingerprint) {
-        int bucket = getBucket(fingerprint);
-        int start = getBucketOffset(bucket);
-        int end = getBucketOffset(bucket + 1);
-        return data[start] + data[(start + end) >>> 1] + data[end];
+    /** Loads the first and the last cache line of the bucket whose slot is at {@code slotIndex}. */
+    static int prefetchBucket(byte[] data, int slotIndex) {
+        return data[(int) (Bytes.getLong(data, slotIndex + Long.BYTES) >>> FILTER_BITS)]
+                + data[(int) (Bytes.getLong(data, slotIndex) >>> FILTER_BITS)];
+    }
+
+    static boolean passesFilter(long slot, long fingerprint) {
+        return (getFilterMask(fingerprint) & ~slot) == 0;
     }
 
     /** Decodes the entries within the range of {@code slice} and adds them to it. */
@@ -79,7 +94,7 @@ final class Chunk {
 
     /** Returns the array length that {@link #appendSlice} needs in an empty chunk. */
     static int getRequiredBytes(Slice slice, @Nullable Chunk previous) {
-        int byteCount = RESERVED_BYTES + slice.getBucketCount() * Integer.BYTES + slice.getPackedBytes();
+        int byteCount = RESERVED_BYTES + slice.getBucketCount() * Long.BYTES + slice.getPackedBytes();
         if (previous != null) {
             int bucket = previous.getBucket(slice.getFirstFingerprint());
             byteCount += previous.getBucketOffset(bucket + slice.getBucketCount()) - previous.getBucketOffset(bucket);
@@ -88,7 +103,7 @@ final class Chunk {
     }
 
     int getFreeBytes() {
-        return data.length - getBucketOffset(bucketCount) - bucketCount * Integer.BYTES;
+        return data.length - getBucketOffset(bucketCount) - bucketCount * Long.BYTES;
     }
 
     /**
@@ -97,12 +112,20 @@ final class Chunk {
      */
     void appendSlice(Slice slice, @Nullable Chunk previous) {
         int start = getBucketOffset(bucketCount);
+        int previousBucket = previous == null ? 0 : previous.getBucket(slice.getFirstFingerprint());
+        int displacement = previous == null ? start : start - previous.getBucketOffset(previousBucket);
+        for (int bucket = 0; bucket < slice.getBucketCount(); bucket++) {
+            long previousSlot = previous == null ? 0 : previous.getSlot(previousBucket + bucket);
+            long offsetChange = displacement + (long) slice.getBucketEnd(bucket) * entryBytes;
+            setSlot(bucketCount + bucket, previousSlot + (offsetChange << FILTER_BITS));
+        }
+        for (int i = 0; i < slice.getEntryCount(); i++) {
+            int bucket = bucketCount + slice.getSortedBucket(i);
+            setSlot(bucket, getSlot(bucket) | getFilterMask(slice.getSortedEntry(i)));
+        }
         if (previous == null) {
             for (int i = 0; i < slice.getEntryCount(); i++) {
                 Bytes.putLong(data, start + i * entryBytes, slice.getSortedEntry(i));
-            }
-            for (int bucket = 0; bucket < slice.getBucketCount(); bucket++) {
-                setBucketOffset(bucketCount + bucket + 1, start + slice.getBucketEnd(bucket) * entryBytes);
             }
         } else {
             interleaveEntries(slice, previous, start);
@@ -114,10 +137,6 @@ final class Chunk {
         int previousBucket = previous.getBucket(slice.getFirstFingerprint());
         int copiedEnd = previous.getBucketOffset(previousBucket);
         int displacement = start - copiedEnd;
-        for (int bucket = 0; bucket < slice.getBucketCount(); bucket++) {
-            int end = previous.getBucketOffset(previousBucket + bucket + 1);
-            setBucketOffset(bucketCount + bucket + 1, end + displacement + slice.getBucketEnd(bucket) * entryBytes);
-        }
         for (int i = 0; i < slice.getEntryCount(); i++) {
             int end = previous.getBucketOffset(previousBucket + slice.getSortedBucket(i) + 1);
             System.arraycopy(previous.data, copiedEnd, data, copiedEnd + displacement, end - copiedEnd);
@@ -138,11 +157,24 @@ final class Chunk {
         return (int) ((fingerprint >>> remainderBits) - firstBucket);
     }
 
-    private int getBucketOffset(int bucket) {
-        return Bytes.getInt(data, data.length - (bucket + 1) * Integer.BYTES);
+    /** Returns two filter bits. They depend on the low 16 bits of a fingerprint, which its entry has too. */
+    private static long getFilterMask(long bits) {
+        return (1L << (((bits & 0xFF) * FILTER_BITS) >>> 8)) | (1L << (((bits & 0xFF00) * FILTER_BITS) >>> 16));
     }
 
-    private void setBucketOffset(int bucket, int offset) {
-        Bytes.putInt(data, data.length - (bucket + 1) * Integer.BYTES, offset);
+    private int getBucketOffset(int bucket) {
+        return (int) (getSlot(bucket - 1) >>> FILTER_BITS);
+    }
+
+    private int getSlotIndex(int bucket) {
+        return data.length - (bucket + 2) * Long.BYTES;
+    }
+
+    private long getSlot(int bucket) {
+        return Bytes.getLong(data, getSlotIndex(bucket));
+    }
+
+    private void setSlot(int bucket, long slot) {
+        Bytes.putLong(data, getSlotIndex(bucket), slot);
     }
 }

@@ -16,6 +16,7 @@ public final class FingerprintIndex {
     private final Executor owner;
     private final Executor worker;
     private final Consumer<Memtable> onFrozen;
+    private final TablePrefetcher prefetcher = new TablePrefetcher();
     private Merger merger;
     private Memtable active;
     private Memtable[] frozen = {};
@@ -64,7 +65,7 @@ public final class FingerprintIndex {
     }
 
     public void prefetch(long[] hashes, int count) {
-        long sum = active.prefetch(hashes, count) + table.prefetch(hashes, count);
+        long sum = active.prefetch(hashes, count) + prefetcher.prefetch(table, hashes, count);
         for (Memtable memtable : frozen) {
             sum += memtable.prefetch(hashes, count);
         }

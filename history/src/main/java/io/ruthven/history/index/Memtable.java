@@ -60,11 +60,14 @@ public final class Memtable {
     }
 
     void findCandidates(long hash, Candidates candidates) {
+        long prefix = hash >>> BLOCK_BITS << BLOCK_BITS;
         int index = getHomeSlot(hash);
-        for (long entry = slots[index]; entry != 0; entry = slots[++index]) {
-            if ((entry ^ hash) >>> BLOCK_BITS == 0) {
-                candidates.addBlock(firstBlock + Run.getBlockIndex(entry));
-            }
+        // Subtracting 1 turns an empty slot into the largest value, so one comparison ends the search.
+        while (Long.compareUnsigned(slots[index] - 1, prefix) < 0) {
+            index++;
+        }
+        for (long entry = slots[index]; (entry ^ hash) >>> BLOCK_BITS == 0 && entry != 0; entry = slots[++index]) {
+            candidates.addBlock(firstBlock + Run.getBlockIndex(entry));
         }
     }
 

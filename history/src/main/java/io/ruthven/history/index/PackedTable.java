@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * An immutable sequence of chunks that covers all fingerprints, or none. A fingerprint belongs to the first chunk that
- * ends at or after it. A probe costs two dependent cache misses at any size: the directory, then the bucket.
+ * ends at or after it. A probe costs one cache miss at any size, and a second if it passes the filter.
  */
 final class PackedTable {
     static final PackedTable EMPTY = new PackedTable(List.of());
@@ -43,25 +43,8 @@ final class PackedTable {
 
     void findCandidates(long hash, Candidates candidates) {
         if (!isEmpty()) {
-            findChunk(hash >>> BLOCK_BITS).findCandidates(hash >>> BLOCK_BITS, candidates);
+            chunks[findChunkIndex(hash >>> BLOCK_BITS)].findCandidates(hash >>> BLOCK_BITS, candidates);
         }
-    }
-
-    /** Loads all directory slots and then all buckets, so that the cache misses within each pass overlap. */
-    long prefetch(long[] hashes, int count) {
-        if (isEmpty()) {
-            return 0;
-        }
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            long fingerprint = hashes[i] >>> BLOCK_BITS;
-            sum += findChunk(fingerprint).prefetchDirectory(fingerprint);
-        }
-        for (int i = 0; i < count; i++) {
-            long fingerprint = hashes[i] >>> BLOCK_BITS;
-            sum += findChunk(fingerprint).prefetchEntries(fingerprint);
-        }
-        return sum;
     }
 
     long getMemoryBytes() {
@@ -72,11 +55,15 @@ final class PackedTable {
         return byteCount;
     }
 
-    private Chunk findChunk(long fingerprint) {
+    Chunk getChunk(int index) {
+        return chunks[index];
+    }
+
+    int findChunkIndex(long fingerprint) {
         int index = routes[(int) (fingerprint >>> routeShift)];
         while (fingerprint > lastFingerprints[index]) {
             index++;
         }
-        return chunks[index];
+        return index;
     }
 }
