@@ -1,0 +1,159 @@
+package io.ruthven.client.cut;
+
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.transport.Dialer;
+import io.ruthven.client.transport.RequestConnection;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.PartPool;
+import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.runtime.Clock;
+import io.ruthven.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Creates and downloads cuts. A future yields a complete, verified {@link Cut} or fails with {@link
+ * RequestFailedException}; it completes on an event loop, so dependent stages must not block. Thread-safe.
+ *
+ * <p>Keep one instance, close each cut after use, and close this before its {@link RuthvenClient}. Connections and
+ * buffers are then reused from cut to cut. Its threads belong to that client's platform.
+ */
+public final class CutClient implements AutoCloseable {
+    private static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** Every replica renders a new cut anyway, so asking another one is cheap. */
+    private static final long NEW_CUT_ROUND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    /** Each replica that is asked for an old cut spends seconds on rebuilding it. */
+    private static final long OLD_CUT_ROUND_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private final RuthvenClient client;
+    private final Clock clock;
+    private final List<CutDownload.Replica> replicas = new ArrayList<>();
+    private final List<BulkStream> streams = new ArrayList<>();
+    private final List<CutDownload> downloads = new CopyOnWriteArrayList<>();
+    private final PartPool pool = new PartPool(1L << 30);
+    private volatile boolean isClosed;
+
+    public CutClient(RuthvenClient client) {
+        this(client, Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2)));
+    }
+
+    public CutClient(RuthvenClient client, int streamsPerReplica) {
+        this.client = client;
+        clock = client.getPlatform().getClock();
+        int onlyReplicaId = client.getSettings().replicaId();
+        for (int replicaId : client.getConfig().getReplicaIds()) {
+            if (onlyReplicaId == ClientSettings.ANY_REPLICA || onlyReplicaId == replicaId) {
+                replicas.add(new CutDownload.Replica(replicaId, startStreams(replicaId, streamsPerReplica)));
+            }
+        }
+        streams.forEach(BulkStream::connect);
+    }
+
+    /**
+     * Places a cut in the log and downloads it from the followers.
+     *
+     * @param requestId a retry with the same ID returns the same cut
+     * @param marksVersion empty for the latest version, if any
+     */
+    public CompletableFuture<Cut> createCut(String requestId, String marksVersion) {
+        return client.submit(new CreateCut(requestId, marksVersion)).thenCompose(result -> {
+            if (!result.isSuccess()) {
+                throw createRefusal(requestId, result);
+            }
+            return result.status() == Status.APPLIED
+                    ? startDownload(result.position(), Math.max(1, replicas.size() - 1), NEW_CUT_ROUND_TIMEOUT_NS)
+                    : getCut(result.position());
+        });
+    }
+
+    /** Downloads the retained cut at {@code position}. */
+    public CompletableFuture<Cut> getCut(long position) {
+        return startDownload(position, 1, OLD_CUT_ROUND_TIMEOUT_NS);
+    }
+
+    /** Fails the downloads in progress and closes the connections. Cuts already delivered stay valid. */
+    @Override
+    public void close() {
+        isClosed = true;
+        failDownloads();
+        streams.forEach(BulkStream::close);
+    }
+
+    private List<BulkStream> startStreams(int replicaId, int streamCount) {
+        Dialer dialer = new Dialer(client.getPlatform(), client.getConfig());
+        List<BulkStream> started = new ArrayList<>();
+        for (int index = 0; index < streamCount; index++) {
+            EventLoop loop = client.getPlatform().startEventLoop("cut-" + replicaId + "-" + index, 0);
+            started.add(new BulkStream(
+                    loop,
+                    clock,
+                    () -> new RequestConnection(dialer, loop, replicaId, Purpose.BULK, client.getClusterId())));
+        }
+        streams.addAll(started);
+        return started;
+    }
+
+    private CompletableFuture<Cut> startDownload(long position, int replicaCount, long roundTimeoutNs) {
+        CutDownload download = new CutDownload(
+                position,
+                orderReplicas(position),
+                pool,
+                client.getSettings().timeout().toNanos());
+        downloads.add(download);
+        if (isClosed) {
+            failDownloads();
+        }
+        download.start(clock.getMonotonicNs(), replicaCount, roundTimeoutNs);
+        client.getLoop().execute(() -> checkTimeouts(download));
+        return download.getResult();
+    }
+
+    /** The leader comes last because its link carries the fills. All clients ask the same follower for one old cut. */
+    private List<CutDownload.Replica> orderReplicas(long position) {
+        int leaderId = client.getLeaderId();
+        List<CutDownload.Replica> ordered = new ArrayList<>(replicas);
+        Collections.rotate(ordered, (int) position);
+        ordered.sort(Comparator.comparing(replica -> replica.id() == leaderId));
+        return ordered;
+    }
+
+    private void checkTimeouts(CutDownload download) {
+        if (download.getResult().isDone()) {
+            downloads.remove(download);
+        } else {
+            download.onTick(clock.getMonotonicNs());
+            client.getLoop().schedule(TICK_INTERVAL_NS, () -> checkTimeouts(download));
+        }
+    }
+
+    private void failDownloads() {
+        for (CutDownload download : downloads) {
+            download.getResult()
+                    .completeExceptionally(new RequestFailedException(ErrorCode.UNAVAILABLE, "the client is closed"));
+        }
+    }
+
+    private RequestFailedException createRefusal(String requestId, Result result) {
+        String message = "cut request " + requestId + " is " + result.status().getLabel() + " ("
+                + result.reason().getLabel() + "): " + result.reason().getDescription();
+        if (result.status() != Status.UNKNOWN) {
+            return new RequestFailedException(ErrorCode.FAILED_PRECONDITION, message);
+        }
+        String connectionFailures = client.describeConnectionFailures();
+        return new RequestFailedException(
+                ErrorCode.UNAVAILABLE, connectionFailures.isEmpty() ? message : message + "; " + connectionFailures);
+    }
+}

@@ -1,0 +1,12 @@
+package io.ruthven.client.cut;
+
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
+import java.util.function.Consumer;
+
+/** One pipelined path to a replica. A download assumes nothing about it: replies may be lost, repeated or wrong. */
+@FunctionalInterface
+interface CutStream {
+    /** Thread-safe. {@code callback} never runs inside this call, and its response is valid only while it runs. */
+    void sendRequest(Request request, Consumer<Response> callback);
+}

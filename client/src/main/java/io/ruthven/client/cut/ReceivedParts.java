@@ -1,0 +1,75 @@
+package io.ruthven.client.cut;
+
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutManifest;
+import io.ruthven.protocol.cut.CutPart;
+import io.ruthven.protocol.cut.PartPool;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of one download. Those that arrive before the manifest are checked when it arrives. Not thread-safe. */
+final class ReceivedParts {
+    private record Entry(CutPart part, int replicaId) {}
+
+    private final PartPool pool;
+    private final SortedMap<Integer, Entry> entries = new TreeMap<>();
+    private final BitSet presentIndexes = new BitSet();
+    private @Nullable CutManifest manifest;
+
+    ReceivedParts(PartPool pool) {
+        this.pool = pool;
+    }
+
+    @Nullable
+    CutManifest getManifest() {
+        return manifest;
+    }
+
+    /** Counts the parts and the manifest. */
+    int countReceived() {
+        return entries.size() + (manifest == null ? 0 : 1);
+    }
+
+    int findMissingIndex(int fromIndex) {
+        return presentIndexes.nextClearBit(fromIndex);
+    }
+
+    /** Takes ownership of {@code part}, and returns false if it contradicts the manifest. */
+    boolean addPart(int index, CutPart part, int replicaId) {
+        boolean isValid = manifest == null || manifest.matchesPart(index, part);
+        if (isValid && entries.putIfAbsent(index, new Entry(part, replicaId)) == null) {
+            presentIndexes.set(index);
+        } else {
+            pool.recyclePart(part);
+        }
+        return isValid;
+    }
+
+    /** Discards the parts that contradict {@code confirmed}, and returns the replicas that sent them. */
+    List<Integer> setManifest(CutManifest confirmed) {
+        manifest = confirmed;
+        SortedMap<Integer, Entry> unchecked = new TreeMap<>(entries);
+        entries.clear();
+        presentIndexes.clear();
+        List<Integer> faultyReplicaIds = new ArrayList<>();
+        unchecked.forEach((index, entry) -> {
+            if (!addPart(index, entry.part, entry.replicaId)) {
+                faultyReplicaIds.add(entry.replicaId);
+            }
+        });
+        return faultyReplicaIds;
+    }
+
+    /** Returns the verified cut, which then owns the parts, or null if anything is missing. */
+    @Nullable
+    Cut assembleCut() {
+        if (manifest == null || entries.size() < manifest.getPartCount()) {
+            return null;
+        }
+        return new Cut(manifest, entries.values().stream().map(Entry::part).toList(), pool);
+    }
+}
