@@ -1,0 +1,43 @@
+package io.ruthven.risk.export;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ForkJoinTask;
+import java.util.function.Supplier;
+
+/** Encodes blocks in parallel and writes them in order, with a bounded number of reusable encoders. */
+final class OrderedPipeline {
+    private static final int MAX_ENCODER_COUNT = 16;
+
+    interface BlockEncoder {
+        /** Runs on the common pool. */
+        void encodeBlock(int blockIndex);
+
+        /** Runs on the calling thread, after the previous block has been written. */
+        void writeBlock() throws IOException;
+    }
+
+    private OrderedPipeline() {}
+
+    static void processBlocks(int blockCount, Supplier<BlockEncoder> encoderFactory) throws IOException {
+        int encoderCount = Math.min(MAX_ENCODER_COUNT, Runtime.getRuntime().availableProcessors() + 1);
+        Queue<ForkJoinTask<BlockEncoder>> tasks = new ArrayDeque<>();
+        int nextBlockIndex = 0;
+        while (nextBlockIndex < Math.min(encoderCount, blockCount)) {
+            tasks.add(startBlock(encoderFactory.get(), nextBlockIndex++));
+        }
+        while (!tasks.isEmpty()) {
+            BlockEncoder encoder = tasks.remove().join();
+            encoder.writeBlock();
+            if (nextBlockIndex < blockCount) {
+                tasks.add(startBlock(encoder, nextBlockIndex++));
+            }
+        }
+    }
+
+    private static ForkJoinTask<BlockEncoder> startBlock(BlockEncoder encoder, int blockIndex) {
+        return ForkJoinTask.adapt(() -> encoder.encodeBlock(blockIndex), encoder)
+                .fork();
+    }
+}
