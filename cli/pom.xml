@@ -72,6 +72,14 @@
             </manifest>
           </archive>
         </configuration>
+        <executions>
+          <!-- Other modules' tests use io.ruthven.cli.testing. -->
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

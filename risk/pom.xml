@@ -20,5 +20,11 @@
       <artifactId>ruthven-csv</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.ruthven</groupId>
+      <artifactId>ruthven-state</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,8 +1,10 @@
 package io.ruthven.cli.frame;
 
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.config.ClusterConfig;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -36,10 +38,34 @@ public final class ClientOptions {
     }
 
     public Duration getTimeout() {
+        if (timeout.isZero()) {
+            throw new UsageException("--timeout must be positive");
+        }
         return timeout;
     }
 
-    public OptionalInt getReplicaId() {
-        return replicaId == null ? OptionalInt.empty() : OptionalInt.of(replicaId);
+    public ClusterConfig loadConfig() {
+        return ClusterConfig.load(getConfigFile());
+    }
+
+    /** Returns a client with its own threads, which connects in the background. */
+    public RuthvenClient openClient() {
+        ClusterConfig config = loadConfig();
+        return RuthvenClient.connect(
+                config,
+                ClientSettings.DEFAULT
+                        .withTimeout(getTimeout())
+                        .withReplica(resolveReplicaId("--replica", replicaId, config)));
+    }
+
+    /** Checks the replica ID given to an option; returns {@link ClientSettings#ANY_REPLICA} if it is absent. */
+    public static int resolveReplicaId(String optionName, @Nullable Integer replicaId, ClusterConfig config) {
+        if (replicaId == null) {
+            return ClientSettings.ANY_REPLICA;
+        }
+        if (!config.getReplicaIds().contains(replicaId)) {
+            throw new UsageException(optionName + " must be one of " + config.getReplicaIds() + ", not " + replicaId);
+        }
+        return replicaId;
     }
 }

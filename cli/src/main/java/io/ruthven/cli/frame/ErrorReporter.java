@@ -1,6 +1,8 @@
 package io.ruthven.cli.frame;
 
+import io.ruthven.client.config.ConfigException;
 import io.ruthven.csv.CsvException;
+import io.ruthven.protocol.command.InvalidCommandException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -62,6 +64,8 @@ public final class ErrorReporter implements IParameterExceptionHandler, IExecuti
         Throwable cause = unwrapCause(failure);
         boolean isUsageError = cause instanceof UsageException
                 || cause instanceof CsvException
+                || cause instanceof ConfigException
+                || cause instanceof InvalidCommandException
                 || cause instanceof NoSuchFileException
                 || cause instanceof AccessDeniedException;
         return (isUsageError ? ExitStatus.USAGE : ExitStatus.FAILURE).getCode();

@@ -31,5 +31,7 @@ public record RiskReport(
 
     public record AccountRisk(Account account, RiskFigures figures) {}
 
-public List<Account> listAccounts() { return accounts.stream().map(AccountRisk::account).toList(); }
+    public List<Account> listAccounts() {
+        return accounts.stream().map(AccountRisk::account).toList();
+    }
 }

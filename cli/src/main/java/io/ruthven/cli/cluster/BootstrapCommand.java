@@ -1,0 +1,21 @@
+package io.ruthven.cli.cluster;
+
+import io.ruthven.cli.frame.ClientCommand;
+import io.ruthven.cli.frame.ExitStatus;
+import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.client.RuthvenClient;
+import picocli.CommandLine.Command;
+
+/** {@code ruthven bootstrap}. */
+@Command(
+        name = "bootstrap",
+        description = "Form a new cluster, once. Every replica must be running with an empty disk.")
+public final class BootstrapCommand extends ClientCommand {
+    @Override
+    protected ExitStatus runWithClient(RuthvenClient client) {
+        printResult(new JsonObject()
+                .put("cluster_id", client.bootstrap().join())
+                .put("leader", client.awaitLeader().join()));
+        return ExitStatus.SUCCESS;
+    }
+}

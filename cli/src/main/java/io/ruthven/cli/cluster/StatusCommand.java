@@ -1,0 +1,53 @@
+package io.ruthven.cli.cluster;
+
+import io.ruthven.cli.frame.ClientCommand;
+import io.ruthven.cli.frame.ExitStatus;
+import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.client.ClusterStatus;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.wire.ReplicaStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import picocli.CommandLine.Command;
+
+/** {@code ruthven status}. It fails only if no replica answers. */
+@Command(name = "status", description = "Show each replica's role and position, and what a recovering one waits for.")
+public final class StatusCommand extends ClientCommand {
+    @Override
+    protected ExitStatus runWithClient(RuthvenClient client) {
+        ClusterStatus status = client.getStatus().join();
+        Map<Integer, JsonObject> replicas = new TreeMap<>();
+        status.replicas().forEach(replica -> replicas.put(replica.replicaId(), describeReplica(replica)));
+        status.unreachable().forEach((id, cause) -> replicas.put(id, describeUnreachable(id, cause)));
+        OptionalInt leaderId = status.findLeaderId();
+        printResult(new JsonObject()
+                .put("leader", leaderId.isPresent() ? leaderId.getAsInt() : null)
+                .put("cluster_id", client.getClusterId())
+                .put("replicas", List.copyOf(replicas.values())));
+        return ExitStatus.fromSuccess(!status.replicas().isEmpty());
+    }
+
+    private static JsonObject describeReplica(ReplicaStatus replica) {
+        return new JsonObject()
+                .put("id", replica.replicaId())
+                .put("role", replica.role())
+                .put("term", replica.term())
+                .put("applied_position", replica.appliedPosition())
+                .put("checkpoint_position", replica.checkpointPosition())
+                .put("damaged", replica.damaged())
+                .put("detail", replica.waitingFor());
+    }
+
+    private static JsonObject describeUnreachable(int id, String cause) {
+        return new JsonObject()
+                .put("id", id)
+                .put("role", "unreachable")
+                .put("term", null)
+                .put("applied_position", null)
+                .put("checkpoint_position", null)
+                .put("damaged", null)
+                .put("detail", cause);
+    }
+}

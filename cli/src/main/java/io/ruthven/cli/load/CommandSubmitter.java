@@ -1,0 +1,62 @@
+package io.ruthven.cli.load;
+
+import io.ruthven.client.ResultListener;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Pipelines commands over one or more clients, in bounded memory, and reports their results in input order. */
+final class CommandSubmitter implements ResultListener {
+    private static final int WINDOW_CAPACITY = 1 << 17;
+    private static final int COMMANDS_PER_TURN = 64;
+
+    private final List<RuthvenClient> clients;
+    private final RateLimiter rateLimiter;
+    private final LoadReport report;
+    private final ResultWindow window;
+    private final ByteWriter writer = new ByteWriter();
+
+    /** The first result that timed out. Later commands get it without being sent, so a load waits for one timeout. */
+    private volatile @Nullable Result timedOut;
+
+    CommandSubmitter(List<RuthvenClient> clients, RateLimiter rateLimiter, LoadReport report) {
+        this.clients = clients;
+        this.rateLimiter = rateLimiter;
+        this.report = report;
+        this.window = new ResultWindow(WINDOW_CAPACITY, report);
+    }
+
+    void submitCommand(InputCommand command) {
+        int slot = window.reserveSlot(command);
+        Result earlierTimeout = timedOut;
+        if (command instanceof InputCommand.Rejected rejected) {
+            report.describeRejection(rejected);
+            window.completeSlot(slot, Result.ofRejected(rejected.cause().getReason()));
+        } else if (earlierTimeout != null) {
+            window.completeSlot(slot, earlierTimeout);
+        } else {
+            writer.clear();
+            ((InputCommand.Valid) command).command().encode(writer);
+            rateLimiter.acquirePermits(command.rowCount());
+            clients.get(slot / COMMANDS_PER_TURN % clients.size())
+                    .submit(writer.getArray(), 0, writer.getLength(), slot, this);
+        }
+    }
+
+    void waitForResults() {
+        window.deliverAllResults();
+    }
+
+    @Override
+    public void onResult(long token, Status status, Reason reason, long position) {
+        Result result = new Result(status, position, reason);
+        if (status == Status.UNKNOWN && reason != Reason.DATE_CLOSED) {
+            timedOut = result;
+        }
+        window.completeSlot((int) token, result);
+    }
+}

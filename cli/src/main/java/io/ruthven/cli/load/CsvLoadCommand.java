@@ -1,0 +1,121 @@
+package io.ruthven.cli.load;
+
+import io.ruthven.cli.frame.BaseCommand;
+import io.ruthven.cli.frame.ClientOptions;
+import io.ruthven.cli.frame.CsvFormatOptions;
+import io.ruthven.cli.frame.ExitStatus;
+import io.ruthven.cli.frame.Progress;
+import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.query.ClusterReferences;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.file.OutputFile;
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.CsvInput;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Loads a CSV file with one command per row. A first pass checks every row, so a malformed file changes nothing. */
+abstract class CsvLoadCommand extends BaseCommand {
+    private static final int MAX_CONNECTIONS = 256;
+    private static final int PROGRESS_INTERVAL_LINES = 4096;
+
+    /** Passes every command of the input to {@code consumer}, in order. */
+    interface CommandSource {
+        void readCommands(Consumer<InputCommand> consumer);
+    }
+
+    @Parameters(paramLabel = "FILE", description = "The input file; /dev/stdin reads a pipe.")
+    Path file;
+
+    @Option(names = "--results", paramLabel = "FILE", description = "Write row,status,position,reason for every row.")
+    private @Nullable Path resultsFile;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "R",
+            description = "Rows per second over all connections (default: unlimited).")
+    private double rowsPerSecond = Double.POSITIVE_INFINITY;
+
+    @Option(names = "--connections", paramLabel = "C", description = "With 1 (the default), rows apply in file order.")
+    private int connectionCount = 1;
+
+    @Mixin
+    private CsvFormatOptions formatOptions;
+
+    @Mixin
+    private ClientOptions clientOptions;
+
+    abstract List<CsvColumn> getRequiredColumns();
+
+    abstract RowParser createParser(CsvInput input, FieldResolver resolver);
+
+    @Override
+    protected final ExitStatus runCommand() throws IOException {
+        checkOptions();
+        List<RuthvenClient> clients = new ArrayList<>();
+        try {
+            while (clients.size() < connectionCount) {
+                clients.add(clientOptions.openClient());
+            }
+            return loadFile(clients);
+        } finally {
+            clients.forEach(RuthvenClient::close);
+        }
+    }
+
+    ExitStatus loadFile(List<RuthvenClient> clients) throws IOException {
+        RuthvenClient client = clients.get(0);
+        FieldResolver resolver =
+                new FieldResolver(ClusterReferences.indexAccounts(client), ClusterReferences.indexInstruments(client));
+        try (CsvInput input = CsvInput.open(file, formatOptions.toCsvOptions(), getRequiredColumns())) {
+            CsvCommandReader reader = new CsvCommandReader(input, createParser(input, resolver));
+            Progress progress = startProgress("rows checked");
+            reader.readCommands(command -> {
+                if (input.getRowNumber() % PROGRESS_INTERVAL_LINES < command.rowCount()) {
+                    progress.reportCount(input.getRowNumber());
+                }
+            });
+            return submitCommands(clients, file + ", line ", reader::readCommands);
+        }
+    }
+
+    final ExitStatus submitCommands(List<RuthvenClient> clients, String locationPrefix, CommandSource source)
+            throws IOException {
+        try (OutputFile results = resultsFile == null ? null : new OutputFile(resultsFile)) {
+            LoadReport report;
+            try (OutputStream output = results == null ? null : results.openStream()) {
+                report = new LoadReport(locationPrefix, this::printMessage, startProgress("rows loaded"), output);
+                CommandSubmitter submitter = new CommandSubmitter(clients, new RateLimiter(rowsPerSecond), report);
+                source.readCommands(submitter::submitCommand);
+                submitter.waitForResults();
+            }
+            if (results != null) {
+                results.commit();
+            }
+            report.printSummary(clients.get(0).describeConnectionFailures());
+            printResult(report.toJson());
+            return ExitStatus.fromSuccess(report.getFailedRowCount() == 0);
+        }
+    }
+
+    private void checkOptions() throws IOException {
+        if (!(rowsPerSecond > 0)) {
+            throw new UsageException("--rate must be positive, not " + rowsPerSecond);
+        }
+        if (connectionCount < 1 || connectionCount > MAX_CONNECTIONS) {
+            throw new UsageException("--connections must be from 1 to " + MAX_CONNECTIONS + ", not " + connectionCount);
+        }
+        if (resultsFile != null && Files.exists(resultsFile) && Files.isSameFile(resultsFile, file)) {
+            throw new UsageException("--results " + resultsFile + " would overwrite the input file");
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package io.ruthven.cli.load;
+
+import io.ruthven.cli.frame.CommandFailedException;
+import io.ruthven.cli.frame.UsageException;
+import io.ruthven.client.ReferenceDataLoader;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.cut.Cut;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Makes a cut's IDs mean the same in the cluster that its rows are loaded into. */
+final class CutReferenceData {
+    private CutReferenceData() {}
+
+    /** Changes nothing if the cluster defines one of the cut's IDs differently. */
+    static void defineMissingEntries(RuthvenClient client, Cut cut) {
+        List<Instrument> instruments = listMissingEntries(
+                cut.decodeInstruments(),
+                client.listInstruments().join().value(),
+                Instrument::id,
+                (first, second) -> first.symbol().equals(second.symbol()) && first.hasSameUnits(second));
+        List<Account> accounts = listMissingEntries(
+                cut.decodeAccounts(),
+                client.listAccounts().join().value(),
+                Account::id,
+                (first, second) -> first.name().equals(second.name()));
+        checkResults(ReferenceDataLoader.loadInstruments(client, instruments).join());
+        checkResults(ReferenceDataLoader.loadAccounts(client, accounts).join());
+    }
+
+    private static <T> List<T> listMissingEntries(
+            List<T> cutEntries, List<T> clusterEntries, Function<T, Integer> idGetter, BiPredicate<T, T> equivalence) {
+        Map<Integer, T> clusterEntriesById =
+                clusterEntries.stream().collect(Collectors.toMap(idGetter, Function.identity()));
+        List<T> missing = new ArrayList<>();
+        for (T entry : cutEntries) {
+            T existing = clusterEntriesById.get(idGetter.apply(entry));
+            if (existing == null) {
+                missing.add(entry);
+            } else if (!equivalence.test(entry, existing)) {
+                throw new UsageException("the cut has " + entry + " but the cluster has " + existing
+                        + "; to load by ID regardless, use the cut's CSV export");
+            }
+        }
+        return missing;
+    }
+
+    private static void checkResults(List<Result> results) {
+        for (Result result : results) {
+            if (!result.isSuccess()) {
+                throw new CommandFailedException("cannot define the cut's reference data: "
+                        + result.reason().getDescription());
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.ruthven.cli.load;
+
+import static io.ruthven.cli.load.BackOfficeCommands.CASH;
+import static io.ruthven.cli.load.FillRowParser.QUANTITY;
+import static io.ruthven.risk.reference.ReferenceIndex.ACCOUNT_COLUMN;
+import static io.ruthven.risk.reference.ReferenceIndex.INSTRUMENT_COLUMN;
+
+import io.ruthven.cli.frame.ExitStatus;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.CsvField;
+import io.ruthven.csv.CsvInput;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutFile;
+import io.ruthven.protocol.cut.RowCursor;
+import io.ruthven.protocol.cut.RowKey;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code ruthven load positions}. A booking's ID derives from its row, so each row opens once per trade date. */
+@Command(
+        name = "positions",
+        description = {
+            "Book opening positions from CSV, a .cut file or the directory of an end-of-day extract.",
+            "Columns: account_id, instrument_id, quantity, cash; optional reason.",
+            "A cut also defines those of its instruments and accounts that the cluster lacks."
+        })
+final class LoadPositionsCommand extends CsvLoadCommand {
+    private static final String EXTRACT_CUT_NAME = "positions.cut";
+
+    @Option(
+            names = "--trade-date",
+            required = true,
+            paramLabel = "D",
+            description = "The date that they open, YYYY-MM-DD.")
+    private LocalDate tradeDate;
+
+    @Option(names = "--reason", paramLabel = "TEXT", description = "For rows without one (default: ${DEFAULT-VALUE}).")
+    private String defaultReason = "opening position";
+
+    @Override
+    ExitStatus loadFile(List<RuthvenClient> clients) throws IOException {
+        Path cutFile = Files.isDirectory(file) ? file.resolve(EXTRACT_CUT_NAME) : file;
+        if (!cutFile.toString().endsWith(".cut")) {
+            return super.loadFile(clients);
+        }
+        try (Cut cut = CutFile.readCut(cutFile)) {
+            CutReferenceData.defineMissingEntries(clients.get(0), cut);
+            return submitCommands(clients, cutFile + ", row ", consumer -> readRows(cut, consumer));
+        }
+    }
+
+    @Override
+    List<CsvColumn> getRequiredColumns() {
+        return List.of(ACCOUNT_COLUMN, INSTRUMENT_COLUMN, QUANTITY, CASH);
+    }
+
+    @Override
+    RowParser createParser(CsvInput input, FieldResolver resolver) {
+        CsvField account = input.getField(ACCOUNT_COLUMN);
+        CsvField instrument = input.getField(INSTRUMENT_COLUMN);
+        CsvField quantity = input.getField(QUANTITY);
+        CsvField cash = input.getField(CASH);
+        CsvField reason = input.getField(BackOfficeCommands.REASON);
+        Map<Long, Long> lineNumbersByRowKey = new HashMap<>();
+        return () -> {
+            int accountId = resolver.getAccountId(account);
+            int instrumentId = resolver.getInstrumentId(instrument);
+            // Two equal lots would otherwise be booked once, the second as a duplicate.
+            long firstLineNumber = lineNumbersByRowKey.computeIfAbsent(
+                    RowKey.pack(accountId, instrumentId), key -> input.getLineNumber());
+            if (firstLineNumber != input.getLineNumber()) {
+                throw instrument.createError(
+                        "line " + firstLineNumber + " opens the same account and instrument; sum the two rows");
+            }
+            return createOpening(
+                    accountId,
+                    instrumentId,
+                    quantity.getDecimal(),
+                    cash.getDecimal(),
+                    reason.isEmpty() ? defaultReason : reason.getText());
+        };
+    }
+
+    private void readRows(Cut cut, Consumer<InputCommand> consumer) {
+        Map<Integer, Instrument> instruments =
+                cut.decodeInstruments().stream().collect(Collectors.toMap(Instrument::id, Function.identity()));
+        RowCursor rows = cut.openCursor();
+        for (long rowNumber = 1; rows.advance(); rowNumber++) {
+            Instrument instrument = Objects.requireNonNull(
+                    instruments.get(rows.getInstrumentId()), "the cut has a row of an undefined instrument");
+            OpeningPosition opening = createOpening(
+                    rows.getAccountId(),
+                    instrument.id(),
+                    BigDecimal.valueOf(rows.getQuantity(), instrument.quantityScale()),
+                    rows.getCash().toBigDecimal(instrument.getCashScale()),
+                    defaultReason);
+            consumer.accept(new InputCommand.Valid(rowNumber, 1, opening));
+        }
+    }
+
+    private OpeningPosition createOpening(
+            int accountId, int instrumentId, BigDecimal quantity, BigDecimal cash, String reason) {
+        FillId id = FillId.ofBackOffice(tradeDate, "opening:" + accountId + ":" + instrumentId);
+        return new OpeningPosition(id, accountId, instrumentId, quantity, cash, reason);
+    }
+}

@@ -1,0 +1,122 @@
+package io.ruthven.cli.load;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.cli.frame.Progress;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the results of a load, describes its first failures and writes the results file. */
+final class LoadReport implements ResultWindow.Listener {
+    private static final int MAX_DESCRIBED_FAILURES = 20;
+    private static final int PROGRESS_INTERVAL_ROWS = 64;
+
+    private final String locationPrefix;
+    private final Consumer<String> messagePrinter;
+    private final Progress progress;
+    private final @Nullable OutputStream resultsOutput;
+    private final long[] rowCountsByStatus = new long[Status.values().length];
+    private final Set<Long> describedLineNumbers = new HashSet<>();
+    private long rowNumber;
+    private long pendingCount;
+
+    /** {@code locationPrefix} precedes the line number in a message, such as "fills.csv, line ". */
+    LoadReport(
+            String locationPrefix,
+            Consumer<String> messagePrinter,
+            Progress progress,
+            @Nullable OutputStream resultsOutput) {
+        this.locationPrefix = locationPrefix;
+        this.messagePrinter = messagePrinter;
+        this.progress = progress;
+        this.resultsOutput = resultsOutput;
+        if (resultsOutput != null) {
+            writeText(resultsOutput, "row,status,position,reason\n");
+        }
+    }
+
+    @Override
+    public void onResult(long lineNumber, int rowCount, Result result) {
+        rowCountsByStatus[result.status().getCode()] += rowCount;
+
+        if (result.reason() == Reason.PENDING) {
+            pendingCount += rowCount;
+        }
+        if (!result.isSuccess() && claimDescription(lineNumber)) {
+            printFailure(locationPrefix + lineNumber + ": " + result.reason().getDescription(), result);
+        }
+        for (int i = 0; i < rowCount; i++) {
+            if (++rowNumber % PROGRESS_INTERVAL_ROWS == 0) {
+                progress.reportCount(rowNumber);
+            }
+            if (resultsOutput != null) {
+                String position = result.position() == 0 ? "" : Long.toString(result.position());
+                writeText(
+                        resultsOutput,
+                        rowNumber + "," + result.status().getLabel() + "," + position + ","
+                                + result.reason().getLabel() + "\n");
+            }
+        }
+    }
+
+    /** Describes a local rejection, which unlike its result names the field and the value. */
+    void describeRejection(InputCommand.Rejected rejected) {
+        if (claimDescription(rejected.lineNumber())) {
+            printFailure(
+                    String.valueOf(rejected.cause().getMessage()),
+                    Result.ofRejected(rejected.cause().getReason()));
+        }
+    }
+
+    long getFailedRowCount() {
+        return rowNumber - rowCountsByStatus[Status.APPLIED.getCode()] - rowCountsByStatus[Status.DUPLICATE.getCode()];
+    }
+
+    JsonObject toJson() {
+        JsonObject json = new JsonObject();
+        for (Status status : Status.values()) {
+            json.put(status.getLabel(), rowCountsByStatus[status.getCode()]);
+        }
+        return json;
+    }
+
+    void printSummary(String connectionFailures) {
+        if (rowCountsByStatus[Status.UNKNOWN.getCode()] > 0 && !connectionFailures.isEmpty()) {
+            messagePrinter.accept(connectionFailures);
+        }
+        if (pendingCount > 0) {
+            messagePrinter.accept(pendingCount
+                    + " rows arrived before their original fill; 'ruthven pending list' shows those that still wait");
+        }
+        if (getFailedRowCount() > 0) {
+            messagePrinter.accept(getFailedRowCount() + " of " + rowNumber
+                    + " rows failed; --results FILE lists every row, and loading the file again is safe");
+        }
+    }
+
+    private boolean claimDescription(long lineNumber) {
+        return describedLineNumbers.size() < MAX_DESCRIBED_FAILURES && describedLineNumbers.add(lineNumber);
+    }
+
+    private void printFailure(String description, Result result) {
+        messagePrinter.accept(description + " (" + result.status().getLabel() + ": "
+                + result.reason().getLabel() + ")");
+    }
+
+    private static void writeText(OutputStream output, String text) {
+        try {
+            output.write(text.getBytes(US_ASCII));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.ruthven.cli.load;
+
+import static io.ruthven.risk.reference.ReferenceIndex.INSTRUMENT_COLUMN;
+
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.CsvField;
+import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.CsvOptions;
+import io.ruthven.csv.KeyedRows;
+import io.ruthven.protocol.command.ExchangeRate;
+import io.ruthven.protocol.command.InvalidCommandException;
+import io.ruthven.protocol.command.Mark;
+import io.ruthven.risk.reference.Currencies;
+import io.ruthven.risk.reference.ReferenceIndex;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Reads the two files of a marks version. A version is all or nothing, so any invalid row is an input error. */
+final class MarksFiles {
+    private static final CsvColumn MARK = CsvColumn.ofNumber("mark", "price");
+    private static final CsvColumn FROM_CURRENCY = CsvColumn.ofText("from_currency", "from");
+    private static final CsvColumn TO_CURRENCY = CsvColumn.ofText("to_currency", "to");
+    private static final CsvColumn RATE = CsvColumn.ofNumber("rate");
+
+    private MarksFiles() {}
+
+    static List<Mark> readMarks(Path file, CsvOptions options, ReferenceIndex instruments) {
+        try (CsvInput input = CsvInput.open(file, options, List.of(INSTRUMENT_COLUMN, MARK))) {
+            CsvField instrument = input.getField(INSTRUMENT_COLUMN);
+            CsvField price = input.getField(MARK);
+            KeyedRows<Integer, Mark> marks = new KeyedRows<>(instrument);
+            while (input.nextRow()) {
+                try {
+                    Mark mark = new Mark(instruments.getId(instrument), price.getDecimal());
+                    marks.addRow(mark.instrumentId(), mark);
+                } catch (InvalidCommandException e) {
+                    throw price.createError(e);
+                }
+            }
+            return List.copyOf(marks.toMap().values());
+        }
+    }
+
+    static List<ExchangeRate> readExchangeRates(Path file, CsvOptions options) {
+        try (CsvInput input = CsvInput.open(file, options, List.of(FROM_CURRENCY, TO_CURRENCY, RATE))) {
+            CsvField fromCurrency = input.getField(FROM_CURRENCY);
+            CsvField toCurrency = input.getField(TO_CURRENCY);
+            CsvField rate = input.getField(RATE);
+            KeyedRows<List<String>, ExchangeRate> rates = new KeyedRows<>(fromCurrency);
+            while (input.nextRow()) {
+                String from = Currencies.normalizeCode(fromCurrency.getText());
+                String to = Currencies.normalizeCode(toCurrency.getText());
+                try {
+                    rates.addRow(List.of(from, to), new ExchangeRate(from, to, rate.getDecimal()));
+                } catch (InvalidCommandException e) {
+                    throw input.createError(String.valueOf(e.getMessage()));
+                }
+            }
+            return List.copyOf(rates.toMap().values());
+        }
+    }
+}

@@ -1,0 +1,14 @@
+package io.ruthven.cli.load;
+
+import io.ruthven.protocol.command.Command;
+
+/** Builds the command of a CSV input's current row. */
+@FunctionalInterface
+interface RowParser {
+    Command parseRow();
+
+    /** Returns the current row's group ID, or an empty string if the row stands alone. */
+    default String getGroupId() {
+        return "";
+    }
+}

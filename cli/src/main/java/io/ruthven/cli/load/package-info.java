@@ -1,0 +1,8 @@
+/**
+ * {@code ruthven load}: turns the rows of a file into log commands. The main thread parses and submits; results arrive
+ * on the clients' event loops and return to it through {@link io.ruthven.cli.load.ResultWindow}.
+ */
+@NullMarked
+package io.ruthven.cli.load;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,240 @@
+package io.ruthven.cli.local;
+
+import io.ruthven.cli.frame.CommandFailedException;
+import io.ruthven.cli.frame.UsageException;
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.ClusterStatus;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ClusterProperties;
+import io.ruthven.protocol.wire.ReplicaStatus;
+import io.ruthven.server.security.ClusterInitializer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The replica processes of one directory. */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+    private static final String BOOTSTRAP_MARKER_NAME = "bootstrap.pending";
+
+    private final Path configFile;
+    private final ClusterProperties properties;
+    private final List<LocalReplica> replicas;
+
+    private LocalCluster(Path directory, List<String> serverCommand) throws IOException {
+        if (!existsIn(directory)) {
+            throw new UsageException(
+                    directory + " is not a local cluster: it has no " + ClusterInitializer.CONFIG_FILE_NAME);
+        }
+        Path file = directory.toRealPath().resolve(ClusterInitializer.CONFIG_FILE_NAME);
+        configFile = file;
+        properties = ClusterProperties.readFile(file);
+        replicas = properties.replicas().stream()
+                .map(replica -> new LocalReplica(replica.id(), replica.address().getPort(), file, serverCommand))
+                .toList();
+    }
+
+    /** Writes the configuration and credentials of a new cluster. Replicas that the result starts end with this JVM. */
+    public static LocalCluster create(Path directory, LocalClusterSettings settings) throws IOException {
+        if (existsIn(directory) || Files.exists(directory.resolve("replica-1.log"))) {
+            throw new UsageException("cannot create a cluster in " + directory + ": it has the files of another");
+        }
+        if (!Files.isDirectory(directory)) {
+            Files.createDirectories(directory);
+        }
+        Files.writeString(directory.resolve(BOOTSTRAP_MARKER_NAME), "");
+        ClusterInitializer.createCluster(
+                directory,
+                LoopbackPorts.assignAddresses(settings.replicaCount(), settings.basePort()),
+                settings.tls(),
+                settings.serverSettings());
+        LocalCluster cluster = new LocalCluster(directory, ServerCommandLine.createAttached(settings.jvmOptions()));
+        for (Map.Entry<Integer, Map<String, String>> overrides :
+                settings.replicaSettings().entrySet()) {
+            cluster.overrideSettings(overrides.getKey(), overrides.getValue());
+        }
+        return cluster;
+    }
+
+    /** Opens an existing cluster. Replicas that the result starts outlive this JVM. */
+    public static LocalCluster open(Path directory) throws IOException {
+        return new LocalCluster(directory, ServerCommandLine.createDetached());
+    }
+
+    public static boolean existsIn(Path directory) {
+        return Files.exists(directory.resolve(ClusterInitializer.CONFIG_FILE_NAME));
+    }
+
+    /** Returns an administrator's configuration. */
+    public Path getConfigFile() {
+        return configFile;
+    }
+
+    public ClusterProperties getProperties() {
+        return properties;
+    }
+
+    public List<Integer> getReplicaIds() {
+        return replicas.stream().map(LocalReplica::getId).toList();
+    }
+
+    public LocalReplica getReplica(int replicaId) {
+        if (replicaId < 1 || replicaId > replicas.size()) {
+            throw new UsageException("replica " + replicaId + " does not exist; the IDs are 1 to " + replicas.size());
+        }
+        return replicas.get(replicaId - 1);
+    }
+
+    /** Gives one replica its own values of some server settings, from its next start. */
+    public void overrideSettings(int replicaId, Map<String, String> overrides) throws IOException {
+        Map<String, String> serverSettings = new TreeMap<>(properties.serverSettings());
+        serverSettings.putAll(overrides);
+        ClusterProperties overridden = new ClusterProperties(
+                properties.replicas(),
+                properties.tls(),
+                properties.clusterId(),
+                properties.credentialsDirectory(),
+                properties.principal(),
+                serverSettings);
+        Files.writeString(getReplica(replicaId).getOwnConfigFile(), overridden.formatText());
+    }
+
+    /**
+     * Starts each replica that is not running, bootstraps a new cluster, and returns when there is a leader and the
+     * started replicas are active. Only then does the cluster tolerate the next failure.
+     */
+    public void start() throws IOException {
+        Path bootstrapMarker = configFile.resolveSibling(BOOTSTRAP_MARKER_NAME);
+        if (replicas.stream()
+                .anyMatch(replica -> Files.exists(replica.getLogFile()) && !Files.exists(replica.getDataDirectory()))) {
+            // The operator may have bootstrapped by hand, and a deleted data directory never makes a new cluster.
+            Files.deleteIfExists(bootstrapMarker);
+        }
+        Map<LocalReplica, Process> started = new LinkedHashMap<>();
+        for (LocalReplica replica : replicas) {
+            if (!replica.isRunning()) {
+                started.put(replica, replica.spawnProcess());
+            }
+        }
+        started.forEach(LocalReplica::waitUntilListening);
+        if (Files.exists(bootstrapMarker)) {
+            bootstrapCluster();
+            Files.delete(bootstrapMarker);
+        }
+        waitForStatus(
+                replicas,
+                status -> hasQuorum(status)
+                        && status.replicas().stream().allMatch(LocalCluster::isActive)
+                        && areActive(status, started.keySet()));
+    }
+
+    /** Returns the ID of a leader that a majority follows. */
+    public int waitForLeader() {
+        return waitForStatus(List.of(), this::hasQuorum).findLeaderId().orElseThrow();
+    }
+
+    /** Waits until there is a leader and every running replica is active. */
+    public void waitUntilActive() {
+        List<LocalReplica> running =
+                replicas.stream().filter(LocalReplica::isRunning).toList();
+        waitForStatus(running, status -> hasQuorum(status) && areActive(status, running));
+    }
+
+    /** Restarts one replica at a time, the leader last, and waits after each until all are active. */
+    public void restartReplicasInTurn() throws IOException {
+        start();
+        waitUntilActive();
+        int leaderId = waitForLeader();
+        for (int offset = 0; offset < replicas.size(); offset++) {
+            LocalReplica replica = replicas.get((leaderId + offset) % replicas.size());
+            replica.stop();
+            replica.start();
+            waitUntilActive();
+        }
+    }
+
+    /** Stops all replicas with SIGTERM. */
+    public void stop() {
+        replicas.forEach(LocalReplica::requestStop);
+        replicas.forEach(LocalReplica::waitUntilStopped);
+    }
+
+    /** Stops all replicas with SIGKILL. */
+    public void kill() {
+        replicas.forEach(LocalReplica::requestKill);
+        replicas.forEach(LocalReplica::waitUntilStopped);
+    }
+
+    /** Kills the replicas and keeps the directory. */
+    @Override
+    public void close() {
+        kill();
+    }
+
+    private void bootstrapCluster() {
+        ClusterStatus status =
+                waitForStatus(replicas, current -> current.unreachable().isEmpty());
+        if (status.replicas().stream().allMatch(replica -> replica.term() == 0)) {
+            try (RuthvenClient client = RuthvenClient.connect(ClusterConfig.load(configFile), ClientSettings.DEFAULT)) {
+                client.bootstrap().join();
+            }
+        }
+    }
+
+    private boolean hasQuorum(ClusterStatus status) {
+        int leaderId = status.findLeaderId().orElse(-1);
+        return status.replicas().stream()
+                        .filter(replica -> isActive(replica) && replica.leaderId() == leaderId)
+                        .count()
+                > replicas.size() / 2;
+    }
+
+    private static boolean areActive(ClusterStatus status, Collection<LocalReplica> expected) {
+        return status.replicas().stream()
+                .filter(LocalCluster::isActive)
+                .map(ReplicaStatus::replicaId)
+                .toList()
+                .containsAll(expected.stream().map(LocalReplica::getId).toList());
+    }
+
+    private static boolean isActive(ReplicaStatus replica) {
+        return replica.role() != ReplicaStatus.Role.RECOVERING;
+    }
+
+    private static String describeStatus(ClusterStatus status) {
+        return Stream.concat(
+                        status.replicas().stream()
+                                .map(replica -> ("replica " + replica.replicaId() + " is "
+                                                + replica.role().getLabel() + " " + replica.waitingFor())
+                                        .strip()),
+                        status.unreachable().values().stream())
+                .collect(Collectors.joining("; "));
+    }
+
+    /** Polls until {@code condition} holds, and fails at once if one of {@code expectedRunning} exits. */
+    private ClusterStatus waitForStatus(List<LocalReplica> expectedRunning, Predicate<ClusterStatus> condition) {
+        ClientSettings settings = ClientSettings.DEFAULT.withTimeout(STATUS_TIMEOUT);
+        try (RuthvenClient client = RuthvenClient.connect(ClusterConfig.load(configFile), settings)) {
+            ClusterStatus status = Polling.pollUntil(READY_TIMEOUT, condition, () -> {
+                expectedRunning.forEach(LocalReplica::checkRunning);
+                return client.getStatus().join();
+            });
+            if (!condition.test(status)) {
+                throw new CommandFailedException("the cluster is not ready after " + READY_TIMEOUT.toSeconds() + " s: "
+                        + describeStatus(status));
+            }
+            return status;
+        }
+    }
+}

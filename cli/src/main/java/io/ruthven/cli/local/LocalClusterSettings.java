@@ -1,0 +1,58 @@
+package io.ruthven.cli.local;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * How to create a {@link LocalCluster}. Setting names omit the {@code server.} prefix of cluster.properties.
+ *
+ * @param basePort the first port, or {@link #FREE_PORTS}
+ * @param replicaSettings by replica ID, the settings that override {@code serverSettings}
+ * @param jvmOptions options that override those of bin/jvm/server.options
+ */
+public record LocalClusterSettings(
+        int replicaCount,
+        int basePort,
+        boolean tls,
+        Map<String, String> serverSettings,
+        Map<Integer, Map<String, String>> replicaSettings,
+        List<String> jvmOptions) {
+    public static final int FREE_PORTS = 0;
+    public static final LocalClusterSettings DEFAULT =
+            new LocalClusterSettings(3, FREE_PORTS, false, Map.of(), Map.of(), List.of());
+
+    public LocalClusterSettings withReplicaCount(int count) {
+        return new LocalClusterSettings(count, basePort, tls, serverSettings, replicaSettings, jvmOptions);
+    }
+
+    public LocalClusterSettings withTls(boolean enabled) {
+        return new LocalClusterSettings(replicaCount, basePort, enabled, serverSettings, replicaSettings, jvmOptions);
+    }
+
+    public LocalClusterSettings withServerSetting(String name, String value) {
+        return new LocalClusterSettings(
+                replicaCount, basePort, tls, copyWithEntry(serverSettings, name, value), replicaSettings, jvmOptions);
+    }
+
+    public LocalClusterSettings withReplicaSetting(int replicaId, String name, String value) {
+        Map<String, String> overrides = copyWithEntry(replicaSettings.getOrDefault(replicaId, Map.of()), name, value);
+        return new LocalClusterSettings(
+                replicaCount,
+                basePort,
+                tls,
+                serverSettings,
+                copyWithEntry(replicaSettings, replicaId, overrides),
+                jvmOptions);
+    }
+
+    public LocalClusterSettings withJvmOptions(String... options) {
+        return new LocalClusterSettings(replicaCount, basePort, tls, serverSettings, replicaSettings, List.of(options));
+    }
+
+    private static <K extends Comparable<K>, V> Map<K, V> copyWithEntry(Map<K, V> map, K key, V value) {
+        Map<K, V> copy = new TreeMap<>(map);
+        copy.put(key, value);
+        return copy;
+    }
+}

@@ -1,0 +1,66 @@
+package io.ruthven.cli.local;
+
+import io.ruthven.cli.frame.CommandFailedException;
+import io.ruthven.client.config.ReplicaAddress;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** The ports of a local cluster: replica K listens on base + K - 1, and for HTTP 50 above that. */
+final class LoopbackPorts {
+    private static final String HOST = "127.0.0.1";
+    private static final int HTTP_OFFSET = 50;
+    private static final int MIN_FREE_BASE_PORT = 10_000;
+    /** Outgoing connections use ports from 32768, and could take that of a replica while it restarts. */
+    private static final int MAX_FREE_BASE_PORT = 32_600;
+
+    private static final int MAX_ATTEMPTS = 200;
+    private static final int CONNECT_TIMEOUT_MS = 1000;
+
+    private LoopbackPorts() {}
+
+    static List<ReplicaAddress> assignAddresses(int replicaCount, int requestedBasePort) {
+        int basePort = requestedBasePort == LocalClusterSettings.FREE_PORTS
+                ? findFreeBasePort(replicaCount)
+                : requestedBasePort;
+        return IntStream.range(0, replicaCount)
+                .mapToObj(index -> new ReplicaAddress(
+                        index + 1,
+                        InetSocketAddress.createUnresolved(HOST, basePort + index),
+                        InetSocketAddress.createUnresolved(HOST, basePort + index + HTTP_OFFSET)))
+                .toList();
+    }
+
+    static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    static boolean isListening(int port) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), CONNECT_TIMEOUT_MS);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private static int findFreeBasePort(int replicaCount) {
+        return ThreadLocalRandom.current()
+                .ints(MAX_ATTEMPTS, MIN_FREE_BASE_PORT, MAX_FREE_BASE_PORT)
+                .filter(base -> IntStream.range(base, base + replicaCount)
+                        .allMatch(port -> isFree(port) && isFree(port + HTTP_OFFSET)))
+                .findFirst()
+                .orElseThrow(() -> new CommandFailedException("found no free loopback ports; pass --base-port"));
+    }
+}

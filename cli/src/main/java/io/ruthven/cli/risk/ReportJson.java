@@ -1,0 +1,178 @@
+package io.ruthven.cli.risk;
+
+import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.risk.report.RiskFigures;
+import io.ruthven.risk.report.RiskFigures.Contributor;
+import io.ruthven.risk.report.RiskReport;
+import io.ruthven.risk.report.RiskReport.AccountRisk;
+import io.ruthven.risk.report.RiskReport.DeskRisk;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON form of a report. It depends on the report's inputs alone; ages are measured at the cut's logged time. */
+final class ReportJson {
+    static final String MODEL_NOTE =
+            "The model is linear: it has no gamma, vega or time decay unless --scenario-profits supplies them.";
+
+    private final RiskReport report;
+    private final EndOfDayBaseline baseline;
+    private final @Nullable RiskReport previous;
+    private final Map<String, RiskFigures> previousDesks = new HashMap<>();
+    private final Map<Integer, RiskFigures> previousAccounts = new HashMap<>();
+
+    /** {@code previous} is a report in the same currency to show the changes against. */
+    ReportJson(RiskReport report, EndOfDayBaseline baseline, @Nullable RiskReport previous) {
+        this.report = report;
+        this.baseline = baseline;
+        this.previous = previous;
+        if (previous != null) {
+            previous.desks().forEach(desk -> previousDesks.put(desk.desk(), desk.figures()));
+            previous.accounts()
+                    .forEach(risk -> previousAccounts.put(risk.account().id(), risk.figures()));
+        }
+    }
+
+    JsonObject toJson() {
+        JsonObject json = describeInputs(report, baseline);
+        if (previous != null) {
+            json.put("previous_position", previous.cutHeader().position());
+        }
+        // Lazy, so that the objects of 400,000 accounts are never in memory together.
+        Iterable<JsonObject> accounts =
+                () -> report.accounts().stream().map(this::describeAccount).iterator();
+        return json.put(
+                        "firm",
+                        putFigures(
+                                new JsonObject(),
+                                report.firm(),
+                                report.listAccounts(),
+                                previous == null ? null : previous.firm()))
+                .put("desks", report.desks().stream().map(this::describeDesk).toList())
+                .put("accounts", accounts);
+    }
+
+    static JsonObject describeInputs(RiskReport report, EndOfDayBaseline baseline) {
+        CutHeader header = report.cutHeader();
+        List<LocalDate> dates = report.marketData().getScenarioDates();
+        JsonObject json = new JsonObject()
+                .put("position", header.position())
+                .put("checksum", report.cutChecksum())
+                .put("cluster_id", header.clusterId())
+                .put("cut_time", toInstant(header.timestampMicros()))
+                .put("marks_version", header.marksVersion().isEmpty() ? null : header.marksVersion())
+                .put("currency", report.currency());
+        report.marketData().getChecksums().forEach((role, checksum) -> json.put(role + "_checksum", checksum));
+        return json.put("model", MODEL_NOTE)
+                .put("window", dates.size())
+                .put("first_scenario_date", dates.get(0))
+                .put("last_scenario_date", dates.get(dates.size() - 1))
+                .put("confidence", report.settings().confidence())
+                .put("es_confidence", report.settings().shortfallConfidence())
+                .put("eod_position", header.previousEndOfDayPosition() == 0 ? null : header.previousEndOfDayPosition())
+                .put("profit_since_eod_unavailable", baseline.unavailableReason())
+                .put("overrides", describeOverrides(report))
+                .put("sources", describeSources(report));
+    }
+
+    private JsonObject describeDesk(DeskRisk desk) {
+        return putFigures(
+                new JsonObject().put("desk", desk.desk()),
+                desk.figures(),
+                desk.accounts(),
+                previousDesks.get(desk.desk()));
+    }
+
+    private JsonObject describeAccount(AccountRisk risk) {
+        Account account = risk.account();
+        JsonObject json = new JsonObject()
+                .put("account_id", account.id())
+                .put("name", account.name())
+                .put("desk", account.desk());
+        return putFigures(json, risk.figures(), List.of(account), previousAccounts.get(account.id()));
+    }
+
+    private JsonObject putFigures(
+            JsonObject json, RiskFigures figures, List<Account> accounts, @Nullable RiskFigures earlier) {
+        json.put("profit", figures.amounts().profit())
+                .put("profit_since_eod", baseline.computeProfitSince(figures, accounts))
+                .put("gross_exposure", figures.amounts().grossExposure())
+                .put("net_exposure", figures.amounts().netExposure())
+                .put("var", figures.valueAtRisk())
+                .put("es", figures.expectedShortfall());
+        if (earlier != null) {
+            json.put(
+                    "change",
+                    new JsonObject()
+                            .put(
+                                    "profit",
+                                    figures.amounts()
+                                            .profit()
+                                            .subtract(earlier.amounts().profit()))
+                            .put("var", figures.valueAtRisk() - earlier.valueAtRisk())
+                            .put("es", figures.expectedShortfall() - earlier.expectedShortfall()));
+        }
+        if (!figures.topAccounts().isEmpty()) {
+            json.put("top_accounts", describeContributors(figures.topAccounts(), "account_id", "name"));
+        }
+        return json.put("top_instruments", describeContributors(figures.topInstruments(), "instrument_id", "symbol"));
+    }
+
+    private static List<JsonObject> describeContributors(
+            List<Contributor> contributors, String idField, String nameField) {
+        List<JsonObject> objects = new ArrayList<>(contributors.size());
+        for (Contributor contributor : contributors) {
+            objects.add(new JsonObject()
+                    .put(idField, contributor.id())
+                    .put(nameField, contributor.name())
+                    .put("es", contributor.expectedShortfall()));
+        }
+        return objects;
+    }
+
+    private static List<JsonObject> describeOverrides(RiskReport report) {
+        List<JsonObject> objects = new ArrayList<>();
+        report.overrides()
+                .forEach((instrument, scenarios) -> objects.add(new JsonObject()
+                        .put("instrument_id", instrument.id())
+                        .put("symbol", instrument.symbol())
+                        .put("method", scenarios.method())
+                        .put("proxy", scenarios.proxy().isEmpty() ? null : scenarios.proxy())));
+        return objects;
+    }
+
+    private static List<JsonObject> describeSources(RiskReport report) {
+        Map<Integer, SourceStatistics> latestBySource = new TreeMap<>();
+        for (SourceStatistics statistics : report.sources()) {
+            latestBySource.merge(
+                    statistics.source(),
+                    statistics,
+                    BinaryOperator.maxBy(Comparator.comparingLong(SourceStatistics::lastPosition)));
+        }
+        return latestBySource.values().stream()
+                .map(latest -> new JsonObject()
+                        .put("source", latest.source())
+                        .put("trade_date", latest.tradeDate())
+                        .put("last_position", latest.lastPosition())
+                        .put("last_fill_time", toInstant(latest.lastTimestampMicros()))
+                        .put(
+                                "age_seconds",
+                                Math.max(0, report.cutHeader().timestampMicros() - latest.lastTimestampMicros()) / 1e6))
+                .toList();
+    }
+
+    private static Instant toInstant(long timestampMicros) {
+        return Instant.EPOCH.plus(timestampMicros, ChronoUnit.MICROS);
+    }
+}

@@ -1,0 +1,10 @@
+package io.ruthven.cli.risk;
+
+import picocli.CommandLine.Command;
+
+/** {@code ruthven risk}. */
+@Command(
+        name = "risk",
+        description = "Compute profit, exposure, value at risk and expected shortfall.",
+        subcommands = {VarCommand.class})
+public final class RiskCommand {}

@@ -1,0 +1,88 @@
+package io.ruthven.cli.risk;
+
+import io.ruthven.cli.frame.CsvFormatOptions;
+import io.ruthven.cli.frame.UsageException;
+import io.ruthven.risk.reference.Currencies;
+import io.ruthven.risk.report.RiskSettings;
+import io.ruthven.risk.scenario.MarketDataFiles;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that {@code risk var} and {@code risk watch} share; a picocli mixin. */
+final class RiskOptions {
+    @Option(
+            names = "--prices",
+            required = true,
+            paramLabel = "FILE",
+            description = "Price history: date, then one column per symbol.")
+    private Path pricesFile;
+
+    @Option(
+            names = "--window",
+            paramLabel = "N",
+            description = "The number of daily scenarios (default: ${DEFAULT-VALUE}).")
+    private int window = MarketDataFiles.DEFAULT_WINDOW;
+
+    @Option(names = "--confidence", paramLabel = "C", description = "Of value at risk (default: ${DEFAULT-VALUE}).")
+    private BigDecimal confidence = RiskSettings.DEFAULT.confidence();
+
+    @Option(
+            names = "--es-confidence",
+            paramLabel = "C",
+            description = "Of expected shortfall (default: ${DEFAULT-VALUE}).")
+    private BigDecimal shortfallConfidence = RiskSettings.DEFAULT.shortfallConfidence();
+
+    @Option(
+            names = "--model",
+            paramLabel = "FILE",
+            description =
+                    "Columns: symbol, price_change (relative or absolute), proxy (the symbol whose history to use).")
+    private @Nullable Path modelFile;
+
+    @Option(
+            names = "--scenario-profits",
+            paramLabel = "FILE",
+            description =
+                    "From your own pricer: date, then per symbol the profit of one contract in that day's scenario.")
+    private @Nullable Path scenarioProfitsFile;
+
+    @Option(
+            names = "--currency",
+            paramLabel = "CODE",
+            description =
+                    "Of the report (default: the book's only one, else the only target of the exchange rates, else USD).")
+    private @Nullable String currency;
+
+    @Option(
+            names = "--contributors",
+            paramLabel = "N",
+            description = "Largest contributors to list (default: ${DEFAULT-VALUE}).")
+    private int contributorCount = RiskSettings.DEFAULT.contributorCount();
+
+    @Mixin
+    private CsvFormatOptions formatOptions;
+
+    MarketDataFiles toMarketDataFiles() {
+        try {
+            return new MarketDataFiles(
+                    pricesFile, modelFile, scenarioProfitsFile, window, formatOptions.toCsvOptions());
+        } catch (IllegalArgumentException e) {
+            throw new UsageException(e);
+        }
+    }
+
+    RiskSettings toSettings() {
+        try {
+            return new RiskSettings(
+                    confidence,
+                    shortfallConfidence,
+                    currency == null ? null : Currencies.normalizeCode(currency),
+                    contributorCount);
+        } catch (IllegalArgumentException e) {
+            throw new UsageException(e);
+        }
+    }
+}
