@@ -231,6 +231,7 @@ public final class RaftNode {
                 getClusterId(),
                 context.getRole().getKind(),
                 context.getVoterState(),
+                recovery.isDamaged(),
                 getTerm(),
                 getLeaderId(),
                 context.log.getLastIndex(),

@@ -14,6 +14,7 @@ final class Recovery {
     private final Queue<Runnable> damageCallbacks = new ArrayDeque<>();
 
     private boolean repairPending;
+    private boolean clearingDamagedFlag;
     private long joinRequestTerm;
     private long joinRetryNs;
 
@@ -27,11 +28,19 @@ final class Recovery {
         return isActive() && committed.isCurrent();
     }
 
+    boolean isDamaged() {
+        return persistent.isDamaged() || clearingDamagedFlag;
+    }
+
     void tick() {
         if (!committed.isLoaded()) {
             committed.requestCheckpoint(context.log.getBaseIndex());
         } else if (!repairPending) {
             continueJoin();
+        }
+        if (clearingDamagedFlag && persistent.isDurable() && !persistent.isDamaged()) {
+            clearingDamagedFlag = false;
+            context.host.onStatusChanged("cleared the damaged flag");
         }
         while (!damageCallbacks.isEmpty() && persistent.isDurable()) {
             damageCallbacks.remove().run();
@@ -128,8 +137,9 @@ final class Recovery {
             context.becomeActive(
                     "this incarnation's JOIN at or below index " + joinIndex + " is committed and durable");
         }
-        if (isActive()) {
+        if (isActive() && persistent.isDamaged()) {
             persistent.setDamaged(false);
+            clearingDamagedFlag = true;
         }
     }
 

@@ -184,6 +184,39 @@ class ReplicationTest extends ThreeVoterFixture {
         assertThat(readIndexes).containsExactly(RaftNode.NO_INDEX);
     }
 
+    @Test
+    void responseToAnEarlierRoundDoesNotConfirmARead() {
+        List<TestCluster.Packet> delayed = new ArrayList<>();
+        cluster.dropFilter = packet -> packet.recipientId() == a.id && delayed.add(packet);
+        cluster.runUntil(() -> !delayed.isEmpty());
+        cluster.isolateVoter(a);
+        cluster.runUntilLeaderChanges(a);
+        cluster.commitEntries(1);
+        List<Long> readIndexes = new ArrayList<>();
+        a.node.requestReadIndex(readIndexes::add);
+        cluster.runForMillis(1);
+        delayed.forEach(cluster::deliverPacket);
+        cluster.runUntil(() -> !readIndexes.isEmpty());
+
+        assertThat(readIndexes).containsExactly(RaftNode.NO_INDEX);
+    }
+
+    @Test
+    void entriesOfAnEarlierTermAreNotCommittedByCounting() {
+        cluster.dropFilter = packet -> packet.recipientId() != b.id;
+        long index = cluster.proposeEntries(a, 8);
+        cluster.proposeEntries(a, 8);
+        cluster.runForMillis(5);
+        long commitIndex = b.node.getCommitIndex();
+        cluster.killVoter(a);
+        cluster.dropFilter = packet -> packet.decodeMessage() instanceof Message.AppendRequest request
+                && request.entries().stream().anyMatch(entry -> entry.term() > initialTerm);
+        cluster.runForMillis(500);
+
+        assertThat(c.log.getDurableIndex()).isEqualTo(index);
+        assertThat(b.node.getCommitIndex()).isEqualTo(commitIndex);
+    }
+
     private List<Message> recordMessages() {
         List<Message> messages = new ArrayList<>();
         cluster.dropFilter = packet -> !messages.add(packet.decodeMessage());

@@ -1,0 +1,33 @@
+# Failure detection
+
+## Problem
+
+The longest acknowledgement gap should be 50 ms when the leader is killed and 200 ms when it is paused, yet three replicas
+and a load generator on 2 busy cores must hold no needless election. Textbook Raft draws its timeout from T to 2T, so a
+200 ms bound needs T under 100 ms, and a killed leader costs as much as a paused one.
+
+## Design
+
+| Rule | Reason |
+| --- | --- |
+| A closed connection starts the pre-vote at once | The kernel closes a killed process's sockets. A reset of one link is harmless, because the other follower still hears the leader and refuses |
+| Followers campaign in ID order after the leader, 10 ms apart, with 10 ms of jitter on timeouts | The order prevents split votes, so nearly the whole budget is timeout (140 ms) and not random spread |
+| A follower that refuses a pre-vote for its older log campaigns at once | At peak, the first follower is behind about half the time |
+| Of two simultaneous pre-candidates with equal logs, the lower ID proceeds, for 20 ms | A permanent preference would let a voter that cannot reach a quorum block one that can |
+| Time advances by at most 20 ms per tick | A follower that was descheduled, or a machine that froze, must run for seven ticks, reading its sockets in between, before it suspects the leader |
+| A pre-vote is granted only after 100 ms of the granter's own running time without the leader | An election needs a majority that was running and heard nothing |
+| Check-quorum waits 1 s, not one election timeout | Stepping down protects nothing, since commits and reads need a quorum anyway. A short timeout would turn a stall of both followers into an election. The cost is 1 s when the leader can send but not receive |
+| A blocked leader disk waits 3 s | The followers' disks commit meanwhile, and a throttled cloud disk takes 500 ms per `fsync` |
+
+Rejected on paper: an accrual detector (a garbage collection or scheduler stall does not resemble the history that it
+learns from); heartbeats from a separate thread (they would hide a stuck sequencer); exponential backoff for slow disks.
+Instead of backoff, election timers stop while the voter's own vote is being written, and a timed-out election stays open
+during the next pre-vote. A vote that takes 500 ms to persist then elects in the same term.
+
+## Results
+
+In virtual time, with 1 ms per message and per write, the first commit after a kill takes under 20 ms and exactly one
+term, in 20 seeds each of 3 and 5 voters (`ElectionTest`). A 60 s stall of all voters causes no election. Gaps measured on
+real processes are in docs/performance.md.
+
+What remains by design: a leader whose sequencer alone stalls for over 140 ms is replaced.
