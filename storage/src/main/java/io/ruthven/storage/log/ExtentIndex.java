@@ -50,7 +50,7 @@ final class ExtentIndex {
         int firstBlock = state.blockCount;
         if (firstBlock > 0 && !truncates) {
             Extent last = extentsByPreviousIndex.lastEntry().getValue();
-            if (endBlock - last.firstBlock <= settings.getBatchBytes() / DataFile.BLOCK_BYTES) {
+            if (endBlock - last.firstBlock <= settings.getExtentBytes() / DataFile.BLOCK_BYTES) {
                 firstBlock = last.firstBlock;
                 previousIndex = last.previousIndex;
             }

@@ -25,8 +25,13 @@ public record LogSettings(
         }
     }
 
-    /** Returns the size at which a group commit or a read stops adding entries. */
+    /** Returns the size at which a group commit stops adding entries. */
     int getBatchBytes() {
         return Math.max(2 * DataFile.BLOCK_BYTES, segmentBytes / 32);
+    }
+
+    /** Returns the size of one read of entries that have left the cache. */
+    int getExtentBytes() {
+        return Math.max(2 * DataFile.BLOCK_BYTES, segmentBytes / 128);
     }
 }

@@ -34,6 +34,13 @@ public final class SealedFile implements AutoCloseable {
         }
     }
 
+    /** Reads only the footer. */
+    public static SealedFileInfo readInfo(DataDirectory directory, String name) {
+        try (SealedFile file = open(directory, name)) {
+            return file.info;
+        }
+    }
+
     public SealedFileInfo getInfo() {
         return info;
     }

@@ -1,0 +1,53 @@
+package io.ruthven.server.store;
+
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.state.StateMachine;
+import io.ruthven.state.cut.CutSource;
+import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.history.HistoryDeletedException;
+import io.ruthven.state.history.InMemoryFillHistory;
+import io.ruthven.state.position.PositionSettings;
+import io.ruthven.storage.file.CorruptFileException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** Recomputes old cuts, one at a time, from a checkpoint and the history after it. Thread-safe. */
+final class CutRebuilder {
+    private final CheckpointFiles checkpointFiles;
+    private final Executor executor;
+    private final Consumer<String> corruptionListener;
+
+    CutRebuilder(StoreEnvironment environment, Consumer<String> corruptionListener) {
+        PositionSettings settings = environment.positionSettings();
+        // Separate shard workers, so that a replay does not delay the live shards.
+        Executor shardWorkers = environment.platform().startWorkerPool("replay-shard", settings.shardCount());
+        this.checkpointFiles =
+                new CheckpointFiles(environment.directory(), settings, shardWorkers, environment.requiredReportCount());
+        this.executor = environment.platform().startWorkerPool("replay", 1);
+        this.corruptionListener = corruptionListener;
+    }
+
+    /** The checkpoint at {@code basePosition} must be on disk. */
+    CompletableFuture<CutSource> rebuildCut(FillHistory history, long basePosition, long cutPosition) {
+        CompletableFuture<CutSource> result = new CompletableFuture<>();
+        executor.execute(() -> {
+            try {
+                StateMachine base = checkpointFiles.readState(basePosition, new InMemoryFillHistory());
+                result.complete(base.replayToCut(history.openCursor(basePosition + 1, cutPosition), cutPosition));
+            } catch (CorruptFileException | HistoryDeletedException e) {
+                if (e instanceof CorruptFileException corruption) {
+                    corruptionListener.accept(corruption.getFileName());
+                }
+                result.completeExceptionally(describeUnavailableCut(cutPosition, String.valueOf(e.getMessage())));
+            }
+        });
+        return result;
+    }
+
+    static RequestFailedException describeUnavailableCut(long cutPosition, String cause) {
+        return new RequestFailedException(
+                ErrorCode.UNAVAILABLE, "cut " + cutPosition + " cannot be rebuilt now: " + cause);
+    }
+}

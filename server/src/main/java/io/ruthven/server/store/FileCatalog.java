@@ -1,0 +1,124 @@
+package io.ruthven.server.store;
+
+import io.ruthven.storage.file.CorruptFileException;
+import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.file.IoPacer;
+import io.ruthven.storage.sealed.SealedFile;
+import io.ruthven.storage.sealed.SealedFileInfo;
+import io.ruthven.storage.sealed.SealedFileNames;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** Knows which sealed files are needed and which are corrupt, and deletes the rest. Owned by the recovery thread. */
+final class FileCatalog {
+    private static final List<String> SUBDIRECTORIES =
+            List.of(SealedFileNames.CHECKPOINTS, SealedFileNames.HISTORY, SealedFileNames.INDEX);
+
+    private final DataDirectory directory;
+    private final RandomGenerator random;
+    private final Executor deleter;
+    private final IoPacer deletionPacer;
+    private final NavigableSet<String> corruptNames = new TreeSet<>();
+    private volatile FileListing listing = new FileListing(false, CheckpointHeader.EMPTY, new TreeMap<>());
+
+    FileCatalog(StoreEnvironment environment) {
+        directory = environment.directory();
+        random = environment.platform().getRandom();
+        deleter = environment.platform().startWorkerPool("store-deleter", 1);
+        deletionPacer = environment.createPacer(environment.settings().writePercent());
+    }
+
+    /** Returns the current checkpoint and its intact files. Thread-safe; the result is never modified. */
+    FileListing getListing() {
+        return listing;
+    }
+
+    List<String> listCorruptFiles() {
+        return List.copyOf(corruptNames);
+    }
+
+    /** Returns whether the file exists and is not known to be corrupt. */
+    boolean isUsable(String name) {
+        return !corruptNames.contains(name) && directory.hasFile(name);
+    }
+
+    void markCorrupt(String name) {
+        if (CheckpointHeader.isIndexFile(name)) {
+            deleteFile(name);
+        } else {
+            corruptNames.add(name);
+        }
+        NavigableMap<String, SealedFileInfo> files = new TreeMap<>(listing.files());
+        files.remove(name);
+        listing = new FileListing(false, listing.checkpoint(), files);
+    }
+
+    void markReplaced(String name) {
+        if (corruptNames.remove(name)
+                && listing.checkpoint().listRequiredFiles().contains(name)) {
+            publishListing(listing.checkpoint(), listing.checkpoint().listAllFiles());
+        }
+    }
+
+    /**
+     * Makes {@code checkpoint} the current one and deletes the older files that it does not need. The previous
+     * checkpoint's own file stays until the next call, for downloads that are in progress.
+     */
+    void retainCheckpoint(CheckpointHeader checkpoint) {
+        Set<String> retainedNames = new TreeSet<>(checkpoint.listAllFiles());
+        corruptNames.stream().filter(name -> !retainedNames.contains(name)).forEach(this::deleteFile);
+        corruptNames.retainAll(retainedNames);
+        if (listing.files().containsKey(listing.checkpoint().getFileName())) {
+            retainedNames.add(listing.checkpoint().getFileName());
+        }
+        publishListing(checkpoint, retainedNames);
+        for (String subdirectory : SUBDIRECTORIES) {
+            for (String name : directory.listFiles(subdirectory)) {
+                long position = SealedFileNames.parseNumber(name);
+                if (position > 0 && position <= checkpoint.position() && !retainedNames.contains(name)) {
+                    deleteFile(name);
+                }
+            }
+        }
+    }
+
+    /** Deletes the scratch files whose names start with {@code prefix}. Nothing may be writing them. */
+    void deleteScratchFiles(String prefix) {
+        directory.listFiles(DataDirectory.SCRATCH).stream()
+                .filter(name -> name.startsWith(DataDirectory.SCRATCH + "/" + prefix))
+                .forEach(this::deleteFile);
+    }
+
+    private void publishListing(CheckpointHeader checkpoint, Collection<String> names) {
+        NavigableMap<String, SealedFileInfo> files = new TreeMap<>(listing.files());
+        files.keySet().retainAll(names);
+        for (String name : names) {
+            if (!files.containsKey(name) && !corruptNames.contains(name)) {
+                try {
+                    files.put(name, SealedFile.readInfo(directory, name));
+                } catch (CorruptFileException e) {
+                    if (checkpoint.listAllFiles().contains(name)) {
+                        markCorrupt(name);
+                    }
+                }
+            }
+        }
+        listing = new FileListing(false, checkpoint, files);
+    }
+
+    /** Frees the name at once, so that the slow deletion cannot hit a new file with that name. */
+    private void deleteFile(String name) {
+        if (directory.hasFile(name)) {
+            String obsoleteName = DataDirectory.SCRATCH + "/obsolete-" + Long.toHexString(random.nextLong());
+            directory.renameFile(name, obsoleteName);
+            deleter.execute(() -> directory.deleteFileGradually(obsoleteName, deletionPacer));
+        }
+    }
+}

@@ -1,0 +1,227 @@
+package io.ruthven.server.store;
+
+import io.ruthven.server.store.FileTransfer.Offer;
+import io.ruthven.storage.file.CorruptFileException;
+import io.ruthven.storage.sealed.SealedFileNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings the local files to a complete checkpoint, for a load or after corruption. {@link #advanceRecovery} chooses
+ * one step at a time from the current state, so loads, repairs and retries cannot interfere with each other. The
+ * package-private methods are thread-safe; the rest run on the recovery thread.
+ */
+final class FileRecovery {
+    private static final Logger LOG = LoggerFactory.getLogger(FileRecovery.class);
+
+    private record LoadRequest(long minIndex, long logBaseIndex, Consumer<LoadedState> callback) {}
+
+    private final StoreEnvironment environment;
+    private final StoreHost host;
+    private final FileCatalog catalog;
+    private final CheckpointFiles checkpointFiles;
+    private final Executor executor;
+    private final StateLoader loader;
+    private final FileTransfer transfer;
+    private @Nullable LoadRequest loadRequest;
+    private boolean isStepInProgress;
+    private boolean isDamagePersisted;
+    private volatile String statusText = "";
+
+    FileRecovery(
+            StoreEnvironment environment,
+            StoreHost host,
+            FileCatalog catalog,
+            CheckpointFiles checkpointFiles,
+            List<FileSource> peers) {
+        StoreSettings settings = environment.settings();
+        this.environment = environment;
+        this.host = host;
+        this.catalog = catalog;
+        this.checkpointFiles = checkpointFiles;
+        executor = environment.platform().startWorkerPool("store-recovery", 1);
+        loader = new StateLoader(environment, checkpointFiles, this::reportCorruption);
+        transfer = new FileTransfer(
+                environment.directory(),
+                peers,
+                executor,
+                environment.createPacer(settings.transferPercent()),
+                settings.chunkBytes(),
+                this::setStatusText);
+    }
+
+    String getStatusText() {
+        return statusText;
+    }
+
+    void requestLoad(long minIndex, long logBaseIndex, Consumer<LoadedState> callback) {
+        loader.runAfterHistoryTasks(() -> updateState(() -> {
+            catalog.deleteScratchFiles(SealedFileNames.HISTORY);
+            catalog.deleteScratchFiles(SealedFileNames.INDEX);
+            loadRequest = new LoadRequest(minIndex, logBaseIndex, callback);
+        }));
+    }
+
+    void retainCheckpoint(CheckpointHeader header) {
+        updateState(() -> catalog.retainCheckpoint(header));
+    }
+
+    /** Reports a failed read. It is ignored unless the current checkpoint refers to the file. */
+    void reportCorruption(String name) {
+        updateState(() -> {
+            FileListing listing = catalog.getListing();
+            if (listing.files().containsKey(name)
+                    && listing.checkpoint().listAllFiles().contains(name)) {
+                markCorrupt(new CorruptFileException(name, "is unreadable or fails a checksum"));
+            }
+        });
+    }
+
+    private void updateState(Runnable update) {
+        executor.execute(() -> {
+            update.run();
+            advanceRecovery();
+        });
+    }
+
+    private void advanceRecovery() {
+        if (isStepInProgress) {
+            return;
+        }
+        List<String> corruptNames = catalog.listCorruptFiles();
+        if (!corruptNames.isEmpty() && !isDamagePersisted) {
+            persistDamage();
+        } else if (loadRequest != null) {
+            continueLoad(loadRequest);
+        } else if (!corruptNames.isEmpty()) {
+            isStepInProgress = true;
+            transfer.collectOffers(offers -> repairOneFile(corruptNames, offers));
+        } else if (isDamagePersisted) {
+            isDamagePersisted = false;
+            statusText = "";
+            LOG.info("Every retained file is intact again");
+            environment.sequencer().execute(host::markRepaired);
+        }
+    }
+
+    private void persistDamage() {
+        isStepInProgress = true;
+        environment
+                .sequencer()
+                .execute(() -> host.markDamaged(() -> executor.execute(() -> {
+                    isDamagePersisted = true;
+                    finishStep();
+                })));
+    }
+
+    private void continueLoad(LoadRequest request) {
+        try {
+            CheckpointHeader header = readNewestHeader();
+            List<String> unusableNames = listUnusableFiles(header.listRequiredFiles());
+            if (!isDamagePersisted && (header.metadata().index() < request.logBaseIndex || !unusableNames.isEmpty())) {
+                LOG.error(
+                        "The disk is damaged: the log starts after index {}, the newest checkpoint is at index {}, and its missing files are {}",
+                        request.logBaseIndex,
+                        header.metadata().index(),
+                        unusableNames);
+                persistDamage();
+            } else if (header.metadata().index() < request.minIndex || !unusableNames.isEmpty()) {
+                isStepInProgress = true;
+                long minIndex = Math.max(request.minIndex, header.metadata().index());
+                transfer.collectOffers(offers -> downloadCheckpoint(minIndex, unusableNames, offers));
+            } else {
+                completeLoad(request, header);
+            }
+        } catch (CorruptFileException e) {
+            updateState(() -> markCorrupt(e));
+        }
+    }
+
+    private void completeLoad(LoadRequest request, CheckpointHeader header) {
+        setStatusText("loading the state at position " + header.position());
+        LoadedState state = loader.loadState(header);
+        catalog.retainCheckpoint(header);
+        loadRequest = null;
+        statusText = "";
+        // Completing a load also completes the repair, so later corruption must set the flag again.
+        isDamagePersisted = false;
+        environment.sequencer().execute(() -> request.callback.accept(state));
+        advanceRecovery();
+    }
+
+    private CheckpointHeader readNewestHeader() {
+        long position = environment.directory().listFiles(SealedFileNames.CHECKPOINTS).stream()
+                .filter(catalog::isUsable)
+                .mapToLong(SealedFileNames::parseNumber)
+                .max()
+                .orElse(0);
+        return position > 0 ? checkpointFiles.readHeader(position) : CheckpointHeader.EMPTY;
+    }
+
+    private void downloadCheckpoint(long minIndex, List<String> unusableNames, List<Offer> offers) {
+        CheckpointHeader newest = FileTransfer.findNewestCheckpoint(offers).orElse(CheckpointHeader.EMPTY);
+        List<String> corruptNames = new ArrayList<>(catalog.listCorruptFiles());
+        corruptNames.retainAll(newest.listRequiredFiles());
+        if (newest.metadata().index() < minIndex && unusableNames.isEmpty()) {
+            retryStep("waiting for a peer that has a checkpoint at index " + minIndex + " or above");
+        } else if (newest.metadata().index() < minIndex) {
+            repairOneFile(unusableNames, offers);
+        } else if (!corruptNames.isEmpty()) {
+            repairOneFile(corruptNames, offers);
+        } else {
+            downloadFiles(listUnusableFiles(newest.listAllFiles()), offers);
+        }
+    }
+
+    private void repairOneFile(List<String> names, List<Offer> offers) {
+        names.stream()
+                .filter(name -> offers.stream()
+                        .anyMatch(offer -> offer.listing().files().containsKey(name)))
+                .findFirst()
+                .ifPresentOrElse(
+                        name -> downloadFiles(List.of(name), offers),
+                        () -> retryStep("waiting for a peer that has an intact copy of " + names));
+    }
+
+    private void downloadFiles(List<String> names, List<Offer> offers) {
+        transfer.downloadFiles(names, offers, succeeded -> {
+            if (succeeded) {
+                names.forEach(catalog::markReplaced);
+                finishStep();
+            } else {
+                retryStep("retrying a download that no peer completed");
+            }
+        });
+    }
+
+    private List<String> listUnusableFiles(List<String> names) {
+        return names.stream().filter(name -> !catalog.isUsable(name)).toList();
+    }
+
+    private void markCorrupt(CorruptFileException cause) {
+        LOG.error("The disk is damaged: {}", cause.getMessage());
+        catalog.markCorrupt(cause.getFileName());
+    }
+
+    private void retryStep(String reason) {
+        setStatusText(reason);
+        environment.scheduleTask(environment.settings().retryIntervalNs(), executor, this::finishStep);
+    }
+
+    private void finishStep() {
+        isStepInProgress = false;
+        advanceRecovery();
+    }
+
+    private void setStatusText(String text) {
+        if (!text.equals(statusText)) {
+            LOG.info("Storage is {}", text);
+            statusText = text;
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package io.ruthven.server.store;
+
+import io.ruthven.consensus.CheckpointMetadata;
+import io.ruthven.history.DiskFillHistory;
+import io.ruthven.state.StateMachine;
+
+/**
+ * A state machine that is ready to apply the entry after {@code metadata.index()}.
+ *
+ * @param checksum the checksum of its checkpoint; empty for the empty state
+ */
+public record LoadedState(
+        StateMachine stateMachine, DiskFillHistory history, CheckpointMetadata metadata, String checksum) {}

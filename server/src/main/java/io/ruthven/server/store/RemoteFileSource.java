@@ -1,0 +1,57 @@
+package io.ruthven.server.store;
+
+import io.ruthven.client.transport.Dialer;
+import io.ruthven.client.transport.RequestConnection;
+import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.runtime.EventLoop;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reaches a replica over a bulk connection that is opened on demand and replaced after any failure. */
+public final class RemoteFileSource implements FileSource {
+    private static final long LIST_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final long FETCH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Dialer dialer;
+    private final EventLoop loop;
+    private final int replicaId;
+    private final Supplier<@Nullable UUID> clusterIdSupplier;
+    private @Nullable RequestConnection connection;
+
+    public RemoteFileSource(Dialer dialer, EventLoop loop, int replicaId, Supplier<@Nullable UUID> clusterIdSupplier) {
+        this.dialer = dialer;
+        this.loop = loop;
+        this.replicaId = replicaId;
+        this.clusterIdSupplier = clusterIdSupplier;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> sendRequest(Request request) {
+        long timeoutNs = request instanceof Request.ListFiles ? LIST_TIMEOUT_NS : FETCH_TIMEOUT_NS;
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        loop.execute(() -> {
+            RequestConnection used = getConnection();
+            var unused = used.call(request, Response.Data.class, timeoutNs).whenComplete((data, error) -> {
+                if (error == null) {
+                    result.complete(data.array());
+                } else {
+                    used.close("an earlier request failed");
+                    result.completeExceptionally(error);
+                }
+            });
+        });
+        return result;
+    }
+
+    private RequestConnection getConnection() {
+        if (connection == null || connection.isClosed()) {
+            connection = new RequestConnection(dialer, loop, replicaId, Purpose.BULK, clusterIdSupplier.get());
+        }
+        return connection;
+    }
+}

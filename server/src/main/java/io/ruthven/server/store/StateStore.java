@@ -1,0 +1,169 @@
+package io.ruthven.server.store;
+
+import io.ruthven.consensus.CheckpointMetadata;
+import io.ruthven.history.DiskFillHistory;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Responder;
+import io.ruthven.state.StateSnapshot;
+import io.ruthven.state.cut.CutSource;
+import io.ruthven.state.history.HistorySegment;
+import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.file.IoPacer;
+import io.ruthven.storage.log.SegmentedLog;
+import io.ruthven.storage.sealed.SealedFileInfo;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's state on disk. Methods and their callbacks run on the sequencer, unless a method states otherwise. */
+public final class StateStore {
+    private static final long FREE_SPACE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final StoreEnvironment environment;
+    private final SegmentedLog log;
+    private final StoreHost host;
+    private final CheckpointFiles checkpointFiles;
+    private final FileCatalog catalog;
+    private final FileRecovery recovery;
+    private final FileServer fileServer;
+    private final CutRebuilder cutRebuilder;
+    private final Executor checkpointWriter;
+    private final AtomicInteger checkpointCount = new AtomicInteger();
+    private @Nullable LoadedState current;
+    private List<HistorySegment> retainedSegments = List.of();
+
+    /** Completes once every checkpoint of the current state is on disk, or that state is discarded. */
+    private CompletableFuture<Void> checkpointsWritten = CompletableFuture.completedFuture(null);
+
+    private volatile long freeBytes;
+
+    /** Blocks briefly to discard the scratch files of the previous process. */
+    public StateStore(StoreEnvironment environment, SegmentedLog log, List<FileSource> peers, StoreHost host) {
+        DataDirectory directory = environment.directory();
+        this.environment = environment;
+        this.log = log;
+        this.host = host;
+        checkpointFiles = new CheckpointFiles(
+                directory,
+                environment.positionSettings(),
+                environment.shardWorkers(),
+                environment.requiredReportCount());
+        catalog = new FileCatalog(environment);
+        catalog.deleteScratchFiles("");
+        recovery = new FileRecovery(environment, host, catalog, checkpointFiles, peers);
+        fileServer = new FileServer(
+                directory,
+                catalog,
+                environment.platform().startWorkerPool("store-server", 2),
+                recovery::reportCorruption);
+        cutRebuilder = new CutRebuilder(environment, recovery::reportCorruption);
+        checkpointWriter = environment.platform().startWorkerPool("checkpoint-writer", 1);
+        new Scrubber(environment, log, catalog, host, recovery::reportCorruption).schedulePass();
+        refreshFreeBytes();
+    }
+
+    /**
+     * Discards the current state and loads the newest checkpoint whose index is at least {@code minIndex}. Files that
+     * are missing, corrupt or too old come from peers; the load retries until they do.
+     */
+    public void load(long minIndex, Consumer<LoadedState> callback) {
+        if (current != null) {
+            current.history().close();
+            current = null;
+        }
+        checkpointsWritten.complete(null);
+        recovery.requestLoad(Math.max(minIndex, log.getBaseIndex()), log.getBaseIndex(), state -> {
+            current = state;
+            retainedSegments = state.stateMachine().getRetainedSegments();
+            callback.accept(state);
+        });
+    }
+
+    /**
+     * Seals the history at {@code snapshot}, writes the checkpoint and then frees what it supersedes. Takes ownership
+     * of {@code snapshot}. {@code callback} receives the checksum, unless a load intervenes.
+     */
+    public void writeCheckpoint(StateSnapshot snapshot, CheckpointMetadata metadata, Consumer<String> callback) {
+        LoadedState state = Objects.requireNonNull(current);
+        CompletableFuture<Void> written = new CompletableFuture<>();
+        // The history is durable first, so that a checkpoint's file proves that the files it refers to existed.
+        CompletableFuture<Void> ready = CompletableFuture.allOf(
+                checkpointsWritten, state.history().seal(snapshot.getPosition()), snapshot.whenReady());
+        checkpointsWritten = written;
+        int checkpointNumber = checkpointCount.incrementAndGet();
+        var unused = ready.thenRun(() -> checkpointWriter.execute(() -> {
+            CheckpointHeader header = new CheckpointHeader(
+                    metadata,
+                    snapshot.getPosition(),
+                    snapshot.getRetainedCheckpoints(),
+                    snapshot.getRetainedSegments());
+            SealedFileInfo file =
+                    checkpointFiles.writeCheckpoint(header, snapshot, createCheckpointPacer(checkpointNumber));
+            snapshot.close();
+            environment.sequencer().execute(() -> {
+                if (state.equals(current)) {
+                    releaseSupersededFiles(state.history(), header);
+                    callback.accept(file.formatChecksum());
+                    written.complete(null);
+                }
+            });
+        }));
+    }
+
+    /** Recomputes a retained cut. The future fails with a retryable error while a file that it needs is repaired. */
+    public CompletableFuture<CutSource> rebuildCut(long position) {
+        LoadedState state = current;
+        return checkpointsWritten.thenCompose(ignored -> state != null && state.equals(current)
+                ? cutRebuilder.rebuildCut(state.history(), state.stateMachine().getBaseCheckpoint(position), position)
+                : CompletableFuture.failedFuture(
+                        CutRebuilder.describeUnavailableCut(position, "the state is loading")));
+    }
+
+    /** Thread-safe. */
+    public void listFiles(Request.ListFiles request, Responder responder) {
+        environment.sequencer().execute(() -> fileServer.listFiles(request, host.isLeader(), responder));
+    }
+
+    /** Thread-safe. */
+    public void fetchFile(Request.FetchFile request, Responder responder) {
+        fileServer.fetchFile(request, responder);
+    }
+
+    /** Returns the recently measured free space of the disk. Thread-safe. */
+    public long getFreeBytes() {
+        return freeBytes;
+    }
+
+    /** Returns what a load or repair is doing or waiting for, or an empty string. Thread-safe. */
+    public String getStatusText() {
+        return recovery.getStatusText();
+    }
+
+    /** Stops pausing once the next checkpoint is waiting, because each waiting snapshot pins memory. */
+    private IoPacer createCheckpointPacer(int checkpointNumber) {
+        IoPacer pacer = environment.createPacer(environment.settings().writePercent());
+        return step -> (checkpointCount.get() == checkpointNumber ? pacer : IoPacer.UNPACED).runStep(step);
+    }
+
+    private void releaseSupersededFiles(DiskFillHistory history, CheckpointHeader header) {
+        Set<Long> releasedPositions = new TreeSet<>(List.of(header.position()));
+        retainedSegments.forEach(segment -> releasedPositions.add(segment.endPosition()));
+        retainedSegments = header.segments();
+        retainedSegments.forEach(segment -> releasedPositions.remove(segment.endPosition()));
+        releasedPositions.forEach(history::releaseSegment);
+        log.compact(header.metadata().index());
+        recovery.retainCheckpoint(header);
+    }
+
+    private void refreshFreeBytes() {
+        freeBytes = environment.directory().getFreeBytes();
+        environment.scheduleTask(FREE_SPACE_INTERVAL_NS, fileServer.executor(), this::refreshFreeBytes);
+    }
+}

@@ -1,0 +1,15 @@
+package io.ruthven.server.store;
+
+/** What a {@link StateStore} needs from consensus. Called on the sequencer. */
+public interface StoreHost {
+    /** Persists the damaged flag and then runs {@code onDurable}. */
+    void markDamaged(Runnable onDurable);
+
+    void markRepaired();
+
+    /** Asks the leader for a checkpoint, so that compaction can remove a corrupt log segment. May be lost. */
+    void requestCheckpoint();
+
+    /** Returns whether this replica leads, in which case downloads prefer another source. */
+    boolean isLeader();
+}
