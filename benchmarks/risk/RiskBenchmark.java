@@ -99,6 +99,10 @@ public final class RiskBenchmark {
         return positions;
     }
 
+    private static int drawSkewedIndex(int count) {
+        return (int) Math.pow(count + 1, RANDOM.nextDouble()) - 1;
+    }
+
     private static Cut renderCut(PositionStore positions, List<Mark> marks) {
         CutSource source = new CutSource(
                 new CutInfo(1, new UUID(1, 1), "benchmark", 0, 1, "close", null, 0, ""),

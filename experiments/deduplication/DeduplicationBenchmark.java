@@ -22,14 +22,13 @@ public final class DeduplicationBenchmark {
 
     public static void main(String[] arguments) throws Exception {
         Path directory = Files.createTempDirectory(Path.of(System.getenv().getOrDefault("TMPDIR", "/tmp")), "dedup");
-        try (Deduplicator design =
-                switch (arguments[0]) {
-                    case "product" -> new ProductDesign(directory);
-                    case "hash-set" -> new HashSetDesign();
-                    case "sorted-runs" -> new SortedRunsDesign(directory);
-                    case "rocksdb" -> new RocksDbDesign(directory);
-                    default -> throw new IllegalArgumentException("unknown design " + arguments[0]);
-                }) {
+        try (Deduplicator design = switch (arguments[0]) {
+            case "product" -> new ProductDesign(directory);
+            case "hash-set" -> new HashSetDesign();
+            case "sorted-runs" -> new SortedRunsDesign(directory);
+            case "rocksdb" -> new RocksDbDesign(directory);
+            default -> throw new IllegalArgumentException("unknown design " + arguments[0]);
+        }) {
             System.out.printf("%s: ", arguments[0]);
             new DeduplicationBenchmark().measureDesign(design, Long.parseLong(arguments[1]), directory);
         } finally {

@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "risk",
         description = "Compute profit, exposure, value at risk and expected shortfall.",
-        subcommands = {VarCommand.class})
+        subcommands = {VarCommand.class, WatchCommand.class})
 public final class RiskCommand {}

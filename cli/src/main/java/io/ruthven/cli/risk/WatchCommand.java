@@ -1,0 +1,67 @@
+package io.ruthven.cli.risk;
+
+import io.ruthven.cli.frame.ClientCommand;
+import io.ruthven.cli.frame.ExitStatus;
+import io.ruthven.cli.frame.UsageException;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.cut.CutClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ruthven risk watch}. It prints one line, or one JSON object, per run. */
+@Command(
+        name = "watch",
+        description = {"Take a cut and write a report every interval.", ReportJson.MODEL_NOTE})
+final class WatchCommand extends ClientCommand {
+    private static final Duration MIN_INTERVAL = Duration.ofMillis(1);
+
+    @Option(
+            names = "--output-directory",
+            required = true,
+            paramLabel = "DIR",
+            description = "Receives the cuts and reports.")
+    private Path outputDirectory;
+
+    @Option(
+            names = "--interval",
+            paramLabel = "DURATION",
+            description = "Between the starts of two runs (default: 60s).")
+    private Duration interval = Duration.ofMinutes(1);
+
+    @Option(names = "--count", paramLabel = "N", description = "Exit after N runs, with status 1 if any failed.")
+    private long runCount = Long.MAX_VALUE;
+
+    @Option(names = "--marks-version", paramLabel = "NAME", description = "Default: the latest at each cut.")
+    private String marksVersion = "";
+
+    @Mixin
+    private RiskOptions riskOptions;
+
+    @Override
+    protected ExitStatus runWithClient(RuthvenClient client) throws IOException, InterruptedException {
+        if (interval.compareTo(MIN_INTERVAL) < 0 || runCount < 1) {
+            throw new UsageException("--interval must be at least 1ms and --count at least 1");
+        }
+        try (CutClient cuts = new CutClient(client)) {
+            RiskWatcher watcher = new RiskWatcher(
+                    cuts, riskOptions.toMarketDataFiles(), riskOptions.toSettings(), outputDirectory, interval);
+            boolean succeeded = true;
+            long nextStartNs = System.nanoTime();
+            for (long runIndex = 0; runIndex < runCount; runIndex++) {
+                // A late run delays the schedule; the runs that it displaced are not made up for.
+                long delayNs = nextStartNs - System.nanoTime();
+                TimeUnit.NANOSECONDS.sleep(delayNs);
+                nextStartNs += interval.toNanos() - Math.min(0, delayNs);
+                RiskRun run = watcher.runReport(marksVersion);
+                printResult(run.toJson(), out -> out.println(run.formatSummary()));
+                succeeded &= run.status() != RiskRun.Status.FAILED;
+            }
+            return ExitStatus.fromSuccess(succeeded);
+        }
+    }
+}

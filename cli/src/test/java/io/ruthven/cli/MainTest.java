@@ -1,0 +1,46 @@
+package io.ruthven.cli;
+
+import static io.ruthven.cli.testing.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.cli.testing.CommandResult;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class MainTest {
+    @Test
+    void everyCommandHasHelp() {
+        assertHelp(Main.createCommandLine(""));
+    }
+
+    @Test
+    void wrongUsageExitsWithStatus2() {
+        assertThat(runCommand().assertExitStatus(2).err()).contains("Commands:");
+        assertThat(runCommand("stauts").assertExitStatus(2).err()).contains("status");
+        assertThat(runCommand("load").assertExitStatus(2).err()).contains("fills");
+        assertThat(runCommand("status", "--timeout", "5").assertExitStatus(2).err())
+                .contains("'5' is not a duration");
+        assertThat(runCommand("risk", "var", "--cut", "a", "--prices", "b", "--confidence", "99")
+                        .assertExitStatus(2)
+                        .err())
+                .contains("confidence");
+    }
+
+    @Test
+    void errorIsOneLineAndOneJsonObject(@TempDir Path directory) {
+        Path missing = directory.resolve("missing.properties");
+        CommandResult result =
+                runCommand("--json", "--config", missing, "status").assertExitStatus(2);
+        assertThat(result.err()).hasLineCount(1).contains(missing.toString());
+        assertThat(result.getJson().get("error").asString()).contains(missing.toString());
+    }
+
+    private static void assertHelp(CommandLine command) {
+        String name = command.getCommandSpec().qualifiedName();
+        Object[] arguments = (name + " --help").substring("ruthven ".length()).split(" ");
+        assertThat(runCommand(arguments).assertExitStatus(0).out()).contains("Usage: " + name);
+        command.getSubcommands().values().forEach(MainTest::assertHelp);
+    }
+}

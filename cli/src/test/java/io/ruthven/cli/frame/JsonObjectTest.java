@@ -1,0 +1,47 @@
+package io.ruthven.cli.frame;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JsonObjectTest {
+    @Test
+    void writesExactNumbersAsPlainStrings() {
+        StringWriter writer = new StringWriter();
+        new JsonObject()
+                .put(
+                        "values",
+                        Arrays.asList(
+                                new BigDecimal("1E+3"),
+                                new BigDecimal("0.000"),
+                                new BigDecimal("-1.50E-9"),
+                                7L,
+                                0.5,
+                                null,
+                                Path.of("a/b")))
+                .writeJson(writer);
+        assertThat(writer).hasToString("{\"values\":[\"1000\",\"0\",\"-0.0000000015\",7,0.5,null,\"a/b\"]}\n");
+    }
+
+    @Test
+    void failedWriteKeepsThePreviousFile(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("new/report.json");
+        new JsonObject().put("run", 1).writeFile(file);
+        Iterable<Object> failing = () -> {
+            throw new IllegalStateException("failed");
+        };
+
+        assertThatThrownBy(() -> new JsonObject().put("run", failing).writeFile(file))
+                .hasMessage("failed");
+
+        assertThat(file).hasContent("{\"run\":1}");
+        assertThat(file.getParent().toFile().list()).containsExactly("report.json");
+    }
+}
