@@ -99,17 +99,19 @@ public final class FillEncoder {
         writer.writeSignedVarLong(quantity).writeSignedVarLong(price);
     }
 
+    /** Writes the time as an offset from midnight of the trade date. An unknown time takes one byte. */
     static void writeTime(ByteWriter writer, int epochDay, long timeMicros) {
-        writer.writeVarLong(maskTime(epochDay, timeMicros));
+        long midnight = epochDay * MICROS_PER_DAY;
+        writer.writeSignedVarLong(swapUnknownAndMidnight(timeMicros, midnight) - midnight);
     }
 
-    /**
-     * Clears the high bits that a time shares with midnight of its trade date, which shortens the varint. The function
-     * is its own inverse and maps 0 to 0.
-     */
-    static long maskTime(int epochDay, long value) {
+    static long decodeTime(int epochDay, long timeOffset) {
         long midnight = epochDay * MICROS_PER_DAY;
-        return value == 0 || value == midnight ? value : value ^ midnight;
+        return swapUnknownAndMidnight(midnight + timeOffset, midnight);
+    }
+
+    private static long swapUnknownAndMidnight(long timeMicros, long midnight) {
+        return timeMicros == 0 || timeMicros == midnight ? midnight - timeMicros : timeMicros;
     }
 
     private FillEncoder setDateAndSource(int epochDay, int source) {

@@ -17,7 +17,7 @@ public final class FillView {
     private int quantityScale;
     private long price;
     private int priceScale;
-    private long maskedTime;
+    private long timeOffset;
 
     /** Reads only the identity at the start of a fill's body. */
     public void readKey(ByteReader reader) {
@@ -45,7 +45,7 @@ public final class FillView {
         priceScale = scales % FillEncoder.SCALE_RADIX;
         quantity = reader.readSignedVarLong();
         price = reader.readSignedVarLong();
-        maskedTime = reader.readVarLong();
+        timeOffset = reader.readSignedVarLong();
         if (accountId == 0 || instrumentId == 0) {
             throw new MalformedDataException("account_id or instrument_id is 0");
         }
@@ -60,7 +60,7 @@ public final class FillView {
                 instrumentId,
                 BigDecimal.valueOf(quantity, quantityScale),
                 BigDecimal.valueOf(price, priceScale),
-                FillEncoder.maskTime(tradeEpochDay, maskedTime));
+                FillEncoder.decodeTime(tradeEpochDay, timeOffset));
     }
 
     /** Returns the array offset of the encoded {@link FillId}. */

@@ -3,8 +3,8 @@ package io.ruthven.protocol.command;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.Sha256;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -26,7 +26,7 @@ public record MarksVersion(String name, String checksum, List<Chunk> chunks, Lis
             byte[] bytes = new ByteWriter().writeList(marks, Mark::encode).toByteArray();
             return new Chunk(
                     bytes,
-                    createDigest().digest(bytes),
+                    Sha256.createDigest().digest(bytes),
                     marks.size(),
                     marks.get(0).instrumentId(),
                     marks.get(marks.size() - 1).instrumentId());
@@ -71,7 +71,7 @@ public record MarksVersion(String name, String checksum, List<Chunk> chunks, Lis
     }
 
     public static MarksVersion ofChunks(String name, List<Chunk> chunks, List<ExchangeRate> exchangeRates) {
-        MessageDigest digest = createDigest();
+        MessageDigest digest = Sha256.createDigest();
         chunks.forEach(chunk -> digest.update(chunk.digest()));
         return new MarksVersion(name, HexFormat.of().formatHex(digest.digest()), List.copyOf(chunks), exchangeRates);
     }
@@ -101,13 +101,5 @@ public record MarksVersion(String name, String checksum, List<Chunk> chunks, Lis
 
     public static MarksVersion decode(ByteReader reader) {
         return ofChunks(reader.readString(), reader.readList(Chunk::decode), reader.readList(ExchangeRate::decode));
-    }
-
-    private static MessageDigest createDigest() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every Java platform provides SHA-256", e);
-        }
     }
 }

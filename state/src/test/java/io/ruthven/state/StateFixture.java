@@ -1,0 +1,187 @@
+package io.ruthven.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.PartPool;
+import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.history.RowChange;
+import io.ruthven.protocol.number.Int128;
+import io.ruthven.state.booking.HistoryRecorder;
+import io.ruthven.state.cut.CutRenderer;
+import io.ruthven.state.cut.CutSource;
+import io.ruthven.state.cut.RenderedCut;
+import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.history.HistoryCursor;
+import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.InMemoryFillHistory;
+import io.ruthven.state.position.PositionSettings;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** A synchronous state machine with the reference data of {@link Commands}, which keeps its cuts and checkpoints. */
+final class StateFixture implements StateListener {
+    static final String PRINCIPAL = "operator";
+
+    final InMemoryFillHistory history = new InMemoryFillHistory();
+    final NavigableMap<Long, byte[]> checkpoints = new TreeMap<>();
+    final NavigableMap<Long, Cut> cuts = new TreeMap<>();
+    final List<ChecksumReport> confirmedReports = new ArrayList<>();
+    StateMachine machine;
+
+    StateFixture() {
+        machine = new StateMachine(history, PositionSettings.createSmall(2), Runnable::run, 2);
+        machine.setListener(this);
+        machine.beginEntry(1, 1_000_000);
+        requireApplied(new Genesis(new UUID(1, 2), 42, StateMachine.VERSION));
+        Commands.ACCOUNT_IDS.forEach(id -> requireApplied(new PutAccount(new Account(id, "account-" + id, ""))));
+        Commands.INSTRUMENTS.forEach(instrument -> requireApplied(new PutInstrument(instrument)));
+    }
+
+    Result applyCommand(Command command) {
+        return applyBytes(command.toBytes()).get(0);
+    }
+
+    /** Applies the commands in turn and returns the position of the last. */
+    long requireApplied(Command... commands) {
+        for (Command command : commands) {
+            Result result = applyCommand(command);
+            assertThat(result.status()).as("%s of %s", result, command).isEqualTo(Status.APPLIED);
+        }
+        return machine.getPosition();
+    }
+
+    void requireRejected(Command command, Reason reason) {
+        assertThat(applyCommand(command)).isEqualTo(Result.ofRejected(reason));
+    }
+
+    List<Result> applyBytes(byte[] bytes) {
+        List<Result> results = new ArrayList<>();
+        machine.apply(
+                bytes,
+                0,
+                bytes.length,
+                PRINCIPAL,
+                (status, position, reason) -> results.add(new Result(status, position, reason)));
+        return results;
+    }
+
+    /** Returns the answer that admission gives without logging the command. */
+    Optional<Result> admitCommand(Command command) {
+        byte[] bytes = command.toBytes();
+        List<Result> answers = new ArrayList<>();
+        machine.findRepeats(
+                bytes,
+                0,
+                bytes.length,
+                (index, offset, length, result) -> result.join().ifPresent(answers::add));
+        return answers.stream().findFirst();
+    }
+
+    /** Takes a checkpoint and continues from its bytes. */
+    void restartMachine(int shardCount) {
+        machine = restoreMachine(checkpoints.get(requireApplied(new Checkpoint())), history, shardCount);
+        machine.setListener(this);
+    }
+
+    Cut rebuildCut(long position) {
+        long base = machine.getBaseCheckpoint(position);
+        StateMachine replay = base == 0
+                ? new StateMachine(new InMemoryFillHistory(), PositionSettings.createSmall(1), Runnable::run, 2)
+                : restoreMachine(checkpoints.get(base), new InMemoryFillHistory(), 1);
+        return renderCut(replay.replayToCut(history.openCursor(base + 1, position), position));
+    }
+
+    /** Returns each row as its change from zero. */
+    List<RowChange> getRows() {
+        List<RowChange> rows = new ArrayList<>();
+        machine.getPositions().scanRows(batch -> {
+            for (int row = 0; row < batch.getRowCount(); row++) {
+                Instrument instrument = machine.getReferenceData().findInstrument(batch.getInstrumentId(row));
+                rows.add(new RowChange(
+                        batch.getAccountId(row),
+                        instrument.id(),
+                        BigDecimal.valueOf(batch.getQuantity(row), instrument.quantityScale()),
+                        new Int128(batch.getCashHigh(row), batch.getCashLow(row))
+                                .toBigDecimal(instrument.getCashScale())));
+            }
+        });
+        return rows;
+    }
+
+    List<RowChange> getNonZeroRows() {
+        return getRows().stream().filter(ReferenceModel::isNonZero).toList();
+    }
+
+    List<HistoryEntry> getEntries(long firstPosition) {
+        List<HistoryEntry> entries = new ArrayList<>();
+        HistoryCursor cursor = history.openCursor(firstPosition, machine.getPosition());
+        for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+            Optional.ofNullable(HistoryRecorder.decodeEntry(record)).ifPresent(entries::add);
+        }
+        return entries;
+    }
+
+    @Override
+    public void onCut(CutSource cut) {
+        cuts.put(cut.info().position(), renderCut(cut));
+    }
+
+    @Override
+    public void onCheckpoint(StateSnapshot snapshot) {
+        try (snapshot) {
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            snapshot.writeTo(bytes);
+            checkpoints.put(snapshot.getPosition(), bytes.toByteArray());
+            history.seal(snapshot.getPosition()).join();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void onChecksumConfirmed(ChecksumReport report) {
+        confirmedReports.add(report);
+    }
+
+    static StateMachine restoreMachine(byte[] checkpoint, FillHistory history, int shardCount) {
+        try {
+            return StateMachine.restore(
+                    new ByteArrayInputStream(checkpoint),
+                    history,
+                    PositionSettings.createSmall(shardCount),
+                    Runnable::run,
+                    2);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Cut renderCut(CutSource source) {
+        return new CutRenderer(Runnable::run, 1, new PartPool(0))
+                .renderCut(source)
+                .thenCompose(RenderedCut::assembleCut)
+                .toCompletableFuture()
+                .join();
+    }
+}
