@@ -5,6 +5,9 @@ import io.ruthven.protocol.number.Int128;
 
 /** Iterates over all rows of a {@link Cut} in key order, on one thread. */
 public final class RowCursor {
+    /** The key after the last row. It is above every row's key, which simplifies merging. */
+    public static final long END_KEY = Long.MAX_VALUE;
+
     private final Cut cut;
     private final RowBatch rows = new RowBatch();
     private int nextChunkIndex;
@@ -19,7 +22,7 @@ public final class RowCursor {
     public boolean advance() {
         if (row + 1 == rows.getRowCount()) {
             if (nextChunkIndex == cut.getChunkCount()) {
-                key = Long.MAX_VALUE;
+                key = END_KEY;
                 return false;
             }
             cut.decodeChunk(nextChunkIndex++, rows);
@@ -32,7 +35,7 @@ public final class RowCursor {
         return true;
     }
 
-    /** Returns the current {@link RowKey}; after the last row, a value above every key, which simplifies merging. */
+    /** Returns the current {@link RowKey}, or {@link #END_KEY}. */
     public long getKey() {
         return key;
     }

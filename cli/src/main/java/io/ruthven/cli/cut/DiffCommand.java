@@ -1,0 +1,53 @@
+package io.ruthven.cli.cut;
+
+import io.ruthven.cli.frame.BaseCommand;
+import io.ruthven.cli.frame.ExitStatus;
+import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutFile;
+import io.ruthven.risk.compare.CutDiff;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code ruthven cut diff}. */
+@Command(name = "diff", description = "List the rows that differ between two cut files.")
+final class DiffCommand extends BaseCommand {
+    @Parameters(index = "0", paramLabel = "FROM", description = "The first cut file.")
+    private Path fromFile;
+
+    @Parameters(index = "1", paramLabel = "TO", description = "The second cut file.")
+    private Path toFile;
+
+    @Override
+    protected ExitStatus runCommand() throws IOException {
+        Cut from = CutFile.readCut(fromFile);
+        Cut to = CutFile.readCut(toFile);
+        CutDiff diff = new CutDiff(from, to);
+        Iterable<JsonObject> rows =
+                () -> diff.streamChanges().map(DiffCommand::describeChange).iterator();
+        printResult(new JsonObject()
+                .put("from_position", from.getPosition())
+                .put("to_position", to.getPosition())
+                .put("changed_row_count", diff.streamChanges().count())
+                .put("rows", rows));
+        return ExitStatus.SUCCESS;
+    }
+
+    private static JsonObject describeChange(CutDiff.Change change) {
+        return new JsonObject()
+                .put("account_id", change.accountId())
+                .put("instrument_id", change.instrument().id())
+                .put("symbol", change.instrument().symbol())
+                .put("change", change.kind())
+                .put("from_quantity", change.from().quantity())
+                .put("to_quantity", change.to().quantity())
+                .put(
+                        "quantity_change",
+                        change.to().quantity().subtract(change.from().quantity()))
+                .put("from_cash", change.from().cash())
+                .put("to_cash", change.to().cash())
+                .put("cash_change", change.to().cash().subtract(change.from().cash()));
+    }
+}

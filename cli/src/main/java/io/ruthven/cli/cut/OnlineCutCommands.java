@@ -1,0 +1,161 @@
+package io.ruthven.cli.cut;
+
+import io.ruthven.cli.frame.BaseCommand;
+import io.ruthven.cli.frame.ClientOptions;
+import io.ruthven.cli.frame.CommandFailedException;
+import io.ruthven.cli.frame.ExitStatus;
+import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.cli.frame.UsageException;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.cut.CutClient;
+import io.ruthven.client.file.OutputFile;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.EndOfDay;
+import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SetRetention;
+import io.ruthven.protocol.cut.Cut;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The subcommands of {@code cut} that connect to a cluster. */
+final class OnlineCutCommands {
+    private OnlineCutCommands() {}
+
+    abstract static class OnlineCommand extends BaseCommand {
+        @Mixin
+        private ClientOptions clientOptions;
+
+        abstract JsonObject callCluster(RuthvenClient client) throws IOException;
+
+        @Override
+        protected final ExitStatus runCommand() throws IOException {
+            try (RuthvenClient client = clientOptions.openClient()) {
+                printResult(callCluster(client));
+            }
+            return ExitStatus.SUCCESS;
+        }
+    }
+
+    abstract static class DownloadCommand extends OnlineCommand {
+        @Option(names = "--output", required = true, paramLabel = "FILE", description = "The cut file to write.")
+        private Path outputFile;
+
+        abstract CompletableFuture<Cut> requestCut(CutClient cuts);
+
+        /** The file is opened first, so that an unwritable path creates no cut. */
+        @Override
+        final JsonObject callCluster(RuthvenClient client) throws IOException {
+            try (OutputFile file = new OutputFile(outputFile);
+                    CutClient cuts = new CutClient(client);
+                    Cut cut = requestCut(cuts).join()) {
+                try (OutputStream output = file.openStream()) {
+                    cut.writeTo(output);
+                }
+                file.commit();
+                return CutCommand.describeCut(cut);
+            }
+        }
+    }
+
+    @Command(name = "create", description = "Take a cut of all positions, download it and verify it.")
+    static final class Create extends DownloadCommand {
+        @Option(
+                names = "--request-id",
+                paramLabel = "X",
+                description = "A retry with the same ID returns the same cut (default: random).")
+        private @Nullable String requestId;
+
+        @Option(names = "--marks-version", paramLabel = "NAME", description = "Default: the latest version, if any.")
+        private String marksVersion = "";
+
+        @Override
+        CompletableFuture<Cut> requestCut(CutClient cuts) {
+            return cuts.createCut(requestId == null ? UUID.randomUUID().toString() : requestId, marksVersion);
+        }
+    }
+
+    @Command(name = "get", description = "Download and verify a retained cut.")
+    static final class Get extends DownloadCommand {
+        @Parameters(paramLabel = "N", description = "The log position of the cut.")
+        private long position;
+
+        @Override
+        CompletableFuture<Cut> requestCut(CutClient cuts) {
+            return cuts.getCut(position);
+        }
+    }
+
+    @Command(name = "list", description = "List the retained cuts.")
+    static final class ListCuts extends OnlineCommand {
+        @Override
+        JsonObject callCluster(RuthvenClient client) {
+            List<CutInfo> cuts = client.listCuts().join().value();
+            return new JsonObject()
+                    .put("cuts", cuts.stream().map(ListCuts::describeCut).toList());
+        }
+
+        private static JsonObject describeCut(CutInfo cut) {
+            EndOfDay endOfDay = cut.endOfDay();
+            return new JsonObject()
+                    .put("position", cut.position())
+                    .put("timestamp", CutCommand.toInstant(cut.timestampMicros()))
+                    .put("row_count", cut.isConfirmed() ? cut.rowCount() : null)
+                    .put("marks_version", cut.marksVersion().isEmpty() ? null : cut.marksVersion())
+                    .put("end_of_day", endOfDay == null ? null : endOfDay.tradeDate())
+                    .put("request_id", cut.requestId())
+                    .put("checksum", cut.isConfirmed() ? cut.checksum() : null);
+        }
+    }
+
+    @Command(name = "release", description = "Stop retaining a cut, even a pinned one. This cannot be undone.")
+    static final class Release extends OnlineCommand {
+        @Parameters(paramLabel = "N", description = "The log position of the cut.")
+        private long position;
+
+        @Override
+        JsonObject callCluster(RuthvenClient client) {
+            requireSuccess(
+                    "the release of cut " + position,
+                    client.submit(new ReleaseCut(position)).join());
+            return new JsonObject().put("released", position);
+        }
+    }
+
+    @Command(name = "retention", description = "Show or set the age at which unpinned cuts are released.")
+    static final class Retention extends OnlineCommand {
+        @Parameters(arity = "0..1", paramLabel = "DURATION", description = "Such as 7d; 0 keeps every cut.")
+        private @Nullable Duration period;
+
+        @Override
+        JsonObject callCluster(RuthvenClient client) {
+            if (period != null) {
+                if (period.toNanosPart() != 0) {
+                    throw new UsageException("the retention period must be a whole number of seconds");
+                }
+                requireSuccess(
+                        "the retention period",
+                        client.submit(new SetRetention(period.toSeconds())).join());
+            }
+            return new JsonObject()
+                    .put("retention_seconds", client.getSummary().join().value().retentionSeconds());
+        }
+    }
+
+    private static void requireSuccess(String subject, Result result) {
+        if (!result.isSuccess()) {
+            throw new CommandFailedException(subject + " is " + result.status().getLabel() + " ("
+                    + result.reason().getLabel() + "): " + result.reason().getDescription());
+        }
+    }
+}

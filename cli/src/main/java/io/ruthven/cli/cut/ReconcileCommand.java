@@ -1,0 +1,65 @@
+package io.ruthven.cli.cut;
+
+import io.ruthven.cli.frame.BaseCommand;
+import io.ruthven.cli.frame.CsvFormatOptions;
+import io.ruthven.cli.frame.ExitStatus;
+import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutFile;
+import io.ruthven.risk.compare.BrokerStatement;
+import io.ruthven.risk.compare.Reconciliation;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ruthven reconcile}. */
+@Command(name = "reconcile", description = "List the breaks between a cut and a broker's positions; exit 1 if any.")
+public final class ReconcileCommand extends BaseCommand {
+    @Option(names = "--cut", required = true, paramLabel = "FILE", description = "The cut file.")
+    private Path cutFile;
+
+    @Option(
+            names = "--positions",
+            required = true,
+            paramLabel = "FILE",
+            description =
+                    "The broker's CSV: account, instrument, and quantity (optionally with side) or long and short.")
+    private Path positionsFile;
+
+    @Option(names = "--listed-accounts-only", description = "Ignore accounts that the broker's file does not mention.")
+    private boolean listedAccountsOnly;
+
+    @Mixin
+    private CsvFormatOptions csvFormat;
+
+    @Override
+    protected ExitStatus runCommand() throws IOException {
+        Cut cut = CutFile.readCut(cutFile);
+        BrokerStatement statement = BrokerStatement.readStatement(positionsFile, csvFormat.toCsvOptions(), cut);
+        Reconciliation reconciliation = Reconciliation.reconcileCut(cut, statement, listedAccountsOnly);
+        Iterable<JsonObject> breaks = () -> reconciliation.breaks().stream()
+                .map(ReconcileCommand::describeBreak)
+                .iterator();
+        printResult(new JsonObject()
+                .put("position", cut.getPosition())
+                .put("checksum", cut.getChecksum())
+                .put("matched_count", reconciliation.matchedCount())
+                .put("break_count", reconciliation.breaks().size())
+                .put("breaks", breaks));
+        return ExitStatus.fromSuccess(reconciliation.breaks().isEmpty());
+    }
+
+    private static JsonObject describeBreak(Reconciliation.Break item) {
+        return new JsonObject()
+                .put("kind", item.kind())
+                .put("account_id", item.accountId() == 0 ? null : item.accountId())
+                .put("account", item.account())
+                .put("instrument_id", item.instrumentId() == 0 ? null : item.instrumentId())
+                .put("symbol", item.symbol())
+                .put("cut_quantity", item.cutQuantity())
+                .put("broker_quantity", item.brokerQuantity())
+                .put("difference", item.cutQuantity().subtract(item.brokerQuantity()));
+    }
+}

@@ -1,0 +1,83 @@
+package io.ruthven.risk.compare;
+
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.CsvField;
+import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.CsvOptions;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.RowKey;
+import io.ruthven.risk.reference.ReferenceIndex;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A clearing broker's positions in file order, with IDs resolved through the reference data of a cut. */
+public record BrokerStatement(List<Line> lines) {
+    private static final CsvColumn QUANTITY = CsvColumn.ofNumber(
+                    "quantity", "qty", "net_quantity", "net_position", "position")
+            .asOptional();
+    private static final CsvColumn SIDE =
+            CsvColumn.ofText("side", "long_short", "direction").asOptional();
+    private static final CsvColumn LONG =
+            CsvColumn.ofNumber("long", "long_quantity", "long_qty").asOptional();
+    private static final CsvColumn SHORT =
+            CsvColumn.ofNumber("short", "short_quantity", "short_qty").asOptional();
+    private static final Map<String, Integer> SIGNS =
+            Map.of("long", 1, "l", 1, "buy", 1, "b", 1, "short", -1, "s", -1, "sell", -1);
+
+    /** One row of the file. An ID is {@link ReferenceIndex#UNKNOWN} if the cut does not define the name. */
+    public record Line(int accountId, String account, int instrumentId, String instrument, BigDecimal quantity) {
+        long getKey() {
+            return RowKey.pack(accountId, instrumentId);
+        }
+    }
+
+    public static BrokerStatement readStatement(Path file, CsvOptions options, Cut cut) {
+        ReferenceIndex accounts = ReferenceIndex.ofAccounts(cut::decodeAccounts);
+        ReferenceIndex instruments = ReferenceIndex.ofInstruments(cut::decodeInstruments);
+        List<CsvColumn> columns =
+                List.of(ReferenceIndex.ACCOUNT_COLUMN, ReferenceIndex.INSTRUMENT_COLUMN, QUANTITY, SIDE, LONG, SHORT);
+        try (CsvInput input = CsvInput.open(file, options, columns)) {
+            boolean isNet = input.getField(QUANTITY).isPresent();
+            if (!isNet
+                    && !(input.getField(LONG).isPresent()
+                            && input.getField(SHORT).isPresent())) {
+                throw input.createHeaderError("expected the column quantity, or the columns long and short");
+            }
+            CsvField account = input.getField(ReferenceIndex.ACCOUNT_COLUMN);
+            CsvField instrument = input.getField(ReferenceIndex.INSTRUMENT_COLUMN);
+            List<Line> lines = new ArrayList<>();
+            while (input.nextRow()) {
+                BigDecimal quantity = isNet
+                        ? readNetQuantity(input.getField(QUANTITY), input.getField(SIDE))
+                        : readSide(input.getField(LONG), 1).add(readSide(input.getField(SHORT), -1));
+                lines.add(new Line(
+                        accounts.findId(account),
+                        account.getText(),
+                        instruments.findId(instrument),
+                        instrument.getText(),
+                        quantity));
+            }
+            return new BrokerStatement(lines);
+        }
+    }
+
+    private static BigDecimal readNetQuantity(CsvField quantity, CsvField side) {
+        return side.isEmpty() ? quantity.getDecimal() : applySign(quantity, side.getChoice(SIGNS));
+    }
+
+    private static BigDecimal readSide(CsvField quantity, int sign) {
+        return quantity.isEmpty() ? BigDecimal.ZERO : applySign(quantity, sign);
+    }
+
+    /** Brokers write a short quantity with or without a minus sign; a negative long one is contradictory. */
+    private static BigDecimal applySign(CsvField field, int sign) {
+        BigDecimal quantity = field.getDecimal();
+        if (sign > 0 && quantity.signum() < 0) {
+            throw field.createError("a long position cannot be negative");
+        }
+        return sign > 0 ? quantity : quantity.abs().negate();
+    }
+}

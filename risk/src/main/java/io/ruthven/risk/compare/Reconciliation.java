@@ -1,0 +1,122 @@
+package io.ruthven.risk.compare;
+
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.RowCursor;
+import io.ruthven.risk.compare.BrokerStatement.Line;
+import io.ruthven.risk.export.Valuation;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * The comparison of a cut's quantities with a broker's. A flat position equals a missing one, and several lines for one
+ * position, such as tax lots, are added.
+ *
+ * @param matchedCount the number of open positions with equal quantities
+ * @param breaks in ascending order of account ID, then instrument ID
+ */
+public record Reconciliation(long matchedCount, List<Break> breaks) {
+    /** The cause of a break. */
+    public enum Kind {
+        QUANTITY_DIFFERS,
+        MISSING_AT_BROKER,
+        MISSING_IN_CUT,
+        UNKNOWN_ACCOUNT,
+        UNKNOWN_INSTRUMENT
+    }
+
+    /** One difference. The names are the cut's where it defines them, and otherwise the broker's. */
+    public record Break(
+            Kind kind,
+            int accountId,
+            String account,
+            int instrumentId,
+            String symbol,
+            BigDecimal cutQuantity,
+            BigDecimal brokerQuantity) {}
+
+    private record Names(Map<Integer, String> accounts, Map<Integer, String> symbols) {
+        boolean definesBoth(Line line) {
+            return accounts.containsKey(line.accountId()) && symbols.containsKey(line.instrumentId());
+        }
+
+        Break createBreak(Line line, BigDecimal cutQuantity) {
+            return new Break(
+                    classifyBreak(line, cutQuantity),
+                    line.accountId(),
+                    accounts.getOrDefault(line.accountId(), line.account()),
+                    line.instrumentId(),
+                    symbols.getOrDefault(line.instrumentId(), line.instrument()),
+                    cutQuantity,
+                    line.quantity());
+        }
+
+        private Kind classifyBreak(Line line, BigDecimal cutQuantity) {
+            if (!definesBoth(line)) {
+                return accounts.containsKey(line.accountId()) ? Kind.UNKNOWN_INSTRUMENT : Kind.UNKNOWN_ACCOUNT;
+            }
+            if (cutQuantity.signum() == 0) {
+                return Kind.MISSING_IN_CUT;
+            }
+            return line.quantity().signum() == 0 ? Kind.MISSING_AT_BROKER : Kind.QUANTITY_DIFFERS;
+        }
+    }
+
+    public static Reconciliation reconcileCut(Cut cut, BrokerStatement statement, boolean listedAccountsOnly) {
+        Valuation instruments = new Valuation(cut);
+        Names names = new Names(
+                cut.decodeAccounts().stream().collect(Collectors.toMap(Account::id, Account::name)),
+                instruments.getInstruments().stream().collect(Collectors.toMap(Instrument::id, Instrument::symbol)));
+        Set<Integer> listedAccounts =
+                statement.lines().stream().map(Line::accountId).collect(Collectors.toSet());
+        Map<Long, Line> brokerPositions = statement.lines().stream()
+                .filter(names::definesBoth)
+                .collect(Collectors.toMap(Line::getKey, line -> line, Reconciliation::addLines, TreeMap::new));
+
+        long matchedCount = 0;
+        List<Break> breaks = new ArrayList<>();
+        for (RowCursor rows = cut.openCursor(); rows.advance(); ) {
+            if (rows.getQuantity() == 0 || (listedAccountsOnly && !listedAccounts.contains(rows.getAccountId()))) {
+                continue;
+            }
+            BigDecimal quantity = BigDecimal.valueOf(
+                    rows.getQuantity(),
+                    instruments.getInstrument(rows.getInstrumentId()).quantityScale());
+            Line line = brokerPositions.remove(rows.getKey());
+            if (line == null) {
+                line = new Line(rows.getAccountId(), "", rows.getInstrumentId(), "", BigDecimal.ZERO);
+            }
+            if (line.quantity().compareTo(quantity) == 0) {
+                matchedCount++;
+            } else {
+                breaks.add(names.createBreak(line, quantity));
+            }
+        }
+
+        List<Line> unmatchedLines = new ArrayList<>(brokerPositions.values());
+        statement.lines().stream().filter(line -> !names.definesBoth(line)).forEach(unmatchedLines::add);
+        for (Line line : unmatchedLines) {
+            if (line.quantity().signum() != 0) {
+                breaks.add(names.createBreak(line, BigDecimal.ZERO));
+            }
+        }
+        breaks.sort(Comparator.comparingInt(Break::accountId).thenComparingInt(Break::instrumentId));
+        return new Reconciliation(matchedCount, breaks);
+    }
+
+    private static Line addLines(Line first, Line second) {
+        return new Line(
+                first.accountId(),
+                first.account(),
+                first.instrumentId(),
+                first.instrument(),
+                first.quantity().add(second.quantity()));
+    }
+}
