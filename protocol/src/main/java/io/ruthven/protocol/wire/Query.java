@@ -3,6 +3,7 @@ package io.ruthven.protocol.wire;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.history.HistoryFilter;
 
 /** A question about the applied state. Its answer shows exactly one log position. */
 public sealed interface Query {
@@ -45,14 +46,14 @@ public sealed interface Query {
         }
     }
 
-    /** The first page of history records in an inclusive range of positions. An ID of 0 matches every ID. */
-    record History(long fromPosition, long toPosition, int accountId, int instrumentId) implements Query {
+    /** The first page of history records in an inclusive range of positions. */
+    record History(long fromPosition, long toPosition, HistoryFilter filter) implements Query {
         private static final int TYPE = 4;
 
         @Override
         public void encode(ByteWriter writer) {
             writer.writeByte(TYPE).writeVarLong(fromPosition).writeVarLong(toPosition);
-            writer.writeVarLong(accountId).writeVarLong(instrumentId);
+            filter.encode(writer);
         }
     }
 
@@ -62,8 +63,7 @@ public sealed interface Query {
             case Positions.TYPE -> new Positions(readId(reader), readId(reader));
             case Table.TYPE -> reader.readEnum(Table.values());
             case Fill.TYPE -> new Fill(reader.readBytes());
-            case History.TYPE ->
-                new History(reader.readVarLong(), reader.readVarLong(), readId(reader), readId(reader));
+            case History.TYPE -> new History(reader.readVarLong(), reader.readVarLong(), HistoryFilter.decode(reader));
             default -> throw new MalformedDataException("unknown query type " + type);
         };
     }

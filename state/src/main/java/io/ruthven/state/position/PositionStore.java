@@ -63,10 +63,12 @@ public final class PositionStore {
     public void scanRows(Consumer<RowBatch> consumer) {
         RowBatch rows = new RowBatch();
         for (Shard shard : shards) {
-            try (PositionSnapshot snapshot = new PositionSnapshot(new ShardSnapshot[] {shard.queryNow(PositionTable::takeSnapshot)})) {
+            try (PositionSnapshot snapshot =
+                    new PositionSnapshot(new ShardSnapshot[] {shard.queryNow(PositionTable::takeSnapshot)})) {
                 for (long firstRow = 0; firstRow < snapshot.getRowCount(); firstRow += SCAN_ROW_COUNT) {
                     rows.clear();
-                    snapshot.copyRows(firstRow, (int) Math.min(SCAN_ROW_COUNT, snapshot.getRowCount() - firstRow), rows);
+                    snapshot.copyRows(
+                            firstRow, (int) Math.min(SCAN_ROW_COUNT, snapshot.getRowCount() - firstRow), rows);
                     consumer.accept(rows);
                 }
             }
