@@ -101,7 +101,7 @@ public final class RequestConnection {
             if (response instanceof Failure failure) {
                 future.completeExceptionally(new RequestFailedException(failure.code(), failure.message()));
             } else if (responseType.isInstance(response)) {
-                future.complete(responseType.cast(response instanceof Response.Data data ? copyData(data) : response));
+                future.complete(responseType.cast(detachResponse(response)));
             } else {
                 future.completeExceptionally(new MalformedDataException("expected " + responseType.getSimpleName()
                         + ", received " + response.getClass().getSimpleName()));
@@ -112,6 +112,13 @@ public final class RequestConnection {
                 timeoutNs,
                 () -> deliverResponse(requestId, createFailure(ErrorCode.UNAVAILABLE, "the request timed out")));
         return future;
+    }
+
+    /** Returns a response that stays valid after the buffer that it was decoded from is reused. */
+    public static Response detachResponse(Response response) {
+        return response instanceof Response.Data data
+                ? new Response.Data(Arrays.copyOfRange(data.array(), data.offset(), data.offset() + data.length()))
+                : response;
     }
 
     /** Returns a count that grows as long as the replica is alive and has anything to say. */
@@ -148,10 +155,6 @@ public final class RequestConnection {
 
     private Failure createFailure(ErrorCode code, String reason) {
         return new Failure(code, "replica " + replicaId + ": " + reason);
-    }
-
-    private static Response.Data copyData(Response.Data data) {
-        return new Response.Data(Arrays.copyOfRange(data.array(), data.offset(), data.offset() + data.length()));
     }
 
     private final class Handler implements DialHandler {

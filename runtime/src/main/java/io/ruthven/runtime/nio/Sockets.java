@@ -8,11 +8,11 @@ import java.nio.channels.SocketChannel;
 import org.jspecify.annotations.Nullable;
 
 /** Socket setup that listeners and outgoing connections share. */
-final class Sockets {
+public final class Sockets {
     private Sockets() {}
 
     /** Resolves {@code address}, which may block, and refuses it if plaintext would leave the machine. */
-    static InetSocketAddress resolveAddress(InetSocketAddress address, boolean hasTls) throws IOException {
+    public static InetSocketAddress resolveAddress(InetSocketAddress address, boolean hasTls) throws IOException {
         InetAddress host =
                 address.isUnresolved() ? InetAddress.getAllByName(address.getHostString())[0] : address.getAddress();
         if (!hasTls && !host.isLoopbackAddress()) {

@@ -1,0 +1,99 @@
+package io.ruthven.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ruthven.client.ScriptedReplica.Call;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.handshake.Token;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.Watermark;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ReadTest {
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private final RuthvenClient client = cluster.connectClient(ClientSettings.DEFAULT);
+
+    @Test
+    void obtainsReadIndexOnceAndThenPresentsHighestPosition() {
+        var first = client.readPositions(1);
+        Call initial = cluster.takeCall();
+        assertThat(initial.getBarrier()).isEqualTo(new ReadBarrier(Watermark.NONE, true));
+        initial.sendAnswer(10);
+        var result = client.submit(new Checkpoint());
+        cluster.takeCall().sendResults(20, Result.ofApplied(20));
+
+        var second = client.readPositions(1);
+        assertThat(cluster.takeCall().getBarrier()).isEqualTo(new ReadBarrier(new Watermark(20, 1), false));
+        assertThat(first).isCompletedWithValue(new Versioned<>(10, List.of()));
+        assertThat(result).isCompleted();
+        assertThat(second).isNotDone();
+    }
+
+    @Test
+    void repeatsConcurrentReadWhoseAnswerWouldGoBackwards() {
+        var first = client.readPositions(1);
+        var second = client.readPositions(2);
+        Call firstCall = cluster.takeCall();
+        cluster.takeCall().sendAnswer(15);
+        firstCall.sendAnswer(20);
+        assertThat(first).isCompletedWithValue(new Versioned<>(20, List.of()));
+
+        Call retry = cluster.takeCall();
+        assertThat(retry.getBarrier().minimum().position()).isEqualTo(20);
+        retry.sendAnswer(21);
+        assertThat(second).isCompletedWithValue(new Versioned<>(21, List.of()));
+    }
+
+    @Test
+    void movesReadFromSilentReplica() {
+        var read = client.readPositions(1);
+        ScriptedReplica silent = cluster.getReplicas().stream()
+                .filter(ScriptedReplica::hasCall)
+                .findFirst()
+                .orElseThrow();
+        silent.takeCall();
+        cluster.advanceMs(300);
+        assertThat(silent.hasCall()).isFalse();
+        cluster.takeCall().sendAnswer(4);
+        assertThat(read).isCompletedWithValue(new Versioned<>(4, List.of()));
+    }
+
+    @Test
+    void failsOnHistoryConflictAndOnTimeout() {
+        var conflicting = client.readPositions(1);
+        cluster.takeCall().sendFailure(ErrorCode.HISTORY_CONFLICT);
+        assertThatThrownBy(() -> conflicting.getNow(null)).hasMessageContaining("history_conflict");
+
+        var unanswered = client.readPositions(1);
+        cluster.advanceMs(30_100);
+        assertThatThrownBy(() -> unanswered.getNow(null)).hasMessageContaining("no replica answered within 30000 ms");
+    }
+
+    @Test
+    void failsOnceClusterIsReplaced() {
+        for (ScriptedReplica replica : cluster.getReplicas()) {
+            replica.clusterId = new UUID(9, 9);
+            replica.resetConnection();
+        }
+        var read = client.readPositions(1);
+        cluster.advanceMs(100);
+        assertThatThrownBy(() -> read.getNow(null)).hasMessageContaining("belongs to cluster " + new UUID(9, 9));
+    }
+
+    @Test
+    void sendsNoProofToServerThatLacksToken() {
+        for (ScriptedReplica replica : cluster.getReplicas()) {
+            replica.token = new Token("other");
+            replica.resetConnection();
+        }
+        var read = client.readPositions(1);
+        cluster.advanceMs(100);
+        assertThatThrownBy(() -> read.getNow(null)).hasMessageContaining("did not prove that it is replica");
+        assertThat(cluster.getReplicas()).noneMatch(ScriptedReplica::hasReceivedProof);
+    }
+}

@@ -1,0 +1,185 @@
+package io.ruthven.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ruthven.client.ScriptedReplica.Call;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.wire.ErrorCode;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class SubmissionTest {
+    private static final Result UNKNOWN_ACCOUNT = Result.ofRejected(Reason.UNKNOWN_ACCOUNT);
+
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private final ScriptedReplica leader = cluster.getReplica(1);
+    private final ScriptedReplica successor = cluster.getReplica(2);
+    private final RuthvenClient client = cluster.connectClient(
+            ClientSettings.DEFAULT.withTimeout(Duration.ofSeconds(10)).withMaxPendingCommands(3));
+
+    @Test
+    void sendsQueuedCommandsInOneFrame() {
+        var first = client.submit(createFill("a"));
+        var second = client.submit(createFill("b"));
+        Call call = leader.takeCall();
+        assertThat(call.decodeCommands()).containsExactly(createFill("a"), createFill("b"));
+        call.sendResults(8, Result.ofApplied(7), UNKNOWN_ACCOUNT);
+        assertThat(first).isCompletedWithValue(Result.ofApplied(7));
+        assertThat(second).isCompletedWithValue(UNKNOWN_ACCOUNT);
+        assertThat(client.getHighestPosition()).isEqualTo(8);
+    }
+
+    @Test
+    void resendsInOrderToNewLeaderWithoutTimePassing() {
+        var first = client.submit(createFill("a"));
+        Call stale = leader.takeCall();
+        var second = client.submit(createFill("b"));
+        successor.announceLeader(2, 2);
+
+        Call retry = successor.takeCall();
+        assertThat(retry.getSubmit().term()).isEqualTo(2);
+        assertThat(retry.decodeCommands()).containsExactly(createFill("a"));
+        retry.sendResults(7, Result.ofDuplicate(5));
+        stale.sendResults(5, Result.ofApplied(5));
+        assertThat(first).isCompletedWithValue(Result.ofDuplicate(5));
+        assertThat(second).isNotDone();
+        assertThat(successor.takeCall().decodeCommands()).containsExactly(createFill("b"));
+    }
+
+    @Test
+    void probesOverloadedLeaderWithOldestBatchOnly() {
+        var first = client.submit(createFill("a"));
+        Call refused = leader.takeCall();
+        var second = client.submit(createFill("b"));
+        Call following = leader.takeCall();
+        refused.sendFailure(ErrorCode.OVERLOADED);
+        following.sendFailure(ErrorCode.OVERLOADED);
+        cluster.advanceMs(100);
+
+        Call probe = leader.takeCall();
+        assertThat(probe.getSubmit().attempt())
+                .isGreaterThan(refused.getSubmit().attempt());
+        assertThat(leader.hasCall()).isFalse();
+        probe.sendResults(1, Result.ofApplied(1));
+        leader.takeCall().sendResults(2, Result.ofApplied(2));
+        assertThat(first).isCompletedWithValue(Result.ofApplied(1));
+        assertThat(second).isCompletedWithValue(Result.ofApplied(2));
+    }
+
+    @Test
+    void reportsRejectedRetryAsUnknownWhileEarlierAttemptCanStillApply() {
+        var result = client.submit(createFill("a"));
+        leader.takeCall();
+        leader.resetConnection();
+        cluster.advanceMs(50);
+        leader.takeCall().sendResults(1, UNKNOWN_ACCOUNT);
+        assertThat(result).isCompletedWithValue(Result.ofUnknown(Reason.UNKNOWN_ACCOUNT));
+    }
+
+    @Test
+    void trustsRejectionInLaterTermOnlyIfIdentityWasChecked() {
+        var checked = client.submit(createFill("a"));
+        var forbidden = client.submit(createFill("b"));
+        var withoutIdentity = client.submit(new ReleaseCut(1));
+        leader.takeCall();
+        successor.announceLeader(2, 2);
+        successor
+                .takeCall()
+                .sendResults(
+                        3, UNKNOWN_ACCOUNT, Result.ofRejected(Reason.FORBIDDEN), Result.ofRejected(Reason.CUT_EXPIRED));
+        assertThat(checked).isCompletedWithValue(UNKNOWN_ACCOUNT);
+        assertThat(forbidden).isCompletedWithValue(Result.ofUnknown(Reason.FORBIDDEN));
+        assertThat(withoutIdentity).isCompletedWithValue(Result.ofUnknown(Reason.CUT_EXPIRED));
+    }
+
+    @Test
+    void timesOutAsUnknownAndIgnoresLateResult() {
+        var expired = client.submit(createFill("a"));
+        Call late = leader.takeCall();
+        cluster.advanceMs(9_900);
+        assertThat(expired).isNotDone();
+        cluster.advanceMs(200);
+        assertThat(expired).isCompletedWithValue(Result.ofUnknown(Reason.TIMEOUT));
+
+        var next = client.submit(createFill("b"));
+        Call current = leader.takeCall();
+        late.sendResults(1, Result.ofApplied(1));
+        current.sendResults(2, Result.ofApplied(2));
+        assertThat(next).isCompletedWithValue(Result.ofApplied(2));
+    }
+
+    @Test
+    void replacesSilentConnection() {
+        leader.isPaused = true;
+        var result = client.submit(createFill("a"));
+        leader.takeCall();
+        cluster.advanceMs(3_200);
+        assertThat(client.describeConnectionFailures()).isEqualTo("replica 1: no response to a liveness probe");
+        leader.isPaused = false;
+        cluster.advanceMs(5_200);
+        leader.takeCall().sendResults(1, Result.ofApplied(1));
+        assertThat(result).isCompletedWithValue(Result.ofApplied(1));
+    }
+
+    @Test
+    void retriesIfResultCountIsWrong() {
+        var result = client.submit(createFill("a"));
+        leader.takeCall().sendResults(2, Result.ofApplied(1), Result.ofApplied(2));
+        cluster.advanceMs(50);
+        leader.takeCall().sendResults(3, Result.ofDuplicate(1));
+        assertThat(result).isCompletedWithValue(Result.ofDuplicate(1));
+    }
+
+    @Test
+    void boundsPendingCommandsAndReportsThemOnClose() {
+        List<String> results = new ArrayList<>();
+        ResultListener listener = (token, status, reason, position) -> results.add(token + " " + status + " " + reason);
+        byte[] fill = createFill("a").toBytes();
+        for (int token = 1; token <= 4; token++) {
+            assertThat(client.trySubmit(fill, 0, fill.length, token, listener)).isEqualTo(token <= 3);
+        }
+        assertThatThrownBy(() -> client.submit(fill, 0, fill.length, 5, listener))
+                .hasMessageContaining("cannot block");
+        assertThatThrownBy(() -> client.trySubmit(fill, 0, fill.length - 1, 6, listener))
+                .isInstanceOf(IllegalArgumentException.class);
+        client.close();
+        cluster.advanceMs(0);
+        assertThat(results)
+                .containsExactly("1 UNKNOWN CLIENT_CLOSED", "2 UNKNOWN CLIENT_CLOSED", "3 UNKNOWN CLIENT_CLOSED");
+    }
+
+    @Test
+    void pinnedClientFollowsNoRedirect() {
+        RuthvenClient pinned = cluster.connectClient(ClientSettings.DEFAULT.withReplica(2));
+        var result = pinned.submit(createFill("a"));
+        successor.takeCall().sendFailure(ErrorCode.NOT_LEADER);
+        cluster.advanceMs(31_000);
+        assertThat(result).isCompletedWithValue(Result.ofUnknown(Reason.NO_QUORUM));
+        assertThat(leader.hasCall()).isFalse();
+    }
+
+    @Test
+    void ignoresEmptyReplicaThatJoinsAnotherCluster() {
+        successor.clusterId = null;
+        successor.resetConnection();
+        cluster.advanceMs(50);
+        successor.clusterId = new UUID(9, 9);
+        successor.announceLeader(5, 2);
+        assertThat(client.getLeaderId()).isEqualTo(1);
+        assertThat(client.describeConnectionFailures()).contains("belongs to cluster " + successor.clusterId);
+    }
+
+    private static Fill createFill(String text) {
+        return Fill.of(new FillId(LocalDate.of(2027, 1, 8), 1, text), 1, 1, BigDecimal.ONE, BigDecimal.TEN);
+    }
+}

@@ -1,0 +1,59 @@
+package io.ruthven.client.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterConfigTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            tsl=true | unknown setting tsl
+            replica.3.address=localhost:3 | unknown setting replica.3.address
+            tls=yes | setting tls has the invalid value 'yes': expected true or false
+            replica.2.address=host | expected host:port
+            replica.2.address=192.0.2.1:1;tls=false | tls=false is allowed only if every address is a loopback address
+            replica.1.http_address=0.0.0.0:2;tls=false | tls=false is allowed only if every address is a loopback address
+            0123456789abcdef | a line is not of the form name=value
+            """)
+    void namesFileAndInvalidSetting(String lines, String expected) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("cluster.properties"), "replica.1.address=localhost:1\n" + lines.replace(';', '\n'));
+        assertThatThrownBy(() -> ClusterConfig.load(file))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageStartingWith(file.toString())
+                .hasMessageContaining(expected);
+    }
+
+    @Test
+    void impliesTlsOffLoopbackAndFormatsWhatItParses() throws IOException {
+        ClusterProperties properties = ClusterProperties.parse("""
+                replica.1.address=[::1]:7000
+                replica.2.address=127.0.0.1.example.com:7000
+                server.shards=2
+                """);
+        assertThat(properties.tls()).isTrue();
+        assertThat(properties.serverSettings()).containsExactly(Map.entry("shards", "2"));
+        assertThat(ClusterProperties.parse(properties.formatText())).isEqualTo(properties);
+    }
+
+    @Test
+    void keepsLastValidContentsOfReloadedFile() throws IOException {
+        Path file = Files.writeString(directory.resolve("number"), "1");
+        ReloadingFile<Integer> number = new ReloadingFile<>(file, Integer::valueOf);
+        Files.writeString(file, "invalid");
+        assertThat(number.reloadValue()).isEqualTo(1);
+        Files.writeString(file, "2");
+        assertThat(number.reloadValue()).isEqualTo(2);
+    }
+}
