@@ -1,0 +1,72 @@
+# Sample Prometheus alert rules for one cluster that is scraped as the job "ruthven".
+groups:
+  - name: ruthven
+    rules:
+      - alert: RuthvenNoLeader
+        expr: absent(ruthven_leader == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster refuses fills. `ruthven status` says what it waits for.
+      - alert: RuthvenReplicaUnavailable
+        expr: up{job="ruthven"} == 0 or ruthven_ready == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is down or recovering. Restart no other replica."
+      - alert: RuthvenReplicaDamaged
+        expr: ruthven_damaged == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found an empty or corrupt disk and is repairing it from its peers."
+      - alert: RuthvenReplicaLagging
+        expr: ruthven_applied_position < scalar(max(ruthven_applied_position offset 1m))
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is more than a minute behind."
+      - alert: RuthvenFrequentElections
+        expr: max(changes(ruthven_term[10m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: The leader keeps changing. The replicas' logs give the cause of each election.
+      - alert: RuthvenSlowAcknowledgements
+        expr: histogram_quantile(0.99, sum by (le) (rate(ruthven_ack_latency_seconds_bucket[1m]))) > 0.01
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 acknowledgement latency exceeds 10 ms.
+      - alert: RuthvenFillsNotBooked
+        expr: sum by (status) (increase(ruthven_results_total{status=~"conflict|rejected"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Commands ended as {{ $labels.status }}, so positions may lack real fills."
+      - alert: RuthvenNoRecentCut
+        expr: max(ruthven_source_last_fill_timestamp_seconds) - max(ruthven_last_cut_timestamp_seconds) > 180
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Fills arrive, but the risk job takes no cuts.
+      - alert: RuthvenSourceSilent
+        expr: >-
+          scalar(max(ruthven_source_last_fill_timestamp_seconds))
+          - max by (source) (ruthven_source_last_fill_timestamp_seconds{source!="0"}) > 900
+        labels: {severity: warning}
+        annotations:
+          summary: "Source {{ $labels.source }} has sent nothing for 15 minutes while others have."
+      - alert: RuthvenDiskFilling
+        expr: predict_linear(ruthven_disk_free_bytes[30m], 4 * 3600) < 10e9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will have less than 10 GB free within 4 hours."
+      - alert: RuthvenHeapNearLimit
+        expr: min_over_time(ruthven_heap_used_bytes[10m]) / ruthven_heap_max_bytes > 0.75
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is near its heap limit. Run `ruthven eod` or raise the limit."
+      - alert: RuthvenCertificateExpiring
+        expr: ruthven_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."

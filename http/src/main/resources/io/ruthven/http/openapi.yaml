@@ -1,0 +1,297 @@
+openapi: 3.1.0
+info:
+  title: Ruthven
+  version: "1"
+  description: Every replica serves this API. Exact numbers are strings. Unknown parameters and fields are refused.
+security:
+  - bearerToken: []
+  - basicToken: []
+  - certificate: []
+paths:
+  /health:
+    get:
+      summary: Succeeds while the replica's sequencer runs
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        default: {$ref: "#/components/responses/Error"}
+  /ready:
+    get:
+      summary: Succeeds while the replica is active and knows a leader
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      summary: Prometheus metrics of this replica
+      responses:
+        "200":
+          description: The text exposition format
+          content: {text/plain: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      summary: The status of every replica, as seen from this one
+      responses:
+        "200":
+          description: The status
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/activity:
+    get:
+      summary: This replica's rate and latency, by second, for the last 10 minutes
+      responses:
+        "200":
+          description: The samples, oldest first
+          content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sources:
+    get:
+      summary: The fill count and last fill of each source on each open trade date
+      parameters:
+        - $ref: "#/components/parameters/ClusterId"
+      responses:
+        "200":
+          description: The sources
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sources"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/positions:
+    get:
+      summary: An account's rows at one log position, which includes every earlier acknowledgement
+      parameters:
+        - {name: account_id, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: instrument_id, in: query, schema: {$ref: "#/components/schemas/Id"}}
+        - $ref: "#/components/parameters/ClusterId"
+        - $ref: "#/components/parameters/MinPosition"
+        - $ref: "#/components/parameters/MinTerm"
+      responses:
+        "200":
+          description: The rows, in instrument order
+          content: {application/json: {schema: {$ref: "#/components/schemas/Positions"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/fills:
+    post:
+      summary: Submits fills, cancels and corrections, which apply in order
+      description: After status 503 or no response, the outcome is unknown; send the same request again.
+      parameters:
+        - $ref: "#/components/parameters/ClusterId"
+        - $ref: "#/components/parameters/MinPosition"
+        - $ref: "#/components/parameters/MinTerm"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [fills]
+              additionalProperties: false
+              properties:
+                fills: {type: array, minItems: 1, maxItems: 1024, items: {$ref: "#/components/schemas/Fill"}}
+      responses:
+        "200":
+          description: One result per fill; the members of a group share theirs
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "307": {$ref: "#/components/responses/NotLeader"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cuts:
+    get:
+      summary: The retained cuts, newest first
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1}}
+        - $ref: "#/components/parameters/ClusterId"
+      responses:
+        "200":
+          description: The cuts
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cuts"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Takes a cut and waits until two replicas agree on its checksum
+      parameters:
+        - $ref: "#/components/parameters/ClusterId"
+        - $ref: "#/components/parameters/MinPosition"
+        - $ref: "#/components/parameters/MinTerm"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                request_id: {type: string, description: A repeated ID returns the same cut. Random by default.}
+                marks_version: {type: string, description: The latest by default.}
+      responses:
+        "200":
+          description: The confirmed cut
+          content: {application/json: {schema: {$ref: "#/components/schemas/CreatedCut"}}}
+        "307": {$ref: "#/components/responses/NotLeader"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cuts/{position}:
+    get:
+      summary: Downloads the canonical cut file
+      parameters:
+        - {name: position, in: path, required: true, schema: {$ref: "#/components/schemas/Count"}}
+        - $ref: "#/components/parameters/ClusterId"
+      responses:
+        "200":
+          description: The file. After a failure the connection closes before Content-Length bytes have arrived.
+          headers:
+            ETag: {description: The quoted root checksum, schema: {type: string}}
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    bearerToken: {type: http, scheme: bearer, description: Only on a loopback cluster without TLS.}
+    basicToken: {type: http, scheme: basic, description: The same token as the password; the user name is ignored.}
+    certificate: {type: mutualTLS}
+  parameters:
+    ClusterId:
+      name: cluster_id
+      in: query
+      description: A replica of another cluster answers wrong_cluster.
+      schema: {$ref: "#/components/schemas/ClusterId"}
+    MinPosition:
+      name: min_position
+      in: query
+      description: The highest log position that the client has seen.
+      schema: {$ref: "#/components/schemas/Count"}
+    MinTerm:
+      name: min_term
+      in: query
+      description: The term that came with min_position. A cluster that lost that entry answers history_conflict.
+      schema: {$ref: "#/components/schemas/Count"}
+  responses:
+    Health:
+      description: The replica's role
+      content: {application/json: {schema: {type: object, properties: {role: {type: string}}}}}
+    NotLeader:
+      description: Nothing was submitted. Repeat the request at the leader.
+      headers:
+        Location: {schema: {type: string, format: uri}}
+    Error:
+      description: A failure. Only status 503 is retryable.
+      content:
+        application/json:
+          schema: {type: object, properties: {error: {type: string}, message: {type: string}}}
+  schemas:
+    Id: {type: integer, format: int32, minimum: 1}
+    Count: {type: integer, format: int64, minimum: 0}
+    ClusterId: {type: string, format: uuid}
+    Decimal: {type: string, examples: ["-187.25"]}
+    Status:
+      type: object
+      properties:
+        cluster_id: {type: [string, "null"], format: uuid}
+        replica_id: {type: integer}
+        leader: {type: [integer, "null"]}
+        replicas:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: integer}
+              url: {type: [string, "null"]}
+              role: {enum: [leader, follower, candidate, recovering, unreachable]}
+              term: {type: [integer, "null"]}
+              applied_position: {type: [integer, "null"]}
+              detail: {type: string}
+    Activity:
+      type: object
+      properties:
+        samples:
+          type: array
+          items:
+            type: object
+            properties:
+              time: {type: string, format: date-time}
+              commands_per_second: {type: integer}
+              median_ack_ms: {type: [number, "null"]}
+              p99_ack_ms: {type: [number, "null"]}
+    Sources:
+      type: object
+      properties:
+        cluster_id: {$ref: "#/components/schemas/ClusterId"}
+        position: {$ref: "#/components/schemas/Count"}
+        time: {type: string, format: date-time}
+        sources:
+          type: array
+          items:
+            type: object
+            properties:
+              trade_date: {type: string, format: date}
+              source: {type: integer, description: 0 for back-office bookings.}
+              fill_count: {$ref: "#/components/schemas/Count"}
+              last_position: {$ref: "#/components/schemas/Count"}
+              last_fill_time: {type: string, format: date-time}
+    Positions:
+      type: object
+      properties:
+        cluster_id: {$ref: "#/components/schemas/ClusterId"}
+        position: {$ref: "#/components/schemas/Count"}
+        term: {$ref: "#/components/schemas/Count"}
+        rows:
+          type: array
+          items:
+            type: object
+            properties:
+              account_id: {$ref: "#/components/schemas/Id"}
+              instrument_id: {$ref: "#/components/schemas/Id"}
+              quantity: {$ref: "#/components/schemas/Decimal"}
+              cash: {$ref: "#/components/schemas/Decimal"}
+    Fill:
+      type: object
+      description: Every action but cancel requires account_id, instrument_id, quantity and price.
+      required: [trade_date, source, fill_id]
+      additionalProperties: false
+      properties:
+        trade_date: {type: string, format: date}
+        source: {type: integer, minimum: 1, maximum: 65535}
+        fill_id: {type: string, minLength: 1, maxLength: 64}
+        account_id: {$ref: "#/components/schemas/Id"}
+        instrument_id: {$ref: "#/components/schemas/Id"}
+        quantity: {$ref: "#/components/schemas/Decimal"}
+        price: {$ref: "#/components/schemas/Decimal"}
+        execution_time: {type: string, format: date-time}
+        action: {enum: [new, cancel, correct], default: new}
+        original_fill_id: {type: string, description: Required by cancel and correct.}
+        original_trade_date: {type: string, format: date, description: trade_date by default.}
+        group_id: {type: string, description: Consecutive fills with one group_id apply atomically.}
+    Results:
+      type: object
+      properties:
+        cluster_id: {$ref: "#/components/schemas/ClusterId"}
+        position: {$ref: "#/components/schemas/Count"}
+        term: {$ref: "#/components/schemas/Count"}
+        results:
+          type: array
+          items:
+            type: object
+            properties:
+              status: {enum: [applied, duplicate, conflict, rejected, unknown]}
+              position: {type: [integer, "null"]}
+              reason: {type: string}
+    Cuts:
+      type: object
+      properties:
+        cluster_id: {$ref: "#/components/schemas/ClusterId"}
+        position: {$ref: "#/components/schemas/Count"}
+        cuts:
+          type: array
+          items:
+            type: object
+            properties:
+              position: {$ref: "#/components/schemas/Count"}
+              request_id: {type: string}
+              time: {type: string, format: date-time}
+              marks_version: {type: string}
+              pinned: {type: boolean}
+              row_count: {$ref: "#/components/schemas/Count"}
+              checksum: {type: string, description: Empty until confirmed.}
+    CreatedCut:
+      type: object
+      properties:
+        cluster_id: {$ref: "#/components/schemas/ClusterId"}
+        position: {$ref: "#/components/schemas/Count"}
+        request_id: {type: string}
+        row_count: {$ref: "#/components/schemas/Count"}
+        checksum: {type: string}
+        byte_count: {$ref: "#/components/schemas/Count"}
