@@ -1,0 +1,66 @@
+package io.ruthven.cli.cluster;
+
+import io.ruthven.cli.frame.BaseCommand;
+import io.ruthven.cli.frame.ExitStatus;
+import io.ruthven.server.ReplicaProcess;
+import io.ruthven.server.sequencer.ReplicaListener;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code ruthven server}. */
+@Command(
+        name = "server",
+        description = "Run one replica in the foreground. On SIGTERM a leader first transfers leadership.")
+public final class ServerCommand extends BaseCommand {
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
+
+    @Option(
+            names = "--config",
+            required = true,
+            paramLabel = "FILE",
+            defaultValue = "${env:RUTHVEN_CONFIG}",
+            description = "The cluster.properties file (default: RUTHVEN_CONFIG).")
+    private Path configFile;
+
+    @Option(names = "--id", required = true, paramLabel = "K", description = "This replica's ID.")
+    private int replicaId;
+
+    @Option(
+            names = "--data-directory",
+            required = true,
+            paramLabel = "DIR",
+            description = "Created if it does not exist.")
+    private Path dataDirectory;
+
+    /** Set for the replicas of a temporary cluster, so that they do not outlive a killed demo, benchmark or test. */
+    @Option(names = "--parent-pid", hidden = true)
+    private @Nullable Long parentPid;
+
+    @Override
+    protected ExitStatus runCommand() throws IOException {
+        ReplicaProcess process = ReplicaProcess.start(configFile, replicaId, dataDirectory, ReplicaListener.NONE);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process), "shutdown"));
+        CompletableFuture.anyOf(process.getTermination(), watchParentExit()).join();
+        return ExitStatus.SUCCESS;
+    }
+
+    private CompletableFuture<?> watchParentExit() {
+        if (parentPid == null) {
+            return new CompletableFuture<>();
+        }
+        return ProcessHandle.of(parentPid)
+                .<CompletableFuture<?>>map(ProcessHandle::onExit)
+                .orElse(CompletableFuture.completedFuture(parentPid));
+    }
+
+    private static void shutDown(ReplicaProcess process) {
+        if (!process.getTermination().isDone()) {
+            process.shutdown(SHUTDOWN_TIMEOUT);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package io.ruthven.server;
+
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.transport.Dialer;
+import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ReplicaStatus;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
+import io.ruthven.server.security.Acceptor;
+import io.ruthven.server.security.Principal;
+import io.ruthven.server.security.PrincipalRegistry;
+import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.Sequencer;
+import io.ruthven.server.session.SessionLoop;
+import io.ruthven.server.settings.ReplicaSettings;
+import io.ruthven.server.settings.ThreadSettings;
+import io.ruthven.server.store.FileSource;
+import io.ruthven.server.store.RemoteFileSource;
+import io.ruthven.server.store.StateStore;
+import io.ruthven.server.store.StoreEnvironment;
+import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.file.IoPacer;
+import io.ruthven.storage.log.LogExecutors;
+import io.ruthven.storage.log.SegmentedLog;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One voter with all its threads. It runs from construction until its platform closes. */
+public final class Replica {
+    private static final int LOG_ALLOCATION_DUTY_PERCENT = 20;
+
+    private final List<Integer> peerIds;
+    private final Sequencer sequencer;
+    private final Acceptor acceptor;
+    private final Queue<SessionLoop> sessionLoops = new ArrayDeque<>();
+    private final Queue<SessionLoop> bulkLoops = new ArrayDeque<>();
+
+    /** Blocks while it recovers the log, then listens. The state loads in the background. */
+    public Replica(
+            int replicaId,
+            ClusterConfig config,
+            ReplicaSettings settings,
+            Platform platform,
+            DataDirectory directory,
+            Supplier<PrincipalRegistry> principals,
+            ReplicaListener listener) {
+        List<Integer> voterIds = config.getReplicaIds();
+        peerIds = voterIds.stream().filter(id -> id != replicaId).toList();
+        acceptor = new Acceptor(
+                platform,
+                platform.startEventLoop("acceptor", 0),
+                replicaId,
+                this::getClusterId,
+                principals,
+                settings.maxConnections(),
+                this::routeConnection);
+        Dialer dialer = new Dialer(platform, config, acceptor::isRevoked);
+
+        EventLoop loop = platform.startEventLoop("sequencer", settings.threads().sequencerSpinNs());
+        SegmentedLog log = SegmentedLog.open(
+                directory,
+                settings.log(),
+                LogExecutors.start(platform, loop),
+                IoPacer.withDutyCycle(platform.getClock(), LOG_ALLOCATION_DUTY_PERCENT));
+        StoreEnvironment storeEnvironment = new StoreEnvironment(
+                platform,
+                loop,
+                directory,
+                settings.store(),
+                settings.history(),
+                settings.positions(),
+                platform.startWorkerPool("shard", settings.positions().shardCount()),
+                Math.min(2, voterIds.size()));
+        EventLoop transferLoop = platform.startEventLoop("transfer", 0);
+        List<FileSource> fileSources = peerIds.stream()
+                .<FileSource>map(id -> new RemoteFileSource(dialer, transferLoop, id, this::getClusterId))
+                .toList();
+        sequencer = new Sequencer(new Sequencer.Environment(
+                replicaId,
+                voterIds,
+                settings,
+                platform,
+                loop,
+                dialer,
+                log,
+                host -> new StateStore(storeEnvironment, log, fileSources, host),
+                listener));
+
+        startSessionLoops(platform, settings.threads());
+        sequencer.start();
+        acceptor.listen(config.getAddress(replicaId));
+    }
+
+    public CompletableFuture<ReplicaStatus> getStatus() {
+        return sendControlRequest(new Request.GetStatus()).thenApply(ReplicaStatus.class::cast);
+    }
+
+    /** Completes with whether this replica leads and has started to transfer its leadership. */
+    public CompletableFuture<Boolean> transferLeadership() {
+        return sendControlRequest(new Request.TransferLeadership(0)).thenApply(Response.Done.class::isInstance);
+    }
+
+    public Acceptor getAcceptor() {
+        return acceptor;
+    }
+
+    /** Makes the cluster refuse fills while this replica is near its heap limit. */
+    public void setMemoryLow(boolean isLow) {
+        sequencer.setMemoryLow(isLow);
+    }
+
+    /** Returns the loop and the handler for a connection that is already authenticated. */
+    public synchronized Acceptor.Route routeConnection(Purpose purpose, Principal principal) {
+        if (purpose == Purpose.CONSENSUS && peerIds.contains(principal.getReplicaId())) {
+            return new Acceptor.Route(
+                    sequencer.getLoop(), connection -> sequencer.acceptPeer(principal.getReplicaId(), connection));
+        }
+        boolean isSession = purpose == Purpose.SESSION;
+        Queue<SessionLoop> loops = isSession ? sessionLoops : bulkLoops;
+        SessionLoop next = loops.remove();
+        loops.add(next);
+        return new Acceptor.Route(
+                next.getEventLoop(), connection -> next.openSession(connection, principal, isSession));
+    }
+
+    private @Nullable UUID getClusterId() {
+        return sequencer.getClusterId();
+    }
+
+    private CompletableFuture<Response> sendControlRequest(Request request) {
+        CompletableFuture<Response> result = new CompletableFuture<>();
+        sequencer
+                .getLoop()
+                .execute(() ->
+                        sequencer.answerControlRequest(request, (response, onCopied) -> result.complete(response)));
+        return result;
+    }
+
+    private void startSessionLoops(Platform platform, ThreadSettings threads) {
+        for (int index = 0; index < Math.max(1, threads.sessionLoopCount()); index++) {
+            EventLoop loop = threads.sessionLoopCount() == 0
+                    ? sequencer.getLoop()
+                    : platform.startEventLoop("session-" + index, threads.sessionSpinNs());
+            sessionLoops.add(new SessionLoop(loop, platform.getClock(), sequencer));
+        }
+        for (int index = 0; index < threads.bulkLoopCount(); index++) {
+            bulkLoops.add(new SessionLoop(platform.startEventLoop("bulk-" + index, 0), platform.getClock(), sequencer));
+        }
+    }
+}

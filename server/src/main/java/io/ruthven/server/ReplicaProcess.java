@@ -1,0 +1,101 @@
+package io.ruthven.server;
+
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.protocol.wire.ReplicaStatus;
+import io.ruthven.runtime.Platform;
+import io.ruthven.server.security.PrincipalFile;
+import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.settings.ReplicaSettings;
+import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.file.DiskDirectory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Replica} on real sockets and a real disk. */
+public final class ReplicaProcess {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaProcess.class);
+    private static final Executor AFTER_POLL_INTERVAL = CompletableFuture.delayedExecutor(2, TimeUnit.MILLISECONDS);
+
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private final ClusterConfig config;
+    private final DataDirectory directory;
+    private final Platform platform;
+    private final Replica replica;
+
+    private ReplicaProcess(Path configFile, int replicaId, Path dataDirectory, ReplicaListener listener) {
+        config = ClusterConfig.loadForReplica(configFile, replicaId);
+        ReplicaSettings settings = ReplicaSettings.parse(
+                config.getServerSettings(), Runtime.getRuntime().availableProcessors());
+        directory = DiskDirectory.open(dataDirectory);
+        platform = config.openPlatform(this::onFatalError);
+        try {
+            replica = new Replica(
+                    replicaId, config, settings, platform, directory, PrincipalFile.watch(config), listener);
+        } catch (RuntimeException e) {
+            closeResources();
+            throw e;
+        }
+        HeapMonitor.start(platform, replica::setMemoryLow);
+        LOG.info(
+                "Replica {} listens on {} with data directory {}",
+                replicaId,
+                config.getAddress(replicaId),
+                dataDirectory);
+    }
+
+    public static ReplicaProcess start(Path configFile, int replicaId, Path dataDirectory, ReplicaListener listener) {
+        return new ReplicaProcess(configFile, replicaId, dataDirectory, listener);
+    }
+
+    public Replica getReplica() {
+        return replica;
+    }
+
+    public ClusterConfig getConfig() {
+        return config;
+    }
+
+    /** Completes after {@link #shutdown}, or exceptionally at a fatal error, after which the process must exit. */
+    public CompletableFuture<Void> getTermination() {
+        return termination;
+    }
+
+    /** Waits at most {@code timeout} for another replica to take over the leadership, then stops. */
+    public void shutdown(Duration timeout) {
+        if (!termination.isDone()) {
+            replica.transferLeadership()
+                    .thenCompose(started -> started ? awaitOtherLeader() : CompletableFuture.completedFuture(false))
+                    .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+            LOG.info("Stopping");
+        }
+        closeResources();
+        termination.complete(null);
+    }
+
+    private CompletableFuture<Boolean> awaitOtherLeader() {
+        return replica.getStatus()
+                .thenComposeAsync(
+                        status -> hasOtherLeader(status) ? CompletableFuture.completedFuture(true) : awaitOtherLeader(),
+                        AFTER_POLL_INTERVAL);
+    }
+
+    private static boolean hasOtherLeader(ReplicaStatus status) {
+        return status.leaderId() != 0 && status.leaderId() != status.replicaId();
+    }
+
+    private void onFatalError(Throwable error) {
+        LOG.error("Stopping after a fatal error", error);
+        termination.completeExceptionally(error);
+    }
+
+    private void closeResources() {
+        platform.close();
+        directory.close();
+    }
+}

@@ -1,0 +1,144 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.consensus.RaftNode;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.Watermark;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves commands from the connections' queues into the open log entry, one run per connection in turn.
+ *
+ * <p>A retry of an applied command is answered here and never reaches the log. While its original is read from disk,
+ * only its own connection waits.
+ */
+final class Admission {
+    /** The share of one connection in one entry, which bounds how long it delays the others. */
+    private static final int QUOTA_BYTES = 32 << 10;
+
+    private static final int MAX_BYTES_PER_POLL = 64 << 10;
+
+    private final RaftNode raft;
+    private final Applier applier;
+    private final ReadBarriers barriers;
+    private final Proposals proposals;
+    private final Function<CommandRun, @Nullable Failure> resourceCheck;
+    private final ArrayDeque<SubmissionQueue> activeQueues = new ArrayDeque<>();
+
+    Admission(
+            RaftNode raft,
+            Applier applier,
+            ReadBarriers barriers,
+            Proposals proposals,
+            Function<CommandRun, @Nullable Failure> resourceCheck) {
+        this.raft = raft;
+        this.applier = applier;
+        this.barriers = barriers;
+        this.proposals = proposals;
+        this.resourceCheck = resourceCheck;
+    }
+
+    void addSubmission(Submission submission) {
+        SubmissionQueue queue = submission.queue;
+        if (queue.runs.isEmpty()) {
+            activeQueues.add(queue);
+        }
+        for (int index = 0; index < submission.runs.size(); index++) {
+            queue.runs.add(submission.runs.get(index));
+        }
+    }
+
+    /** Gives each connection one turn. Returns whether any run left its queue. */
+    boolean admitRuns() {
+        int byteCount = 0;
+        for (int turn = activeQueues.size(); turn > 0 && byteCount < MAX_BYTES_PER_POLL; turn--) {
+            SubmissionQueue queue = activeQueues.remove();
+            CommandRun run = queue.runs.element();
+            if (queue.pendingCheckCount == 0 && (tryRefuseRun(run) || tryAdmitRun(queue, run))) {
+                byteCount += run.length;
+                queue.removeFirstRun(proposals.getOpenEntryNumber());
+            }
+            if (!queue.runs.isEmpty()) {
+                activeQueues.add(queue);
+            }
+        }
+        return byteCount > 0;
+    }
+
+    private boolean tryRefuseRun(CommandRun run) {
+        Failure failure = findRefusal(run);
+        if (failure != null) {
+            run.submission.fail(failure);
+        }
+        return failure != null;
+    }
+
+    private @Nullable Failure findRefusal(CommandRun run) {
+        long term = run.submission.request.term();
+        if (!raft.isLeader() || raft.getTerm() != term) {
+            return new Failure(ErrorCode.NOT_LEADER, "this replica does not lead term " + term);
+        }
+        Failure earlier = run.submission.queue.findRefusal(run.submission.request.attempt());
+        return earlier != null ? earlier : resourceCheck.apply(run);
+    }
+
+    private boolean tryAdmitRun(SubmissionQueue queue, CommandRun run) {
+        if (!applier.isReadyToLead()
+                || !proposals.hasCapacity()
+                || queue.getUsedBytes(proposals.getOpenEntryNumber()) >= QUOTA_BYTES
+                || !checkWatermark(queue, run.submission)
+                || !checkRepeats(queue, run)) {
+            return false;
+        }
+        proposals.addRun(run);
+        return true;
+    }
+
+    /** Returns true if this log is known to contain the client's watermark; otherwise starts to find out. */
+    private boolean checkWatermark(SubmissionQueue queue, Submission submission) {
+        Watermark watermark = submission.request.watermark();
+        if (queue.watermarkChecked || barriers.hasApplied(watermark)) {
+            return true;
+        }
+        queue.watermarkChecked = true;
+        queue.pendingCheckCount++;
+        barriers.runAfter(
+                new ReadBarrier(watermark, false), ErrorCode.UNAVAILABLE, () -> queue.pendingCheckCount--, failure -> {
+                    queue.pendingCheckCount--;
+                    submission.fail(failure);
+                });
+        return false;
+    }
+
+    /** Returns true once every repeat in {@code run} has its early result. */
+    private boolean checkRepeats(SubmissionQueue queue, CommandRun run) {
+        if (!queue.repeatsChecked) {
+            queue.repeatsChecked = true;
+            applier.getState()
+                    .findRepeats(
+                            run.buffer,
+                            run.offset,
+                            run.length,
+                            (commandIndex, offset, length, lookup) -> awaitLookup(run, commandIndex, lookup));
+        }
+        return queue.pendingCheckCount == 0;
+    }
+
+    /** A lookup that fails leaves the command to apply, which looks it up again. */
+    private static void awaitLookup(CommandRun run, int commandIndex, CompletableFuture<Optional<Result>> lookup) {
+        SubmissionQueue queue = run.submission.queue;
+        queue.pendingCheckCount++;
+        var unused = lookup.whenComplete((result, failure) -> {
+            if (failure == null && result.isPresent()) {
+                run.setEarlyResult(commandIndex, result.get());
+            }
+            queue.pendingCheckCount--;
+        });
+    }
+}

@@ -1,0 +1,119 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.consensus.EntryType;
+import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.RaftNode;
+import io.ruthven.protocol.command.ResultSink;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.server.store.LoadedState;
+import io.ruthven.state.StateMachine;
+import io.ruthven.state.history.FillHistory;
+import io.ruthven.storage.file.CorruptFileException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds the state machine, if one is loaded, and applies committed entries to it. */
+final class Applier {
+    private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+
+    /** Bounds one poll to about a millisecond, so that a replica that replays its log still answers its peers. */
+    private static final int MAX_BYTES_PER_POLL = 128 << 10;
+
+    private final RaftNode raft;
+    private final Proposals proposals;
+    private final ReplicaListener listener;
+    private @Nullable LoadedState loaded;
+    private long appliedTerm;
+    private Watermark watermark = Watermark.NONE;
+
+    Applier(RaftNode raft, Proposals proposals, ReplicaListener listener) {
+        this.raft = raft;
+        this.proposals = proposals;
+        this.listener = listener;
+    }
+
+    void discardState() {
+        loaded = null;
+        proposals.failAll(new Failure(ErrorCode.UNAVAILABLE, "the replica is loading a checkpoint"));
+    }
+
+    void installState(LoadedState state) {
+        loaded = state;
+        appliedTerm = state.metadata().term();
+        updateWatermark();
+        listener.onCheckpointLoaded(state.metadata());
+        raft.onCheckpointLoaded(state.metadata());
+    }
+
+    boolean isLoaded() {
+        return loaded != null;
+    }
+
+    /** Requires {@link #isLoaded}, which {@link RaftNode#isServing} implies. */
+    StateMachine getState() {
+        return Objects.requireNonNull(loaded).stateMachine();
+    }
+
+    FillHistory getHistory() {
+        return Objects.requireNonNull(loaded).history();
+    }
+
+    /** Returns the position and term of the last applied command. */
+    Watermark getWatermark() {
+        return watermark;
+    }
+
+    /** Returns whether this replica leads and has applied every entry of earlier terms. */
+    boolean isCurrentLeader() {
+        return raft.canPropose() && raft.isServing() && appliedTerm == raft.getTerm();
+    }
+
+    /** Returns whether the log also holds this cluster's genesis, which must precede every client command. */
+    boolean isReadyToLead() {
+        return isCurrentLeader() && Objects.equals(getState().getClusterId(), raft.getClusterId());
+    }
+
+    /** Returns whether it applied any entry. */
+    boolean applyCommittedEntries() {
+        long startIndex = raft.getAppliedIndex();
+        int byteCount = 0;
+        while (loaded != null && !loaded.history().isBacklogged() && byteCount < MAX_BYTES_PER_POLL) {
+            LogEntry entry = raft.pollCommittedEntry();
+            if (entry == null) {
+                break;
+            }
+            try {
+                applyEntry(entry);
+            } catch (CorruptFileException e) {
+                LOG.error("Cannot apply log index {}: {}. Reloading the state", entry.index(), e.getMessage());
+                raft.reloadCheckpoint();
+            }
+            byteCount += entry.payload().length;
+        }
+        return raft.getAppliedIndex() != startIndex;
+    }
+
+    private void applyEntry(LogEntry entry) {
+        appliedTerm = entry.term();
+        if (entry.type() == EntryType.COMMAND) {
+            StateMachine state = getState();
+            ResultSink results = proposals.getResultSink(entry);
+            state.beginEntry(entry.term(), EntryPayload.readTimestampMicros(entry.payload()));
+            EntryPayload.readSections(
+                    entry.payload(),
+                    (buffer, offset, length, principal) -> state.apply(buffer, offset, length, principal, results));
+            updateWatermark();
+            proposals.completeDecided(watermark);
+        }
+        listener.onEntryApplied(entry, watermark.position());
+    }
+
+    private void updateWatermark() {
+        long position = getState().getPosition();
+        watermark = new Watermark(position, getState().getTermAt(position));
+    }
+}

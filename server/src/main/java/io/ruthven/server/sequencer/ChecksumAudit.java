@@ -1,0 +1,59 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.consensus.RaftNode;
+import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.runtime.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Reports this replica's checksums through the log, and stops the replica if another value is confirmed. */
+final class ChecksumAudit {
+    private static final long FIRST_RETRY_DELAY_NS = 25_000_000;
+    private static final long MAX_RETRY_DELAY_NS = 400_000_000;
+
+    private final RaftNode raft;
+    private final Applier applier;
+    private final EventLoop loop;
+    private final Set<ChecksumReport> unconfirmed = new LinkedHashSet<>();
+
+    ChecksumAudit(RaftNode raft, Applier applier, EventLoop loop) {
+        this.raft = raft;
+        this.applier = applier;
+        this.loop = loop;
+    }
+
+    void reportChecksum(ChecksumReport own) {
+        if (unconfirmed.add(own)) {
+            proposeUntilConfirmed(own, FIRST_RETRY_DELAY_NS);
+        }
+    }
+
+    void onChecksumConfirmed() {
+        List.copyOf(unconfirmed).forEach(this::compareWithLog);
+    }
+
+    /** A leader change can lose a forwarded proposal. */
+    private void proposeUntilConfirmed(ChecksumReport own, long retryDelayNs) {
+        compareWithLog(own);
+        if (!unconfirmed.contains(own)) {
+            return;
+        }
+        if (raft.isServing()) {
+            raft.forwardProposal(EntryPayload.encodeInternal(own));
+        }
+        loop.schedule(retryDelayNs, () -> proposeUntilConfirmed(own, Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS)));
+    }
+
+    private void compareWithLog(ChecksumReport own) {
+        if (!applier.isLoaded() || applier.getState().getPosition() < own.position()) {
+            return;
+        }
+        String confirmed = applier.getState().findChecksum(own.subject(), own.position());
+        if (confirmed == null || confirmed.equals(own.checksum())) {
+            unconfirmed.remove(own);
+        } else if (!confirmed.isEmpty()) {
+            throw new DivergenceException(own, confirmed);
+        }
+    }
+}

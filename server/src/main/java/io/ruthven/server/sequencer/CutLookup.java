@@ -1,0 +1,64 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.consensus.RaftNode;
+import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.server.cut.CutHost;
+import io.ruthven.server.store.StateStore;
+import io.ruthven.state.catalog.CutCatalog;
+import io.ruthven.state.cut.CutSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+
+/** Gives the cut service its view of the log. */
+record CutLookup(RaftNode raft, Applier applier, ReadBarriers barriers, StateStore store, ChecksumAudit audit)
+        implements CutHost {
+    @Override
+    public CompletionStage<CutInfo> findCut(long position) {
+        CompletableFuture<CutInfo> cut = new CompletableFuture<>();
+        barriers.runAfter(
+                new ReadBarrier(new Watermark(position, 0), false),
+                ErrorCode.CUT_NOT_FOUND,
+                () -> completeFromCatalog(position, cut),
+                failure -> cut.completeExceptionally(new RequestFailedException(failure.code(), failure.message())));
+        return cut;
+    }
+
+    @Override
+    public CompletionStage<CutSource> rebuildCut(CutInfo cut) {
+        return store.rebuildCut(cut.position());
+    }
+
+    @Override
+    public List<CutInfo> listUnconfirmedCuts() {
+        return raft.isServing()
+                ? applier.getState().getCuts().getRetainedCuts().stream()
+                        .filter(cut -> !cut.isConfirmed())
+                        .toList()
+                : List.of();
+    }
+
+    @Override
+    public void reportChecksum(ChecksumReport report) {
+        audit.reportChecksum(report);
+    }
+
+    private void completeFromCatalog(long position, CompletableFuture<CutInfo> result) {
+        CutCatalog catalog = applier.getState().getCuts();
+        CutInfo cut = catalog.findCut(position);
+        if (cut != null) {
+            result.complete(cut);
+        } else if (catalog.isReleased(position)) {
+            result.completeExceptionally(new RequestFailedException(
+                    ErrorCode.CUT_EXPIRED, "the cut at position " + position + " was released"));
+        } else {
+            result.completeExceptionally(
+                    new RequestFailedException(ErrorCode.CUT_NOT_FOUND, "no cut was taken at position " + position));
+        }
+    }
+}

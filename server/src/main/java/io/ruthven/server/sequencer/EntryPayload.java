@@ -1,0 +1,70 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.Bytes;
+import io.ruthven.protocol.command.Command;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds and reads the payload of a log entry: the leader's time in microseconds (int64), then sections. A section is
+ * a principal's name, a byte count (int32), and that principal's commands.
+ */
+public final class EntryPayload {
+    private final ByteWriter writer = new ByteWriter().writeLong(0);
+    private @Nullable String sectionPrincipal;
+    private int sectionStart;
+
+    /** Receives the commands of one section. */
+    @FunctionalInterface
+    public interface SectionHandler {
+        void onSection(byte[] buffer, int offset, int length, String principal);
+    }
+
+    public static long readTimestampMicros(byte[] payload) {
+        return new ByteReader(payload).readLong();
+    }
+
+    public static void readSections(byte[] payload, SectionHandler handler) {
+        ByteReader reader = new ByteReader(payload);
+        reader.skip(Long.BYTES);
+        while (reader.hasRemaining()) {
+            String principal = reader.readString();
+            int length = reader.readInt();
+            handler.onSection(payload, reader.skip(length), length, principal);
+        }
+    }
+
+    /** Encodes a command of a replica. Its timestamp of 0 leaves the log's time unchanged. */
+    static byte[] encodeInternal(Command command) {
+        EntryPayload payload = new EntryPayload();
+        command.encode(payload.openSection(""));
+        return payload.finishEntry(0);
+    }
+
+    /** Returns the writer to which commands of {@code principal} may be appended. */
+    ByteWriter openSection(String principal) {
+        if (!principal.equals(sectionPrincipal)) {
+            closeSection();
+            sectionPrincipal = principal;
+            sectionStart = writer.writeString(principal).writeInt(0).getLength();
+        }
+        return writer;
+    }
+
+    /** Returns the payload and starts an empty one. */
+    byte[] finishEntry(long timestampMicros) {
+        closeSection();
+        Bytes.putLong(writer.getArray(), 0, timestampMicros);
+        byte[] payload = writer.toByteArray();
+        writer.setLength(Long.BYTES);
+        return payload;
+    }
+
+    private void closeSection() {
+        if (sectionPrincipal != null) {
+            Bytes.putInt(writer.getArray(), sectionStart - Integer.BYTES, writer.getLength() - sectionStart);
+            sectionPrincipal = null;
+        }
+    }
+}

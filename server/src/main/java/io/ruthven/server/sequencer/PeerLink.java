@@ -1,0 +1,176 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.client.transport.DialHandler;
+import io.ruthven.client.transport.Dialer;
+import io.ruthven.consensus.RaftNode;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
+import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.runtime.Connection;
+import io.ruthven.runtime.ConnectionHandler;
+import io.ruthven.runtime.EventLoop;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one consensus connection to a peer, which the replica with the lower ID dials. Beside Raft messages it carries
+ * periodic beacons, which announce the sender's incarnation and resource pressure and expose a half-open connection.
+ */
+final class PeerLink implements DialHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
+    private static final int RAFT_FRAME = 1;
+    private static final int BEACON_FRAME = 2;
+    private static final long TICK_INTERVAL_NS = 100_000_000;
+
+    /** Silence is counted in ticks of this process, so that its own pause does not count against the peer. */
+    private static final int MAX_SILENT_TICKS = 30;
+
+    /** Far above Raft's window. Beyond it frames are dropped, which Raft tolerates. */
+    private static final int MAX_UNSENT_BYTES = 32 << 20;
+
+    private final int peerId;
+    private final RaftNode raft;
+    private final EventLoop loop;
+    private final @Nullable Dialer dialer;
+    private final Supplier<ResourcePressure> ownPressure;
+    private final ByteWriter frame = new ByteWriter();
+    private final ByteReader reader = new ByteReader(new byte[0]);
+
+    private @Nullable Connection connection;
+    private boolean isAuthenticated;
+    private boolean hasBeacon;
+    private int silentTickCount;
+    private ResourcePressure peerPressure = ResourcePressure.NONE;
+    private String lastCloseReason = "";
+
+    /** {@code dialer} is null on the side that accepts the connection. */
+    PeerLink(
+            int peerId,
+            RaftNode raft,
+            EventLoop loop,
+            @Nullable Dialer dialer,
+            Supplier<ResourcePressure> ownPressure) {
+        this.peerId = peerId;
+        this.raft = raft;
+        this.loop = loop;
+        this.dialer = dialer;
+        this.ownPressure = ownPressure;
+    }
+
+    int getPeerId() {
+        return peerId;
+    }
+
+    ResourcePressure getPeerPressure() {
+        return peerPressure;
+    }
+
+    boolean isConnected() {
+        return hasBeacon;
+    }
+
+    /** Dials, or sends a beacon, now and after every interval. */
+    void maintainConnection() {
+        if (connection != null && ++silentTickCount > MAX_SILENT_TICKS) {
+            onClosed("no frame for " + MAX_SILENT_TICKS * TICK_INTERVAL_NS / 1_000_000 + " ms");
+        }
+        if (connection == null && dialer != null) {
+            connection = dialer.connect(loop, peerId, Purpose.CONSENSUS, raft.getClusterId(), this);
+        }
+        sendBeacon();
+        loop.schedule(TICK_INTERVAL_NS, this::maintainConnection);
+    }
+
+    ConnectionHandler acceptConnection(Connection accepted) {
+        onClosed("the peer opened a new connection");
+        startConnection(accepted);
+        return this;
+    }
+
+    void sendRaftFrame(byte[] buffer, int offset, int length) {
+        frame.clear();
+        frame.writeByte(RAFT_FRAME).writeRaw(buffer, offset, length);
+        sendFrame();
+    }
+
+    void flush() {
+        if (connection != null && connection.getUnsentBytes() > 0) {
+            connection.flush();
+        }
+    }
+
+    @Override
+    public void onAuthenticated(Connection dialed, Welcome welcome) {
+        startConnection(dialed);
+    }
+
+    @Override
+    public void onFrame(byte[] buffer, int offset, int length) {
+        silentTickCount = 0;
+        try {
+            int type = reader.wrap(buffer, offset, length).readUnsignedByte();
+            if (type == RAFT_FRAME && hasBeacon) {
+                raft.onMessage(peerId, buffer, reader.getOffset(), reader.getRemaining());
+            } else if (type == BEACON_FRAME) {
+                onBeacon(reader.readUuid(), reader.readEnum(ResourcePressure.values()));
+            } else {
+                throw new MalformedDataException("unexpected frame type " + type);
+            }
+        } catch (MalformedDataException e) {
+            onClosed("malformed frame: " + e.getMessage());
+        }
+    }
+
+    @Override
+    public void onClosed(String reason) {
+        if (connection == null) {
+            return;
+        }
+        if (!reason.equals(lastCloseReason)) {
+            LOG.warn("No connection to replica {}: {}", peerId, reason);
+            lastCloseReason = reason;
+        }
+        connection.close();
+        connection = null;
+        isAuthenticated = false;
+        silentTickCount = 0;
+        peerPressure = ResourcePressure.NONE;
+        if (hasBeacon) {
+            hasBeacon = false;
+            raft.onPeerDisconnected(peerId);
+        }
+    }
+
+    private void startConnection(Connection authenticated) {
+        connection = authenticated;
+        isAuthenticated = true;
+        sendBeacon();
+    }
+
+    private void onBeacon(UUID incarnation, ResourcePressure pressure) {
+        peerPressure = pressure;
+        if (!hasBeacon) {
+            hasBeacon = true;
+            lastCloseReason = "";
+            LOG.info("Connected to replica {}, incarnation {}", peerId, incarnation);
+            raft.onPeerConnected(peerId, incarnation);
+        }
+    }
+
+    private void sendBeacon() {
+        frame.clear();
+        frame.writeByte(BEACON_FRAME).writeUuid(raft.getIncarnation()).writeEnum(ownPressure.get());
+        sendFrame();
+    }
+
+    private void sendFrame() {
+        if (connection != null && isAuthenticated && connection.getUnsentBytes() < MAX_UNSENT_BYTES) {
+            connection.send(frame.getArray(), 0, frame.getLength());
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PendingAmendment;
+import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.PositionRow;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Responder;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.server.history.HistoryService;
+import io.ruthven.state.StateMachine;
+import io.ruthven.state.catalog.ReferenceCatalog;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Answers queries. The sequencer only fixes the log position; shards and workers produce the bytes. */
+final class QueryService {
+    private static final int MAX_INLINE_ROWS = 256;
+
+    private final Applier applier;
+    private final ReadBarriers barriers;
+    private final Executor workers;
+    private final HistoryService history;
+
+    QueryService(Applier applier, ReadBarriers barriers, Executor workers, HistoryService history) {
+        this.applier = applier;
+        this.barriers = barriers;
+        this.workers = workers;
+        this.history = history;
+    }
+
+    /** {@code sessionLoop} encodes position rows, which saves the short reads a hand-off to a worker. */
+    void answerRead(Request.Read read, Executor sessionLoop, Responder responder) {
+        barriers.runAfter(
+                read.barrier(),
+                ErrorCode.UNAVAILABLE,
+                () -> answerQuery(read.query(), sessionLoop, responder),
+                responder::respond);
+    }
+
+    private void answerQuery(Query query, Executor sessionLoop, Responder responder) {
+        Watermark watermark = applier.getWatermark();
+        Consumer<byte[]> onAnswer = answer -> responder.respond(new Response.Answer(watermark, true, answer));
+        if (query instanceof Query.Positions positions) {
+            readPositions(positions, sessionLoop, onAnswer);
+        } else if (query instanceof Query.Table table) {
+            Consumer<ByteWriter> encoder = captureTable(table);
+            workers.execute(() -> {
+                ByteWriter writer = new ByteWriter();
+                encoder.accept(writer);
+                onAnswer.accept(writer.toByteArray());
+            });
+        } else {
+            var unused = history.answer(query, applier.getState(), applier.getHistory())
+                    .whenComplete((answer, failure) -> {
+                        if (failure == null) {
+                            onAnswer.accept(answer);
+                        } else {
+                            responder.respond(
+                                    RequestFailedException.fromCause(failure).toFailure());
+                        }
+                    });
+        }
+    }
+
+    private void readPositions(Query.Positions query, Executor sessionLoop, Consumer<byte[]> onAnswer) {
+        StateMachine state = applier.getState();
+        ReferenceCatalog reference = state.getReferenceData();
+        int lastInstrumentId = query.instrumentId() == 0 ? Integer.MAX_VALUE : query.instrumentId();
+        state.getPositions().readRows(query.accountId(), query.instrumentId(), lastInstrumentId, rows -> {
+            Executor encoder = rows.getRowCount() <= MAX_INLINE_ROWS ? sessionLoop : workers;
+            encoder.execute(() -> onAnswer.accept(encodeRows(rows, reference)));
+        });
+    }
+
+    private static byte[] encodeRows(RowBatch rows, ReferenceCatalog reference) {
+        ByteWriter writer = new ByteWriter();
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            Instrument instrument = Objects.requireNonNull(reference.findInstrument(rows.getInstrumentId(row)));
+            PositionRow.encode(
+                    writer,
+                    instrument.id(),
+                    rows.getQuantity(row),
+                    instrument.quantityScale(),
+                    rows.getCashHigh(row),
+                    rows.getCashLow(row),
+                    instrument.getCashScale());
+        }
+        return writer.toByteArray();
+    }
+
+    /** Returns an encoder of an immutable view of {@code table}. */
+    private Consumer<ByteWriter> captureTable(Query.Table table) {
+        StateMachine state = applier.getState();
+        return switch (table) {
+            case CUTS -> createListEncoder(state.getCuts().getRetainedCuts(), CutInfo::encode);
+            case PENDING_AMENDMENTS -> createListEncoder(state.getPendingAmendments(), PendingAmendment::encode);
+            case INSTRUMENTS -> createListEncoder(state.getReferenceData().getInstruments(), Instrument::encode);
+            case ACCOUNTS -> createListEncoder(state.getReferenceData().getAccounts(), Account::encode);
+            case SUMMARY -> state.getSummary()::encode;
+        };
+    }
+
+    private static <T> Consumer<ByteWriter> createListEncoder(
+            Collection<T> elements, BiConsumer<T, ByteWriter> encoder) {
+        return writer -> writer.writeList(elements, encoder);
+    }
+}

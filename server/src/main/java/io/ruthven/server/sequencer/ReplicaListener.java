@@ -1,0 +1,24 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.consensus.CheckpointMetadata;
+import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.RaftStatus;
+import io.ruthven.protocol.command.Status;
+
+/** Observes a replica, for metrics and for the simulator's invariants. Called on the sequencer, so it must be quick. */
+public interface ReplicaListener {
+    ReplicaListener NONE = new ReplicaListener() {};
+
+    /** {@code position} is that of the last command in or before {@code entry}. */
+    default void onEntryApplied(LogEntry entry, long position) {}
+
+    default void onCheckpointLoaded(CheckpointMetadata checkpoint) {}
+
+    default void onStatusChanged(RaftStatus status, String description) {}
+
+    /** Reports one result for a client of this leader. */
+    default void onResult(Status status) {}
+
+    /** {@code latencyNs} runs from the arrival at this leader until the last result is decided. */
+    default void onSubmissionAnswered(int commandCount, long latencyNs) {}
+}

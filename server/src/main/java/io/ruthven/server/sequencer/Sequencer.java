@@ -1,0 +1,302 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.client.transport.Dialer;
+import io.ruthven.consensus.RaftHost;
+import io.ruthven.consensus.RaftNode;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.protocol.command.ChecksumReport.Subject;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Responder;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.Response.LeaderNotice;
+import io.ruthven.runtime.Clock;
+import io.ruthven.runtime.Connection;
+import io.ruthven.runtime.ConnectionHandler;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
+import io.ruthven.server.cut.CutService;
+import io.ruthven.server.history.HistoryService;
+import io.ruthven.server.settings.ReplicaSettings;
+import io.ruthven.server.store.LoadedState;
+import io.ruthven.server.store.StateStore;
+import io.ruthven.server.store.StoreHost;
+import io.ruthven.state.StateListener;
+import io.ruthven.state.StateSnapshot;
+import io.ruthven.state.cut.CutSource;
+import io.ruthven.storage.log.SegmentedLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects Raft, the state machine and their storage, and drives them from one event loop. */
+public final class Sequencer {
+    private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
+
+    /** What a sequencer is built from. */
+    public record Environment(
+            int replicaId,
+            List<Integer> voterIds,
+            ReplicaSettings settings,
+            Platform platform,
+            EventLoop loop,
+            Dialer dialer,
+            SegmentedLog log,
+            Function<StoreHost, StateStore> storeFactory,
+            ReplicaListener listener) {}
+
+    private record Subscriber(Outbox outbox, Consumer<LeaderNotice> onNotice) {}
+
+    private final Environment environment;
+    private final Clock clock;
+    private final RaftNode raft;
+    private final StateStore store;
+    private final Peers peers;
+    private final Proposals proposals;
+    private final Applier applier;
+    private final ReadBarriers barriers;
+    private final Admission admission;
+    private final LeaderDuties duties;
+    private final ChecksumAudit audit;
+    private final CutService cuts;
+    private final QueryService queries;
+    private final ControlService control;
+    private final List<Subscriber> subscribers = new ArrayList<>();
+    private LeaderNotice notice = new LeaderNotice(0, 0, false);
+    private volatile @Nullable UUID clusterId;
+    private volatile boolean isMemoryLow;
+
+    public Sequencer(Environment environment) {
+        this.environment = environment;
+        Platform platform = environment.platform;
+        ReplicaSettings settings = environment.settings;
+        Callbacks callbacks = new Callbacks();
+        clock = platform.getClock();
+        raft = new RaftNode(
+                environment.replicaId,
+                environment.voterIds,
+                settings.raft(),
+                environment.log,
+                callbacks,
+                platform.getRandom());
+        clusterId = raft.getClusterId();
+        store = environment.storeFactory.apply(callbacks);
+        peers = new Peers(environment, raft, this::measurePressure);
+        proposals = new Proposals(
+                raft, clock, environment.listener, settings.sequencer().pipelineIntervalNs());
+        applier = new Applier(raft, proposals, environment.listener);
+        barriers = new ReadBarriers(raft, applier, clock);
+        admission = new Admission(raft, applier, barriers, proposals, this::checkResources);
+        duties = new LeaderDuties(raft, environment.log, applier, settings.sequencer(), platform.getRandom());
+        audit = new ChecksumAudit(raft, applier, environment.loop);
+        cuts = new CutService(
+                environment.replicaId,
+                settings.cuts(),
+                clock,
+                environment.loop,
+                platform.startWorkerPool("render", settings.cuts().renderParallelism()),
+                new CutLookup(raft, applier, barriers, store, audit));
+        queries =
+                new QueryService(applier, barriers, platform.startWorkerPool("query", 2), new HistoryService(platform));
+        control = new ControlService(raft, applier, duties, store);
+    }
+
+    /**
+     * Registers a session loop, before {@link #start}. Returns an executor through which the sequencer reaches that loop
+     * in batches. {@code onNotice} runs on the loop.
+     */
+    public Executor addSessionLoop(EventLoop sessionLoop, Consumer<LeaderNotice> onNotice) {
+        Outbox outbox = new Outbox(sessionLoop);
+        subscribers.add(new Subscriber(outbox, onNotice));
+        return outbox;
+    }
+
+    public void start() {
+        environment.loop.execute(() -> {
+            environment.loop.addAgent(this::poll);
+            peers.start();
+            tickPeriodically();
+        });
+    }
+
+    public EventLoop getLoop() {
+        return environment.loop;
+    }
+
+    public CutService getCutService() {
+        return cuts;
+    }
+
+    public StateStore getStore() {
+        return store;
+    }
+
+    /** Returns null while the disk belongs to no cluster. Thread-safe. */
+    public @Nullable UUID getClusterId() {
+        return clusterId;
+    }
+
+    /** Thread-safe. */
+    public void setMemoryLow(boolean isLow) {
+        isMemoryLow = isLow;
+    }
+
+    public ConnectionHandler acceptPeer(int peerId, Connection connection) {
+        return peers.getLink(peerId).acceptConnection(connection);
+    }
+
+    public void addSubmission(Submission submission) {
+        admission.addSubmission(submission);
+    }
+
+    public void answerRead(Request.Read read, Executor sessionLoop, Responder responder) {
+        queries.answerRead(read, sessionLoop, responder);
+    }
+
+    /** Answers a request for the status, or an operator's request to Raft. */
+    public void answerControlRequest(Request request, Responder responder) {
+        responder.respond(control.answerRequest(request));
+    }
+
+    private boolean poll() {
+        long nowNs = clock.getMonotonicNs();
+        boolean madeProgress = applier.applyCommittedEntries();
+        publishLeaderChange();
+        madeProgress |= admission.admitRuns();
+        if (raft.canPropose()) {
+            proposals.proposeIfDue(nowNs);
+        }
+        proposals.completeDecided(applier.getWatermark());
+        long commitIndex = raft.getCommitIndex();
+        raft.tick(nowNs);
+        // The next entry leaves before anything else happens, because its round trip is the critical path.
+        peers.flush();
+        for (int index = 0; index < subscribers.size(); index++) {
+            subscribers.get(index).outbox.flush();
+        }
+        barriers.releaseAppliedReads();
+        return madeProgress || raft.getCommitIndex() > commitIndex || hasLeaderChanged();
+    }
+
+    /** Also ensures that an idle loop polls often enough for Raft's timeouts. */
+    private void tickPeriodically() {
+        barriers.handleTimeouts(clock.getMonotonicNs());
+        duties.proposeIfDue();
+        environment.loop.schedule(environment.settings.raft().getTickIntervalNs(), this::tickPeriodically);
+    }
+
+    private boolean hasLeaderChanged() {
+        return notice.term() != raft.getTerm()
+                || notice.leaderId() != Math.max(0, raft.getLeaderId())
+                || notice.isServing() != raft.isServing();
+    }
+
+    private void publishLeaderChange() {
+        if (!hasLeaderChanged()) {
+            return;
+        }
+        LeaderNotice current = new LeaderNotice(raft.getTerm(), Math.max(0, raft.getLeaderId()), raft.isServing());
+        subscribers.forEach(subscriber -> subscriber.outbox.execute(() -> subscriber.onNotice.accept(current)));
+        proposals.failAll(new Failure(ErrorCode.NOT_LEADER, "this replica no longer leads term " + notice.term()));
+        notice = current;
+    }
+
+    private ResourcePressure measurePressure() {
+        if (store.getFreeBytes() < environment.settings.sequencer().diskReserveBytes()) {
+            return ResourcePressure.DISK;
+        }
+        return isMemoryLow ? ResourcePressure.MEMORY : ResourcePressure.NONE;
+    }
+
+    /** Administration, end of day included, is never refused: it is how an operator frees resources. */
+    private @Nullable Failure checkResources(CommandRun run) {
+        if (run.hasCut() && cuts.isSaturated()) {
+            return new Failure(
+                    ErrorCode.OVERLOADED,
+                    environment.settings.cuts().maxCutsInProgress() + " cuts are in progress, which is the limit");
+        }
+        return run.hasTrade() ? peers.findResourceRefusal() : null;
+    }
+
+    private void reportCheckpoint(long position, String checksum) {
+        audit.reportChecksum(new ChecksumReport(Subject.CHECKPOINT, position, environment.replicaId, 0, checksum));
+    }
+
+    /** Routes the events of Raft, the store and the state machine to each other. */
+    private final class Callbacks implements RaftHost, StoreHost, StateListener {
+        @Override
+        public void send(int peerId, byte[] frame, int offset, int length) {
+            peers.getLink(peerId).sendRaftFrame(frame, offset, length);
+        }
+
+        @Override
+        public void loadCheckpoint(long minIndex) {
+            applier.discardState();
+            store.load(minIndex, this::onStateLoaded);
+        }
+
+        private void onStateLoaded(LoadedState state) {
+            state.stateMachine().setListener(this);
+            applier.installState(state);
+            duties.recordCheckpoint();
+            if (!state.checksum().isEmpty()) {
+                reportCheckpoint(state.stateMachine().getPosition(), state.checksum());
+            }
+        }
+
+        @Override
+        public void onStatusChanged(String description) {
+            LOG.info("{}", description);
+            clusterId = raft.getClusterId();
+            environment.listener.onStatusChanged(raft.getStatus(), description);
+        }
+
+        @Override
+        public void markDamaged(Runnable onDurable) {
+            raft.markDamaged(onDurable);
+        }
+
+        @Override
+        public void markRepaired() {
+            raft.markRepaired();
+        }
+
+        @Override
+        public boolean isLeader() {
+            return raft.isLeader();
+        }
+
+        @Override
+        public void requestCheckpoint() {
+            raft.forwardProposal(EntryPayload.encodeInternal(new Checkpoint()));
+        }
+
+        @Override
+        public void onCut(CutSource cut) {
+            cuts.onCut(cut);
+        }
+
+        @Override
+        public void onCheckpoint(StateSnapshot snapshot) {
+            long position = snapshot.getPosition();
+            duties.recordCheckpoint();
+            store.writeCheckpoint(
+                    snapshot, raft.getCheckpointMetadata(), checksum -> reportCheckpoint(position, checksum));
+        }
+
+        @Override
+        public void onChecksumConfirmed(ChecksumReport report) {
+            audit.onChecksumConfirmed();
+            if (report.subject() == Subject.CUT) {
+                cuts.onChecksumConfirmed(report.position(), report.checksum());
+            }
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.ruthven.server.session;
+
+import io.ruthven.protocol.command.CommandType.Category;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.server.security.Role;
+
+/** What each role may request. Whatever is not listed is reserved for administrators. */
+public final class AccessRules {
+    private AccessRules() {}
+
+    /** A submission is always allowed; {@link #allowsCategory} then decides for each of its commands. */
+    public static boolean allowsRequest(Role role, Request request) {
+        if (role == Role.ADMINISTRATOR || request instanceof Request.Submit || request instanceof Request.GetStatus) {
+            return true;
+        }
+        if (request instanceof Request.Read read) {
+            return role == Role.READER || (role == Role.GATEWAY && isGatewayQuery(read.query()));
+        }
+        if (request instanceof Request.GetCutPart || request instanceof Request.GetCutManifest) {
+            return role == Role.READER;
+        }
+        return role == Role.REPLICA && (request instanceof Request.ListFiles || request instanceof Request.FetchFile);
+    }
+
+    public static boolean allowsCategory(Role role, Category category) {
+        return switch (category) {
+            case TRADE -> role == Role.GATEWAY || role == Role.ADMINISTRATOR;
+            case CUT -> role == Role.READER || role == Role.ADMINISTRATOR;
+            case ADMINISTRATION -> role == Role.ADMINISTRATOR;
+            case INTERNAL -> false;
+        };
+    }
+
+    private static boolean isGatewayQuery(Query query) {
+        return query instanceof Query.Positions || query == Query.Table.INSTRUMENTS || query == Query.Table.ACCOUNTS;
+    }
+}

@@ -1,0 +1,168 @@
+package io.ruthven.server.session;
+
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.CommandValidator;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Frame;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Responder;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Response.Answer;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.runtime.Connection;
+import io.ruthven.runtime.ConnectionHandler;
+import io.ruthven.server.security.Principal;
+import io.ruthven.server.sequencer.Sequencer;
+import io.ruthven.server.sequencer.Submission;
+import io.ruthven.server.sequencer.SubmissionQueue;
+import java.util.Arrays;
+
+/**
+ * One client connection. It stops reading while its unanswered requests and unsent responses exceed a window, so a
+ * client that sends too fast or reads too slowly is held back by TCP and affects no other client.
+ */
+final class Session implements ConnectionHandler {
+    private static final int WINDOW_BYTES = 1 << 20;
+    private static final int MAX_UNSENT_BYTES = 4 << 20;
+    private static final int MAX_REQUEST_BYTES = Request.Submit.MAX_COMMAND_BYTES + 1024;
+    private static final int FRAGMENT_BYTES = 1 << 20;
+
+    /** What a request counts against the window, beyond its own length. */
+    private static final int SMALL_REQUEST_COST = 256;
+
+    private static final int ACCOUNT_READ_COST = 4 << 10;
+    private static final int LARGE_REQUEST_COST = 32 << 10;
+
+    private final SessionLoop owner;
+    private final Sequencer sequencer;
+    private final Connection connection;
+    private final Principal principal;
+    private final CommandValidator validator;
+    private final SubmissionQueue submissions;
+    private int outstandingCost;
+    private boolean isReading = true;
+
+    Session(SessionLoop owner, Connection connection, Principal principal) {
+        this.owner = owner;
+        this.sequencer = owner.sequencer;
+        this.connection = connection;
+        this.principal = principal;
+        validator = new CommandValidator(
+                category -> AccessRules.allowsCategory(principal.role(), category), principal::maySubmitFor);
+        submissions = new SubmissionQueue(principal.name());
+        connection.setFrameLimit(MAX_REQUEST_BYTES);
+    }
+
+    @Override
+    public void onFrame(byte[] buffer, int offset, int length) {
+        long requestId = Frame.NOTICE_ID;
+        try {
+            Frame frame = Frame.decode(buffer, offset, length);
+            requestId = frame.requestId();
+            if (!(frame.message() instanceof Request request)) {
+                throw new MalformedDataException("expected a request, found a response");
+            }
+            handleRequest(requestId, request, length + estimateCost(request));
+            updateReadInterest();
+        } catch (MalformedDataException e) {
+            // Later frames could overtake this one, so the connection cannot continue.
+            sendResponse(requestId, new Failure(ErrorCode.MALFORMED_REQUEST, "malformed frame: " + e.getMessage()));
+            connection.close();
+            owner.removeConnection(connection);
+        }
+    }
+
+    @Override
+    public void onDrained() {
+        updateReadInterest();
+    }
+
+    @Override
+    public void onClosed(String reason) {
+        owner.removeConnection(connection);
+    }
+
+    private void handleRequest(long requestId, Request request, int cost) {
+        outstandingCost += cost;
+        if (request instanceof Request.Submit submit) {
+            Submission submission = new Submission(
+                    submit,
+                    submissions,
+                    validator,
+                    owner.clock.getMonotonicNs(),
+                    response -> owner.fromSequencer.execute(() -> completeRequest(requestId, cost, response)));
+            owner.toSequencer.execute(() -> sequencer.addSubmission(submission));
+        } else if (AccessRules.allowsRequest(principal.role(), request)) {
+            routeRequest(
+                    request,
+                    (response, onCopied) -> owner.loop.execute(() -> {
+                        completeRequest(requestId, cost, response);
+                        onCopied.run();
+                    }));
+        } else {
+            completeRequest(
+                    requestId,
+                    cost,
+                    new Failure(
+                            ErrorCode.FORBIDDEN,
+                            "principal " + principal.name() + " has role " + principal.role()
+                                    + ", which does not allow this request"));
+        }
+    }
+
+    private void routeRequest(Request request, Responder responder) {
+        if (request instanceof Request.Read read) {
+            owner.toSequencer.execute(() -> sequencer.answerRead(read, owner.loop, responder));
+        } else if (request instanceof Request.GetCutPart part) {
+            sequencer.getCutService().getPart(part, responder);
+        } else if (request instanceof Request.GetCutManifest manifest) {
+            sequencer.getCutService().getManifest(manifest, responder);
+        } else if (request instanceof Request.ListFiles list) {
+            sequencer.getStore().listFiles(list, responder);
+        } else if (request instanceof Request.FetchFile fetch) {
+            sequencer.getStore().fetchFile(fetch, responder);
+        } else {
+            owner.toSequencer.execute(() -> sequencer.answerControlRequest(request, responder));
+        }
+    }
+
+    private static int estimateCost(Request request) {
+        if (request instanceof Request.Read read && read.query() instanceof Query.Positions positions) {
+            return positions.instrumentId() == 0 ? ACCOUNT_READ_COST : SMALL_REQUEST_COST;
+        }
+        return request instanceof Request.Submit ? SMALL_REQUEST_COST : LARGE_REQUEST_COST;
+    }
+
+    private void completeRequest(long requestId, int cost, Response response) {
+        outstandingCost -= cost;
+        if (response instanceof Answer answer && answer.fragment().length > FRAGMENT_BYTES) {
+            sendFragments(requestId, answer);
+        } else {
+            sendResponse(requestId, response);
+        }
+        updateReadInterest();
+    }
+
+    private void sendFragments(long requestId, Answer answer) {
+        byte[] bytes = answer.fragment();
+        for (int start = 0; start < bytes.length; start += FRAGMENT_BYTES) {
+            int end = Math.min(start + FRAGMENT_BYTES, bytes.length);
+            sendResponse(
+                    requestId,
+                    new Answer(answer.watermark(), end == bytes.length, Arrays.copyOfRange(bytes, start, end)));
+        }
+    }
+
+    private void sendResponse(long requestId, Response response) {
+        owner.sendFrame(connection, new Frame(requestId, response));
+    }
+
+    private void updateReadInterest() {
+        boolean shouldRead = outstandingCost < WINDOW_BYTES && connection.getUnsentBytes() < MAX_UNSENT_BYTES;
+        if (shouldRead != isReading) {
+            isReading = shouldRead;
+            connection.setReadEnabled(shouldRead);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.ruthven.server.session;
+
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.wire.Frame;
+import io.ruthven.protocol.wire.Response.LeaderNotice;
+import io.ruthven.runtime.Clock;
+import io.ruthven.runtime.Connection;
+import io.ruthven.runtime.ConnectionHandler;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.server.security.Principal;
+import io.ruthven.server.sequencer.Outbox;
+import io.ruthven.server.sequencer.Sequencer;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.Executor;
+
+/** An event loop with its client connections, and what they share. */
+public final class SessionLoop {
+    final EventLoop loop;
+    final Clock clock;
+    final Sequencer sequencer;
+    final Outbox toSequencer;
+    final Executor fromSequencer;
+
+    private final ByteWriter frameWriter = new ByteWriter();
+    private final Set<Connection> noticeReceivers = new LinkedHashSet<>();
+    private LeaderNotice notice = new LeaderNotice(0, 0, false);
+
+    public SessionLoop(EventLoop loop, Clock clock, Sequencer sequencer) {
+        this.loop = loop;
+        this.clock = clock;
+        this.sequencer = sequencer;
+        toSequencer = new Outbox(sequencer.getLoop());
+        fromSequencer = sequencer.addSessionLoop(loop, this::broadcastNotice);
+        loop.execute(() -> loop.addAgent(() -> {
+            toSequencer.flush();
+            return false;
+        }));
+    }
+
+    public EventLoop getEventLoop() {
+        return loop;
+    }
+
+    /** Starts to serve an authenticated connection of this loop. */
+    public ConnectionHandler openSession(Connection connection, Principal principal, boolean receivesNotices) {
+        if (receivesNotices) {
+            noticeReceivers.add(connection);
+            sendFrame(connection, new Frame(Frame.NOTICE_ID, notice));
+        }
+        return new Session(this, connection, principal);
+    }
+
+    void sendFrame(Connection connection, Frame frame) {
+        frame.encode(frameWriter);
+        connection.send(frameWriter.getArray(), 0, frameWriter.getLength());
+    }
+
+    void removeConnection(Connection connection) {
+        noticeReceivers.remove(connection);
+    }
+
+    private void broadcastNotice(LeaderNotice current) {
+        notice = current;
+        noticeReceivers.forEach(connection -> sendFrame(connection, new Frame(Frame.NOTICE_ID, current)));
+    }
+}

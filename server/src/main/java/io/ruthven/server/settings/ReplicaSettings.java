@@ -1,0 +1,100 @@
+package io.ruthven.server.settings;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.ruthven.consensus.RaftSettings;
+import io.ruthven.history.HistorySettings;
+import io.ruthven.server.cut.CutSettings;
+import io.ruthven.server.store.StoreSettings;
+import io.ruthven.state.position.PositionSettings;
+import io.ruthven.storage.log.LogSettings;
+import java.util.Map;
+
+/** Every setting of a replica. docs/configuration.md describes those that an operator can change. */
+public record ReplicaSettings(
+        RaftSettings raft,
+        SequencerSettings sequencer,
+        ThreadSettings threads,
+        LogSettings log,
+        StoreSettings store,
+        HistorySettings history,
+        PositionSettings positions,
+        CutSettings cuts,
+        int maxConnections) {
+
+    /** Below this many cores, a thread that polls takes its core from the thread that it waits for. */
+    private static final int MIN_CORES_TO_SPIN = 8;
+
+    /** Returns the defaults for {@code coreCount} cores, changed by the {@code server.*} entries of the configuration. */
+    public static ReplicaSettings parse(Map<String, String> entries, int coreCount) {
+        SettingValues values = new SettingValues(entries);
+        ReplicaSettings settings = new ReplicaSettings(
+                parseRaft(values),
+                new SequencerSettings(
+                        MICROSECONDS.toNanos(values.takeInt("pipeline_interval_us", 500, 0, 100_000)),
+                        values.takeInt("checkpoint_commands", 8_000_000, 100, 16_000_000),
+                        1L << 30,
+                        values.takeMebibytes("disk_reserve_mb", 1024, 0)),
+                parseThreads(values, coreCount),
+                LogSettings.DEFAULT,
+                parseStore(values),
+                HistorySettings.DEFAULT.withCacheBytes(values.takeMebibytes("history_cache_mb", 256, 16)),
+                PositionSettings.createDefault(
+                        values.takeInt("shards", clamp(coreCount / 4, 1, 4), 1, PositionSettings.MAX_SHARD_COUNT)),
+                CutSettings.createDefault(values.takeInt("render_threads", clamp(coreCount / 4, 1, 8), 1, 64)),
+                values.takeInt("max_connections", 4096, 1, 1_000_000));
+        values.refuseRemaining();
+        return settings;
+    }
+
+    /** Returns settings that allocate almost nothing and soon reach every limit, for tests and simulation. */
+    public static ReplicaSettings createSmall(RaftSettings raft, int shardCount, long checkpointCommandCount) {
+        return new ReplicaSettings(
+                raft,
+                new SequencerSettings(MICROSECONDS.toNanos(500), checkpointCommandCount, 4 << 20, 256 << 10),
+                new ThreadSettings(1, 1, 0, 0),
+                LogSettings.TINY,
+                StoreSettings.TINY,
+                HistorySettings.TINY,
+                PositionSettings.createSmall(shardCount),
+                CutSettings.createSmall(),
+                256);
+    }
+
+    private static RaftSettings parseRaft(SettingValues values) {
+        RaftSettings defaults = RaftSettings.DEFAULT;
+        long electionTimeoutNs = MILLISECONDS.toNanos(
+                values.takeInt("election_timeout_ms", (int) (defaults.electionTimeoutNs() / 1_000_000), 60, 60_000));
+        return new RaftSettings(
+                defaults.heartbeatIntervalNs(),
+                electionTimeoutNs,
+                Math.max(defaults.quorumTimeoutNs(), 2 * electionTimeoutNs),
+                Math.max(defaults.diskTimeoutNs(), 2 * electionTimeoutNs),
+                defaults.maxAppendBytes(),
+                defaults.maxInFlightBytes());
+    }
+
+    private static StoreSettings parseStore(SettingValues values) {
+        StoreSettings defaults = StoreSettings.DEFAULT;
+        int scrubSeconds = values.takeInt(
+                "scrub_interval_s", (int) NANOSECONDS.toSeconds(defaults.scrubIntervalNs()), 1, 1_000_000);
+        return defaults.withScrubIntervalNs(SECONDS.toNanos(scrubSeconds))
+                .withTransferPercent(values.takeInt("transfer_percent", defaults.transferPercent(), 1, 100));
+    }
+
+    private static ThreadSettings parseThreads(SettingValues values, int coreCount) {
+        boolean maySpin = coreCount >= MIN_CORES_TO_SPIN;
+        return new ThreadSettings(
+                values.takeInt("session_threads", clamp(coreCount / 4, 0, 2), 0, 64),
+                values.takeInt("bulk_threads", clamp(coreCount / 8, 1, 4), 1, 64),
+                MICROSECONDS.toNanos(values.takeInt("sequencer_spin_us", maySpin ? 300 : 0, 0, 1_000_000)),
+                MICROSECONDS.toNanos(values.takeInt("session_spin_us", 0, 0, 1_000_000)));
+    }
+
+    private static int clamp(int value, int min, int max) {
+        return Math.max(min, Math.min(value, max));
+    }
+}

@@ -1,0 +1,12 @@
+package io.ruthven.server.settings;
+
+/**
+ * When the leader proposes.
+ *
+ * @param pipelineIntervalNs the longest time that a command waits for an outstanding entry before it gets its own
+ * @param checkpointCommandCount the commands after which a checkpoint is due; it bounds the replay at a restart
+ * @param checkpointLogBytes the log size after which a checkpoint is due, since a small entry still takes a block
+ * @param diskReserveBytes the free disk space below which fills are refused
+ */
+public record SequencerSettings(
+        long pipelineIntervalNs, long checkpointCommandCount, long checkpointLogBytes, long diskReserveBytes) {}

@@ -1,0 +1,44 @@
+package io.ruthven.server.settings;
+
+import io.ruthven.client.config.ConfigException;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The {@code server.*} entries of a configuration, all of which are integers. */
+final class SettingValues {
+    private final SortedMap<String, String> remaining;
+    private final SortedSet<String> knownNames = new TreeSet<>();
+
+    SettingValues(Map<String, String> entries) {
+        remaining = new TreeMap<>(entries);
+    }
+
+    int takeInt(String name, int defaultValue, int min, int max) {
+        knownNames.add(name);
+        String text = remaining.remove(name);
+        if (text == null) {
+            return defaultValue;
+        }
+        int value = text.matches("\\d{1,9}") ? Integer.parseInt(text) : -1;
+        if (value < min || value > max) {
+            throw new ConfigException("setting server." + name + " has the invalid value '" + text
+                    + "': expected an integer from " + min + " to " + max);
+        }
+        return value;
+    }
+
+    /** Returns bytes. */
+    long takeMebibytes(String name, int defaultValue, int min) {
+        return (long) takeInt(name, defaultValue, min, 100_000_000) << 20;
+    }
+
+    void refuseRemaining() {
+        if (!remaining.isEmpty()) {
+            throw new ConfigException(
+                    "unknown setting server." + remaining.firstKey() + "; expected one of " + knownNames);
+        }
+    }
+}
