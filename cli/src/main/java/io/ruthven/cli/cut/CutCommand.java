@@ -21,7 +21,7 @@ import picocli.CommandLine.Command;
             DiffCommand.class
         })
 public final class CutCommand {
-    static JsonObject describeCut(Cut cut) {
+    public static JsonObject describeCut(Cut cut) {
         String marksVersion = cut.getHeader().marksVersion();
         return new JsonObject()
                 .put("position", cut.getPosition())

@@ -20,8 +20,13 @@ public record HistoryFilter(int accountId, int instrumentId, int firstEpochDay, 
         return new HistoryFilter(accountId, instrumentId, 0, Integer.MAX_VALUE, allCommands);
     }
 
-    public static HistoryFilter ofTradeDates(LocalDate first, LocalDate last) {
-        return new HistoryFilter(0, 0, Math.toIntExact(first.toEpochDay()), Math.toIntExact(last.toEpochDay()), false);
+    public static HistoryFilter ofDate(LocalDate tradeDate) {
+        int epochDay = Math.toIntExact(tradeDate.toEpochDay());
+        return new HistoryFilter(0, 0, epochDay, epochDay, false);
+    }
+
+    public static HistoryFilter ofDatesAfter(LocalDate tradeDate) {
+        return new HistoryFilter(0, 0, Math.toIntExact(tradeDate.toEpochDay() + 1), Integer.MAX_VALUE, false);
     }
 
     public boolean selectsAllRows() {

@@ -1,0 +1,32 @@
+package io.ruthven.cli.history;
+
+import java.util.Locale;
+
+/** The columns of a history export, in order. docs/end-of-day.md describes them. */
+enum HistoryColumn {
+    POSITION,
+    TIME,
+    ACTION,
+    TRADE_DATE,
+    SOURCE,
+    FILL_ID,
+    ACCOUNT_ID,
+    INSTRUMENT_ID,
+    QUANTITY,
+    PRICE,
+    QUANTITY_CHANGE,
+    CASH_CHANGE,
+    CONTINUATION,
+    ORIGINAL_TRADE_DATE,
+    ORIGINAL_FILL_ID,
+    EXECUTION_TIME,
+    REASON,
+    PRINCIPAL,
+    STATUS,
+    STATUS_REASON,
+    DETAIL;
+
+    String getLabel() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,132 @@
+package io.ruthven.cli.history;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import io.ruthven.cli.frame.Progress;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.history.HistoryClient;
+import io.ruthven.csv.CsvOutput;
+import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.history.HistoryFilter;
+import io.ruthven.protocol.history.RowChange;
+import io.ruthven.protocol.number.Decimals;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToIntFunction;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a range of the fill history as CSV, with one line per row change and one for an entry that changed none. */
+public enum HistoryCsv {
+    /** Prefixes an apostrophe to text that a spreadsheet would evaluate. */
+    SPREADSHEET,
+    VERBATIM,
+    /** Verbatim text in concatenated gzip members, which are compressed in parallel. */
+    GZIP;
+
+    private static final HistoryColumn[] COLUMNS = HistoryColumn.values();
+
+    private record Batch(ByteArrayOutputStream bytes, int lineCount) {}
+
+    /** Writes the header and the selected entries, and returns the number of data lines. */
+    public long exportRange(
+            RuthvenClient client,
+            long firstPosition,
+            long lastPosition,
+            HistoryFilter filter,
+            OutputStream output,
+            Progress progress) {
+        writeBatch(encodeBatch(HistoryCsv::writeHeader), output);
+        AtomicLong lineCount = new AtomicLong();
+        new HistoryClient(client, ForkJoinPool.commonPool())
+                .scanRange(
+                        firstPosition,
+                        lastPosition,
+                        filter,
+                        entries -> encodeBatch(csv -> writeEntries(csv, entries, filter)),
+                        batch -> {
+                            writeBatch(batch, output);
+                            progress.reportCount(lineCount.addAndGet(batch.lineCount()));
+                        });
+        return lineCount.get();
+    }
+
+    private static int writeHeader(CsvWriter csv) {
+        csv.writeRecord(Arrays.stream(COLUMNS).map(HistoryColumn::getLabel).toList());
+        return 0;
+    }
+
+    private static void writeBatch(Batch batch, OutputStream output) {
+        try {
+            batch.bytes().writeTo(output);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Batch encodeBatch(ToIntFunction<CsvWriter> lineWriter) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (CsvWriter csv = CsvOutput.openWriter(this == GZIP ? new FastGzipOutputStream(bytes) : bytes)) {
+            return new Batch(bytes, lineWriter.applyAsInt(csv));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private int writeEntries(CsvWriter csv, List<HistoryEntry> entries, HistoryFilter filter) {
+        int lineCount = 0;
+        for (HistoryEntry entry : entries) {
+            Map<HistoryColumn, Object> fields = EntryFields.describeEntry(entry);
+            boolean continuation = entry.continuation();
+            if (entry.changes().isEmpty()) {
+                writeLine(csv, fields, continuation);
+                lineCount++;
+            }
+            for (RowChange change : entry.changes()) {
+                if (filter.matchesChange(change)) {
+                    writeLine(csv, EntryFields.addChange(fields, change), continuation);
+                    continuation = true;
+                    lineCount++;
+                }
+            }
+        }
+        return lineCount;
+    }
+
+    private void writeLine(CsvWriter csv, Map<HistoryColumn, Object> fields, boolean continuation) {
+        fields.put(HistoryColumn.CONTINUATION, continuation);
+        if (continuation) {
+            fields.remove(HistoryColumn.QUANTITY);
+        }
+        String[] line = new String[COLUMNS.length];
+        for (int i = 0; i < line.length; i++) {
+            line[i] = formatField(fields.get(COLUMNS[i]));
+        }
+        csv.writeRecord(line);
+    }
+
+    private String formatField(@Nullable Object value) {
+        if (value instanceof BigDecimal decimal) {
+            return Decimals.formatDecimal(decimal);
+        }
+        if (this == SPREADSHEET && value instanceof String text) {
+            return CsvOutput.escapeFormula(text);
+        }
+        return value == null ? "" : value.toString();
+    }
+
+    private static final class FastGzipOutputStream extends GZIPOutputStream {
+        FastGzipOutputStream(OutputStream output) throws IOException {
+            super(output, 1 << 16);
+            def.setLevel(Deflater.BEST_SPEED);
+        }
+    }
+}
