@@ -5,6 +5,7 @@ final class LowestValues {
     private final double[] values;
     private final int[] indexes;
     private int count;
+    private double threshold = Double.POSITIVE_INFINITY;
 
     /** {@code capacity} must be positive. */
     LowestValues(int capacity) {
@@ -13,11 +14,10 @@ final class LowestValues {
     }
 
     void offerValue(double value, int index) {
-        if (count < values.length) {
-            count++;
-        } else if (value >= values[count - 1]) {
+        if (value >= threshold) {
             return;
         }
+        count = Math.min(count + 1, values.length);
         int rank = count - 1;
         for (; rank > 0 && value < values[rank - 1]; rank--) {
             values[rank] = values[rank - 1];
@@ -25,6 +25,14 @@ final class LowestValues {
         }
         values[rank] = value;
         indexes[rank] = index;
+        if (count == values.length) {
+            threshold = values[count - 1];
+        }
+    }
+
+    /** Returns the value at and above which an offer has no effect. */
+    double getThreshold() {
+        return threshold;
     }
 
     int getCount() {

@@ -1,6 +1,7 @@
 package io.ruthven.risk.report;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -10,6 +11,10 @@ final class ParallelLoop {
     private static final int CLAIMS_PER_WORKER = 64;
 
     private ParallelLoop() {}
+
+    static void forEachIndex(int count, IntConsumer body) {
+        forEachIndex(count, () -> body, IntConsumer::accept);
+    }
 
     /** Calls {@code body} for each index below {@code count}, with scratch memory that no other thread uses. */
     static <S> void forEachIndex(int count, Supplier<S> scratchFactory, ObjIntConsumer<S> body) {

@@ -5,6 +5,7 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowCodec;
+import io.ruthven.risk.reference.IdIndex;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 

@@ -43,7 +43,7 @@ public final class RiskCalculator {
     /** Throws {@link io.ruthven.risk.scenario.MissingDataException} rather than leave a position out. */
     public static RiskReport computeReport(Cut cut, MarketData marketData, RiskSettings settings) {
         RiskCalculator calculator = new RiskCalculator(cut, marketData, settings);
-        ParallelLoop.forEachIndex(calculator.accounts.length, () -> calculator, RiskCalculator::computeAccount);
+        ParallelLoop.forEachIndex(calculator.accounts.length, calculator::computeAccount);
         return new RiskReport(
                 cut.getHeader(),
                 cut.getChecksum(),
@@ -60,6 +60,7 @@ public final class RiskCalculator {
 
     private void computeAccount(int account) {
         double[] profits = matrix.computeAccountProfits(account);
+
         LossTail tail = new LossTail(profits, varSize, shortfallSize);
         LowestValues instruments = new LowestValues(1);
         for (int row = portfolio.firstRows[account]; row < portfolio.firstRows[account + 1]; row++) {
@@ -139,7 +140,7 @@ public final class RiskCalculator {
     }
 
     private void offerInstrument(LowestValues instruments, int instrument, double quantity, LossTail tail) {
-        if (quantity != 0) {
+        if (-matrix.boundContribution(instrument, quantity) < instruments.getThreshold()) {
             instruments.offerValue(-matrix.computeContribution(instrument, quantity, tail), instrument);
         }
     }

@@ -14,11 +14,14 @@ import java.util.stream.Collectors;
 
 /** The profit of each instrument in each scenario, per unit of unscaled quantity, in the report's currency. */
 final class ScenarioMatrix {
+
     private final Portfolio portfolio;
     private final int scenarioCount;
     private final double[] factors;
     /** One array per instrument, because C2 vectorizes a loop over several arrays only if all use the same index. */
     private final double[][] changes;
+
+    private final double[] largestMagnitudes;
 
     private final Map<Instrument, InstrumentScenarios> overrides = new LinkedHashMap<>();
 
@@ -28,6 +31,7 @@ final class ScenarioMatrix {
         scenarioCount = marketData.getScenarioDates().size();
         factors = new double[portfolio.instruments.size()];
         changes = new double[factors.length][];
+        largestMagnitudes = new double[factors.length];
         Arrays.fill(changes, new double[scenarioCount]);
         Set<String> symbols =
                 portfolio.instruments.stream().map(Instrument::symbol).collect(Collectors.toSet());
@@ -42,7 +46,9 @@ final class ScenarioMatrix {
                         marketData.getScenarios(instrument, valuation.getMark(instrument), symbols);
                 factors[index] = scenarios.factor()
                         * valuation.getQuantityUnit(instrument).doubleValue();
-                changes[index] = scenarios.changes();
+                changes[index] = scenarios.changes().values();
+                largestMagnitudes[index] =
+                        Math.abs(factors[index]) * scenarios.changes().largestMagnitude();
                 if (!scenarios.isDefault()) {
                     overrides.put(instrument, scenarios);
                 }
@@ -75,6 +81,11 @@ final class ScenarioMatrix {
     /** Returns the share of the expected shortfall of {@code tail} that is due to {@code quantity} of one instrument. */
     double computeContribution(int instrument, double quantity, LossTail tail) {
         return quantity * factors[instrument] * tail.computeShortfall(changes[instrument]);
+    }
+
+    /** Returns an upper bound of {@link #computeContribution} that reads no scenario. */
+    double boundContribution(int instrument, double quantity) {
+        return Math.abs(quantity) * largestMagnitudes[instrument];
     }
 
     static void addScaled(double[] sums, double weight, double[] values) {

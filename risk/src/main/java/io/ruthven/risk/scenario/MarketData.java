@@ -4,6 +4,7 @@ import io.ruthven.csv.CsvException;
 import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.risk.scenario.InstrumentScenarios.Method;
+import io.ruthven.risk.scenario.InstrumentScenarios.Series;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
@@ -33,7 +34,7 @@ public final class MarketData {
     private final Map<String, InstrumentModel> models;
     private final Map<String, String> modelSymbolsIgnoringCase = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<String, String> checksums = new LinkedHashMap<>();
-    private final Map<SeriesKey, double[]> changesCache = new ConcurrentHashMap<>();
+    private final Map<SeriesKey, Series> changesCache = new ConcurrentHashMap<>();
 
     public MarketData(MarketDataFiles files) throws IOException {
         prices = new DateTable(files.prices(), files.options(), date -> true, files.window() + 1);
@@ -74,9 +75,9 @@ public final class MarketData {
         OptionalInt profitsColumn =
                 profits == null ? OptionalInt.empty() : profits.findColumn(instrument.symbol(), allSymbols);
         if (profits != null && profitsColumn.isPresent()) {
-            double[] changes = changesCache.computeIfAbsent(
+            Series changes = changesCache.computeIfAbsent(
                     new SeriesKey(Method.SUPPLIED, profitsColumn.getAsInt()),
-                    key -> profits.getValues(key.columnIndex(), getScenarioDates()));
+                    key -> new Series(profits.getValues(key.columnIndex(), getScenarioDates())));
             return new InstrumentScenarios(Method.SUPPLIED, "", 1, changes);
         }
         InstrumentModel model = findModel(instrument.symbol(), allSymbols);
@@ -91,7 +92,7 @@ public final class MarketData {
         BigDecimal factor = model.absolute()
                 ? instrument.multiplier()
                 : instrument.multiplier().multiply(mark);
-        double[] changes = changesCache.computeIfAbsent(new SeriesKey(method, columnIndex), this::computePriceChanges);
+        Series changes = changesCache.computeIfAbsent(new SeriesKey(method, columnIndex), this::computePriceChanges);
         return new InstrumentScenarios(method, model.proxy(), factor.doubleValue(), changes);
     }
 
@@ -101,7 +102,7 @@ public final class MarketData {
         return models.getOrDefault(usesOwnSpelling ? symbol : spelling, InstrumentModel.DEFAULT);
     }
 
-    private double[] computePriceChanges(SeriesKey key) {
+    private Series computePriceChanges(SeriesKey key) {
         double[] history = prices.getValues(key.columnIndex(), priceDates);
         double[] changes = new double[history.length - 1];
         for (int i = 0; i < changes.length; i++) {
@@ -114,7 +115,7 @@ public final class MarketData {
                         + " is not positive and needs price_change absolute in --model");
             }
         }
-        return changes;
+        return new Series(changes);
     }
 
     private static String computeChecksum(Path file) throws IOException {

@@ -1,16 +1,16 @@
-package io.ruthven.risk.report;
+package io.ruthven.risk.reference;
 
 import io.ruthven.protocol.MalformedDataException;
 
 /** An immutable open-addressing table from a positive ID to its array index. */
-final class IdIndex {
+public final class IdIndex {
     private static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final String kind;
     /** The ID in the upper half and the index in the lower; 0 is an empty slot. */
     private final long[] slots;
 
-    IdIndex(String kind, int[] ids) {
+    public IdIndex(String kind, int[] ids) {
         this.kind = kind;
         slots = new long[Integer.highestOneBit(ids.length + 1) * 4];
         for (int index = 0; index < ids.length; index++) {
@@ -18,7 +18,7 @@ final class IdIndex {
         }
     }
 
-    int getIndex(int id) {
+    public int getIndex(int id) {
         long entry = slots[findSlot(id)];
         if (entry == 0) {
             throw new MalformedDataException("the cut has a row of the undefined " + kind + " " + id);
