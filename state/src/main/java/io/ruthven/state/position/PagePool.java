@@ -99,10 +99,6 @@ final class PagePool {
         newestPinnedEpoch = pins.isEmpty() ? 0 : pins.get(pins.size() - 1).epoch;
     }
 
-    long getAllocatedBytes() {
-        return Arrays.stream(slabs).mapToLong(slab -> slab.length).sum() * Long.BYTES;
-    }
-
     private void addSlab() {
         int slabIndex = slabs.length;
         int pageCount =

@@ -109,13 +109,6 @@ public final class PositionStore {
         return Arrays.stream(shards).mapToLong(Shard::getRowCount).sum();
     }
 
-    /** Returns the bytes of all pages: live, pinned by snapshots, and free. Drains every shard. */
-    long measurePageBytes() {
-        return Arrays.stream(shards)
-                .mapToLong(shard -> shard.queryNow(table -> table.getPool().getAllocatedBytes()))
-                .sum();
-    }
-
     private Shard getShard(int accountId) {
         return shards[(int) (((long) IdHash.hash(accountId) * shards.length) >>> 31)];
     }

@@ -1,0 +1,228 @@
+package io.ruthven.state.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.cut.RowKey;
+import io.ruthven.protocol.number.Int128;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PositionStoreTest {
+    private record Row(long key, long quantity, long cashHigh, long cashLow) {}
+
+    private record OpenSnapshot(CompletableFuture<PositionSnapshot> snapshot, List<Row> expectedRows) {}
+
+    private final Random random = new Random(1);
+    private final NavigableMap<Long, Balance> model = new TreeMap<>();
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5})
+    void overlappingSnapshotsKeepTheirRowsInAnyReleaseOrder(int shardCount) {
+        Queue<Runnable> tasks = new ArrayDeque<>();
+        PositionStore store = new PositionStore(PositionSettings.createSmall(shardCount), tasks::add);
+        List<OpenSnapshot> open = new ArrayList<>();
+        for (int step = 0; step < 200; step++) {
+            open.add(new OpenSnapshot(store.takeSnapshot(), toRows(model)));
+            addRandomDeltas(store, random.nextInt(400));
+            if (open.size() > random.nextInt(8)) {
+                while (!tasks.isEmpty()) {
+                    tasks.remove().run();
+                }
+                verifyAndClose(open.remove(random.nextInt(open.size())));
+            }
+        }
+    }
+
+    @Test
+    void snapshotsAndReadsSeeTheirOwnPositionWhileWorkersApplyLaterDeltas() {
+        ExecutorService workers = Executors.newFixedThreadPool(3);
+        try {
+            PositionStore store = new PositionStore(new PositionSettings(3, 256, 32), workers);
+            List<CompletableFuture<?>> checks = new ArrayList<>();
+            for (int step = 0; step < 100; step++) {
+                addRandomDeltas(store, 1500);
+                OpenSnapshot open = new OpenSnapshot(store.takeSnapshot(), toRows(model));
+                checks.add(open.snapshot.thenRunAsync(() -> verifyAndClose(open), workers));
+
+                List<Row> expectedRows = toRows(model.subMap(RowKey.pack(1000, 0), RowKey.pack(1001, 0)));
+                CompletableFuture<RowBatch> read = new CompletableFuture<>();
+                store.readRows(1000, 1, Integer.MAX_VALUE, read::complete);
+                checks.add(read.thenAccept(rows -> assertThat(toRows(rows)).isEqualTo(expectedRows)));
+            }
+            checks.forEach(CompletableFuture::join);
+        } finally {
+            workers.shutdown();
+        }
+    }
+
+    @Test
+    void exactQueriesNeedNoWorker() {
+        PositionStore store = new PositionStore(PositionSettings.createSmall(3), task -> {});
+        addRandomDeltas(store, 250_000);
+        addDelta(store, Integer.MAX_VALUE, Integer.MAX_VALUE);
+
+        model.forEach(
+                (key, balance) -> assertThat(store.findBalance(RowKey.getAccountId(key), RowKey.getInstrumentId(key)))
+                        .isEqualTo(balance));
+        assertThat(store.findBalance(1, 1)).isNull();
+        for (int instrumentId : new int[] {1, 77, 1_000_000, Integer.MAX_VALUE}) {
+            assertThat(store.findAccounts(instrumentId))
+                    .isEqualTo(model.keySet().stream()
+                            .filter(key -> RowKey.getInstrumentId(key) == instrumentId)
+                            .mapToInt(RowKey::getAccountId)
+                            .toArray());
+        }
+    }
+
+    @Test
+    void oneAccountHoldsAMillionRowsInsertedInDescendingOrder() {
+        PositionStore store = new PositionStore(PositionSettings.createDefault(4), Runnable::run);
+        PositionSnapshot empty = store.takeSnapshot().join();
+        for (int instrumentId = 1_000_000; instrumentId > 0; instrumentId--) {
+            store.addDelta(7, instrumentId, 1, instrumentId, 0, 0);
+        }
+        RowBatch rows = new RowBatch();
+        store.takeSnapshot().join().copyRows(654_320, 2, rows);
+
+        assertThat(toRows(rows))
+                .containsExactly(
+                        new Row(RowKey.pack(7, 654_321), 654_321, 0, 0),
+                        new Row(RowKey.pack(7, 654_322), 654_322, 0, 0));
+        assertThat(store.findAccounts(3)).containsExactly(7);
+        assertThat(store.estimateRowCount()).isEqualTo(1_000_000);
+        assertThat(empty.getRowCount()).isZero();
+    }
+
+    @Test
+    void pagesAreRecycledWhileAnOlderSnapshotStaysOpen() {
+        PositionTable table = new PositionTable();
+        Runnable updateAllRows = () -> {
+            for (int instrumentId = 1; instrumentId <= 5000; instrumentId++) {
+                table.addDelta(RowKey.pack(1, instrumentId), 1, 1, 0, 0);
+            }
+        };
+        updateAllRows.run();
+        PositionSnapshot oldest = new PositionSnapshot(new ShardSnapshot[] {table.takeSnapshot()});
+        List<Integer> slabCounts = new ArrayList<>();
+        for (int step = 0; step < 100; step++) {
+            ShardSnapshot snapshot = table.takeSnapshot();
+            updateAllRows.run();
+            snapshot.pin().release();
+            table.getPool().reclaimPages();
+            slabCounts.add(table.getPool().getSlabs().length);
+        }
+
+        assertThat(slabCounts.subList(2, 100)).containsOnly(slabCounts.get(2));
+        assertThat(copyAllRows(oldest)).extracting(Row::quantity).containsOnly(1L);
+    }
+
+    @Test
+    void checkpointBytesAreIndependentOfTheShardCount() throws IOException {
+        PositionStore store = new PositionStore(PositionSettings.createSmall(4), Runnable::run);
+        addRandomDeltas(store, 60_000);
+        byte[] checkpoint = writeCheckpoint(store);
+
+        PositionStore restored = PositionStore.readFrom(
+                new ByteArrayInputStream(checkpoint), PositionSettings.createSmall(3), Runnable::run);
+
+        assertThat(writeCheckpoint(restored)).isEqualTo(checkpoint);
+        model.forEach((key, balance) -> assertThat(
+                        restored.findBalance(RowKey.getAccountId(key), RowKey.getInstrumentId(key)))
+                .isEqualTo(balance));
+        ByteArrayInputStream truncated = new ByteArrayInputStream(checkpoint, 0, checkpoint.length - 5);
+        assertThatThrownBy(() -> PositionStore.readFrom(truncated, PositionSettings.createSmall(1), Runnable::run))
+                .isInstanceOf(MalformedDataException.class);
+    }
+
+    @Test
+    void closedSnapshotRefusesReads() {
+        PositionStore store = new PositionStore(PositionSettings.createSmall(1), Runnable::run);
+        addDelta(store, 1, 1);
+        PositionSnapshot snapshot = store.takeSnapshot().join();
+        snapshot.close();
+
+        assertThatThrownBy(() -> snapshot.copyRows(0, 1, new RowBatch())).isInstanceOf(IllegalStateException.class);
+    }
+
+    /** A third of the deltas go to one row, and a third to the other rows of its account. */
+    private void addRandomDeltas(PositionStore store, int count) {
+        for (int index = 0; index < count; index++) {
+            switch (random.nextInt(3)) {
+                case 0 -> addDelta(store, 1000, 77);
+                case 1 -> addDelta(store, 1000, random.nextInt(1, 10_000));
+                default -> addDelta(store, 1000 * random.nextInt(1, 300), random.nextInt(1, 100));
+            }
+        }
+    }
+
+    private void addDelta(PositionStore store, int accountId, int instrumentId) {
+        Balance delta =
+                new Balance(random.nextInt(), random.nextInt(-1, 1), random.nextLong(), random.nextInt(20_000, 20_003));
+        store.addDelta(
+                accountId, instrumentId, delta.firstTradeDate(), delta.quantity(), delta.cashHigh(), delta.cashLow());
+        model.merge(RowKey.pack(accountId, instrumentId), delta, (left, right) -> {
+            Int128 cash =
+                    new Int128(left.cashHigh(), left.cashLow()).addExact(new Int128(right.cashHigh(), right.cashLow()));
+            return new Balance(
+                    left.quantity() + right.quantity(),
+                    cash.high(),
+                    cash.low(),
+                    Math.min(left.firstTradeDate(), right.firstTradeDate()));
+        });
+    }
+
+    private static void verifyAndClose(OpenSnapshot open) {
+        try (PositionSnapshot snapshot = open.snapshot.join()) {
+            assertThat(copyAllRows(snapshot)).isEqualTo(open.expectedRows);
+        }
+    }
+
+    private static List<Row> copyAllRows(PositionSnapshot snapshot) {
+        RowBatch rows = new RowBatch();
+        for (long firstRow = 0; firstRow < snapshot.getRowCount(); firstRow += 997) {
+            snapshot.copyRows(firstRow, (int) Math.min(997, snapshot.getRowCount() - firstRow), rows);
+        }
+        return toRows(rows);
+    }
+
+    private static byte[] writeCheckpoint(PositionStore store) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try (PositionSnapshot snapshot = store.takeSnapshot().join()) {
+            snapshot.writeTo(output);
+        }
+        return output.toByteArray();
+    }
+
+    private static List<Row> toRows(Map<Long, Balance> balances) {
+        List<Row> rows = new ArrayList<>();
+        balances.forEach(
+                (key, balance) -> rows.add(new Row(key, balance.quantity(), balance.cashHigh(), balance.cashLow())));
+        return rows;
+    }
+
+    private static List<Row> toRows(RowBatch batch) {
+        List<Row> rows = new ArrayList<>();
+        for (int row = 0; row < batch.getRowCount(); row++) {
+            rows.add(new Row(batch.getKey(row), batch.getQuantity(row), batch.getCashHigh(row), batch.getCashLow(row)));
+        }
+        return rows;
+    }
+}
