@@ -1,6 +1,5 @@
 package io.ruthven.fix;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.util.Calendar;
 import java.util.Collection;
@@ -13,8 +12,10 @@ import quickfix.MessageStore;
 /**
  * A message store whose inbound sequence number advances in memory and reaches the file only in {@link #commit}. After a
  * crash the session therefore asks the counterparty to resend every report that had no durable outcome.
+ *
+ * <p>Not {@code Closeable}, because QuickFIX/J would then close it before the final commit.
  */
-final class DeferredSequenceStore implements MessageStore, Closeable {
+final class DeferredSequenceStore implements MessageStore, AutoCloseable {
     /** Returns once every report delivered so far is acknowledged by the cluster or durably kept. */
     @FunctionalInterface
     interface Barrier {

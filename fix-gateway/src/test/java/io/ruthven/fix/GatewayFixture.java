@@ -1,0 +1,68 @@
+package io.ruthven.fix;
+
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Result;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import quickfix.MessageUtils;
+
+/** Settings, messages and a cluster whose results the test supplies. */
+final class GatewayFixture implements Cluster {
+    /** The fields of a purchase of 100 at 10.5, without ExecID and ExecType. */
+    static final String PURCHASE = "1=alpha|55=IBM|54=1|32=100|31=10.50|75=20260303|";
+
+    record Submission(Command command, CompletableFuture<Result> result) {}
+
+    private final BlockingQueue<Submission> submissions = new ArrayBlockingQueue<>(100);
+
+    static GatewaySettings loadSettings(Path directory, String... lines) throws IOException {
+        String text = """
+                [SESSION]
+                BeginString=FIX.4.4
+                SenderCompID=FIRM
+                TargetCompID=VENUE
+                ConnectionType=acceptor
+                SocketAcceptAddress=127.0.0.1
+                NonStopSession=Y
+                FileStorePath=store
+                RuthvenSource=7
+                """;
+        return GatewaySettings.load(
+                Files.writeString(directory.resolve("session.cfg"), text + String.join("\n", lines) + "\n"));
+    }
+
+    /** Adds the length and checksum to fields that are separated by vertical bars. */
+    static String frameMessage(String fields) {
+        String text = ("8=FIX.4.4|9=" + fields.length() + "|" + fields).replace('|', '\001');
+        return text + "10=%03d\001".formatted(MessageUtils.checksum(text));
+    }
+
+    Submission takeSubmission() throws InterruptedException {
+        return submissions.take();
+    }
+
+    @Override
+    public CompletableFuture<Result> submit(Command command) {
+        Submission submission = new Submission(command, new CompletableFuture<>());
+        submissions.add(submission);
+        return submission.result();
+    }
+
+    @Override
+    public List<Account> fetchAccounts() {
+        return List.of(new Account(1, "alpha", ""), new Account(2, "shared", ""), new Account(3, "shared", ""));
+    }
+
+    @Override
+    public List<Instrument> fetchInstruments() {
+        return List.of(new Instrument(10, "IBM", BigDecimal.ONE), new Instrument(11, "KO", BigDecimal.ONE));
+    }
+}

@@ -1,0 +1,119 @@
+package io.ruthven.fix;
+
+import static io.ruthven.fix.GatewayFixture.PURCHASE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ruthven.client.config.ConfigException;
+import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Group;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReportMapperTest {
+    private static final LocalDate DATE = LocalDate.of(2026, 3, 3);
+    private static final Execution EXECUTION = new Execution(1, 10, new BigDecimal(100), new BigDecimal("10.5"), 0);
+    private static final String LEGS = "555=2|600=IBM|624=1|687=100|637=10.5|600=KO|624=2|687=3|637=-1|";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void mapsFillsAndAmendmentsOfBothVersions() throws Exception {
+        for (String type : List.of("20=0|150=1|14=300|", "20=0|150=2|", "150=F|453=2|448=A|448=B|")) {
+            assertThat(mapReport("17=E1|" + type + PURCHASE)).isEqualTo(new Fill(createId("E1:1"), EXECUTION));
+        }
+        for (String type : List.of("20=1|150=2|", "150=H|")) {
+            assertThat(mapReport("17=E2|19=E1|54=1|75=20260303|" + type))
+                    .isEqualTo(new Cancel(createId("E2:1"), createId("E1:1")));
+        }
+        for (String type : List.of("20=2|150=1|", "150=G|")) {
+            assertThat(mapReport("17=E2|19=E1|" + type + PURCHASE))
+                    .isEqualTo(new Correction(createId("E2:1"), createId("E1:1"), EXECUTION));
+        }
+        for (String type : List.of("20=3|150=2|", "150=I|", "150=0|", "150=4|")) {
+            assertThat(mapReport("17=E1|" + type + PURCHASE)).isNull();
+        }
+    }
+
+    @Test
+    void sidesOfSelfTradeGetDistinctIdentities() throws Exception {
+        Fill sale = (Fill) mapReport("17=E1|150=F|" + PURCHASE.replace("54=1", "54=5"));
+
+        assertThat(sale.id()).isEqualTo(createId("E1:5"));
+        assertThat(sale.execution().quantity()).isEqualTo("-100");
+    }
+
+    @Test
+    void recipeZoneAndOriginalDateAreSettings() throws Exception {
+        Command cancel = mapReport(
+                "17=E2|19=E1|150=H|55=IBM|60=20260304-01:00:00.123|1125=20260302|",
+                "RuthvenFillIdTags=55,17",
+                "RuthvenTradeDateZone=America/New_York",
+                "RuthvenOriginalTradeDateTag=1125");
+
+        assertThat(cancel).isEqualTo(new Cancel(createId("IBM:E2"), new FillId(DATE.minusDays(1), 7, "IBM:E1")));
+    }
+
+    @Test
+    void booksExactlyOneFormOfASpread() throws Exception {
+        String leg = "17=L1|150=F|442=2|" + PURCHASE;
+        String summary = "17=S1|150=F|442=3|" + PURCHASE + LEGS;
+
+        assertThat(mapReport(leg, "RuthvenMultileg=legs")).isInstanceOf(Fill.class);
+        assertThat(mapReport(summary, "RuthvenMultileg=legs")).isNull();
+        assertThat(mapReport(leg, "RuthvenMultileg=summary")).isNull();
+        assertThat(mapReport(summary, "RuthvenMultileg=summary")).isInstanceOf(Fill.class);
+        assertThat(mapReport(leg, "RuthvenMultileg=group")).isNull();
+        assertThat(mapReport(summary, "RuthvenMultileg=group"))
+                .isEqualTo(Group.of(
+                        new Fill(createId("S1:1#1"), EXECUTION),
+                        Fill.of(createId("S1:1#2"), 1, 11, new BigDecimal(-3), new BigDecimal(-1))));
+        assertThatThrownBy(() -> mapReport(summary)).hasMessageContaining("RuthvenMultileg");
+        assertThatThrownBy(() -> mapReport(summary.replace("555=2", "555=3"), "RuthvenMultileg=group"))
+                .hasMessageContaining("tag 555 value \"3\"");
+    }
+
+    @Test
+    void errorsNameTagAndValue() {
+        String fill = "17=E1|150=F|" + PURCHASE;
+        assertThatThrownBy(() -> mapReport(fill.replace("alpha", "shared")))
+                .hasMessage("tag 1 value \"shared\" names more than one account");
+        assertThatThrownBy(() -> mapReport(fill.replace("54=1", "54=8"))).hasMessageContaining("tag 54 value \"8\"");
+        assertThatThrownBy(() -> mapReport(fill.replace("10.50", "10,5")))
+                .hasMessageContaining("tag 31 value \"10,5\"");
+        assertThatThrownBy(() -> mapReport(fill.replace("75=20260303|", ""))).hasMessage("tag 75 is missing");
+        assertThatThrownBy(() -> mapReport(fill.replace("E1", "E".repeat(64))))
+                .isInstanceOf(UnbookableReportException.class);
+    }
+
+    @Test
+    void settingsErrorsNameTheKey() {
+        for (String line : List.of("RuthvenSorce=1", "RuthvenSource=0", "RuthvenFillIdTags=37", "ResetOnLogon=Y")) {
+            assertThatThrownBy(() -> GatewayFixture.loadSettings(directory, line))
+                    .isInstanceOf(ConfigException.class)
+                    .hasMessageContaining(line.substring(0, line.indexOf('=')));
+        }
+    }
+
+    private Command mapReport(String body, String... settingLines) throws Exception {
+        GatewaySettings settings = GatewayFixture.loadSettings(directory, settingLines);
+        Cluster cluster = new GatewayFixture();
+        return new ReportMapper(
+                        settings, NameDirectory.load(settings, cluster.fetchAccounts(), cluster.fetchInstruments()))
+                .mapReport(Report.parse(GatewayFixture.frameMessage("35=8|" + body)));
+    }
+
+    private static FillId createId(String text) {
+        return new FillId(DATE, 7, text);
+    }
+}
