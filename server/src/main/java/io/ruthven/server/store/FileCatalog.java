@@ -18,6 +18,9 @@ import java.util.random.RandomGenerator;
 
 /** Knows which sealed files are needed and which are corrupt, and deletes the rest. Owned by the recovery thread. */
 final class FileCatalog {
+    /** Holds an empty file, named by the old checkpoint's position, while a newer checkpoint is downloaded. */
+    private static final String INSTALLATION = "installation";
+
     private static final List<String> SUBDIRECTORIES =
             List.of(SealedFileNames.CHECKPOINTS, SealedFileNames.HISTORY, SealedFileNames.INDEX);
 
@@ -47,6 +50,36 @@ final class FileCatalog {
     /** Returns whether the file exists and is not known to be corrupt. */
     boolean isUsable(String name) {
         return !corruptNames.contains(name) && directory.hasFile(name);
+    }
+
+    /** Returns the position of the newest usable checkpoint that is not part of an incomplete installation, or 0. */
+    long findNewestCheckpoint() {
+        long maxPosition = getMaxInstalledPosition();
+        return directory.listFiles(SealedFileNames.CHECKPOINTS).stream().filter(this::isUsable).mapToLong(SealedFileNames::parseNumber)
+                .filter(position -> position <= maxPosition).reduce(0, Math::max);
+    }
+
+    /**
+     * Hides the checkpoints that arrive from now on. They include the bases of old cuts, whose own dependencies may be
+     * gone, so that loading one would be mistaken for damage.
+     */
+    void beginInstallation() {
+        if (directory.listFiles(INSTALLATION).isEmpty()) {
+            String scratchName = DataDirectory.SCRATCH + "/" + INSTALLATION;
+            directory.createFile(scratchName).close();
+            directory.renameFile(scratchName, SealedFileNames.formatName(INSTALLATION, findNewestCheckpoint()));
+        }
+    }
+
+    void commitInstallation() {
+        directory.listFiles(INSTALLATION).forEach(directory::deleteFile);
+    }
+
+    /** Deletes the checkpoints of an incomplete installation, if any. Its history stays for the next attempt. */
+    void abortInstallation() {
+        long maxPosition = getMaxInstalledPosition();
+        directory.listFiles(SealedFileNames.CHECKPOINTS).stream().filter(name -> SealedFileNames.parseNumber(name) > maxPosition).forEach(this::deleteFile);
+        commitInstallation();
     }
 
     void markCorrupt(String name) {
@@ -94,6 +127,10 @@ final class FileCatalog {
         directory.listFiles(DataDirectory.SCRATCH).stream()
                 .filter(name -> name.startsWith(DataDirectory.SCRATCH + "/" + prefix))
                 .forEach(this::deleteFile);
+    }
+
+    private long getMaxInstalledPosition() {
+        return directory.listFiles(INSTALLATION).stream().mapToLong(SealedFileNames::parseNumber).filter(position -> position >= 0).min().orElse(Long.MAX_VALUE);
     }
 
     private void publishListing(CheckpointHeader checkpoint, Collection<String> names) {

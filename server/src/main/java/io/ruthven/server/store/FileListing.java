@@ -15,9 +15,7 @@ record FileListing(boolean isLeader, CheckpointHeader checkpoint, NavigableMap<S
         checkpoint.encode(writer);
         writer.writeList(
                 files.values(),
-                (file, output) -> output.writeString(file.name())
-                        .writeVarLong(file.size())
-                        .writeLong(file.checksum()));
+                SealedFileInfo::encode);
         return writer.toByteArray();
     }
 
@@ -25,7 +23,7 @@ record FileListing(boolean isLeader, CheckpointHeader checkpoint, NavigableMap<S
         ByteReader reader = new ByteReader(bytes);
         FileListing listing = new FileListing(reader.readBoolean(), CheckpointHeader.decode(reader), new TreeMap<>());
         for (SealedFileInfo file : reader.readList(
-                input -> new SealedFileInfo(input.readString(), input.readVarLong(), input.readLong()))) {
+                SealedFileInfo::decode)) {
             if (file.size() <= 0 || file.size() % DataFile.BLOCK_BYTES != 0) {
                 throw new MalformedDataException("file " + file.name() + " has the invalid size " + file.size());
             }

@@ -144,7 +144,7 @@ final class FileRecovery {
 
     private void completeLoad(LoadRequest request, CheckpointHeader header) {
         setStatusText("loading the state at position " + header.position());
-        LoadedState state = loader.loadState(header);
+        LoadedState state = loader.loadState(header); catalog.abortInstallation();
         catalog.retainCheckpoint(header);
         loadRequest = null;
         statusText = "";
@@ -155,11 +155,7 @@ final class FileRecovery {
     }
 
     private CheckpointHeader readNewestHeader() {
-        long position = environment.directory().listFiles(SealedFileNames.CHECKPOINTS).stream()
-                .filter(catalog::isUsable)
-                .mapToLong(SealedFileNames::parseNumber)
-                .max()
-                .orElse(0);
+        long position = catalog.findNewestCheckpoint();
         return position > 0 ? checkpointFiles.readHeader(position) : CheckpointHeader.EMPTY;
     }
 
@@ -174,7 +170,7 @@ final class FileRecovery {
         } else if (!corruptNames.isEmpty()) {
             repairOneFile(corruptNames, offers);
         } else {
-            downloadFiles(listUnusableFiles(newest.listAllFiles()), offers);
+            catalog.beginInstallation(); downloadFiles(listUnusableFiles(newest.listAllFiles()), offers, catalog::commitInstallation);
         }
     }
 
@@ -184,14 +180,14 @@ final class FileRecovery {
                         .anyMatch(offer -> offer.listing().files().containsKey(name)))
                 .findFirst()
                 .ifPresentOrElse(
-                        name -> downloadFiles(List.of(name), offers),
+                        name -> downloadFiles(List.of(name), offers, () -> catalog.markReplaced(name)),
                         () -> retryStep("waiting for a peer that has an intact copy of " + names));
     }
 
-    private void downloadFiles(List<String> names, List<Offer> offers) {
+    private void downloadFiles(List<String> names, List<Offer> offers, Runnable onSuccess) {
         transfer.downloadFiles(names, offers, succeeded -> {
             if (succeeded) {
-                names.forEach(catalog::markReplaced);
+                onSuccess.run();
                 finishStep();
             } else {
                 retryStep("retrying a download that no peer completed");

@@ -1,5 +1,6 @@
 package io.ruthven.storage.file;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -26,11 +27,11 @@ public final class DiskDirectory implements DataDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(DiskDirectory.class);
 
     private final Path root;
-    private final FileChannel lockChannel;
+    private final @Nullable FileChannel lockChannel;
     private final Set<OpenOption> openOptions;
     private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
 
-    private DiskDirectory(Path root, FileChannel lockChannel, Set<OpenOption> openOptions) {
+    private DiskDirectory(Path root, @Nullable FileChannel lockChannel, Set<OpenOption> openOptions) {
         this.root = root;
         this.lockChannel = lockChannel;
         this.openOptions = openOptions;
@@ -52,6 +53,11 @@ public final class DiskDirectory implements DataDirectory {
         } catch (IOException e) {
             throw describeFailure("open data directory", root, e);
         }
+    }
+
+    /** Opens a directory without a lock, for example a backup on read-only media. */
+    public static DiskDirectory openReadOnly(Path path) {
+        return new DiskDirectory(path.toAbsolutePath(), null, Set.of(READ));
     }
 
     @Override
@@ -137,7 +143,7 @@ public final class DiskDirectory implements DataDirectory {
     public void close() {
         openFiles.forEach(DiskFile::close);
         try {
-            lockChannel.close();
+            if (lockChannel != null) { lockChannel.close(); }
         } catch (IOException e) {
             throw describeFailure("unlock", root, e);
         }

@@ -78,6 +78,7 @@ public final class SealedFileWriter extends OutputStream {
     public void flush() {
         if (blockOffset > 0) {
             pacer.runStep(() -> file.write(blockCount * BLOCK_BYTES - blockOffset, buffer, 0, blockOffset));
+            System.arraycopy(buffer, blockOffset, buffer, 0, payloadLength);
             blockOffset = 0;
         }
         if (blockCount - syncedBlockCount >= SYNC_INTERVAL_BLOCKS) {

@@ -1,0 +1,139 @@
+package io.ruthven.cli.backup;
+
+import io.ruthven.cli.frame.BaseCommand;
+import io.ruthven.cli.frame.ClientOptions;
+import io.ruthven.cli.frame.CommandFailedException;
+import io.ruthven.cli.frame.ExitStatus;
+import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.local.LocalCluster;
+import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.server.store.Backup;
+import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.file.DiskDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ruthven restore}. */
+@Command(
+        name = "restore",
+        description = {
+            "Create the data directories of a new cluster from a backup, and print each source's last fill.",
+            "Pass --directory for a local cluster, or --config, --id and --data-directory on each machine."
+        })
+public final class RestoreCommand extends BaseCommand {
+    @Parameters(paramLabel = "BACKUP", description = "The output directory of 'ruthven backup'.")
+    private Path backupDirectory;
+
+    @Option(names = "--directory", paramLabel = "DIR", description = "Create a cluster for 'ruthven local start'.")
+    private @Nullable Path localDirectory;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "With --directory: 1, 3 or 5 replicas (default: 3).")
+    private int replicaCount = LocalClusterSettings.DEFAULT.replicaCount();
+
+    @Option(names = "--config", paramLabel = "FILE", description = "The cluster.properties file of the new cluster.")
+    private @Nullable Path configFile;
+
+    @Option(names = "--id", paramLabel = "K", description = "The replica to restore.")
+    private @Nullable Integer replicaId;
+
+    @Option(names = "--data-directory", paramLabel = "DIR", description = "Its empty data directory.")
+    private @Nullable Path dataDirectory;
+
+    @Option(
+            names = "--cluster-id",
+            paramLabel = "ID",
+            description = "On every machine but the first: the new cluster ID that the first printed.")
+    private @Nullable UUID givenClusterId;
+
+    /** The voters of the new cluster, and the data directories of those on this machine. */
+    private record Targets(List<Integer> voterIds, Map<Integer, Path> directories) {}
+
+    @Override
+    protected ExitStatus runCommand() throws IOException {
+        BackupManifest manifest = BackupManifest.readFrom(backupDirectory);
+        UUID clusterId = resolveClusterId(manifest);
+        Targets targets = resolveTargets();
+        for (Path directory : targets.directories.values()) {
+            requireEmpty(directory);
+        }
+        try (DataDirectory source = DiskDirectory.openReadOnly(backupDirectory)) {
+            Backup backup = new Backup(source, manifest.position(), this::printMessage);
+            if (!BackupManifest.computeChecksum(backup).equals(manifest.checksum())) {
+                throw new CommandFailedException("the files in " + backupDirectory + " do not match the checksum in "
+                        + BackupManifest.FILE_NAME);
+            }
+            backup.verifyContents();
+            targets.directories.forEach((id, directory) -> {
+                try (DataDirectory target = DiskDirectory.open(directory)) {
+                    backup.restoreReplica(target, id, targets.voterIds, clusterId);
+                }
+            });
+        }
+        if (localDirectory != null) {
+            LocalCluster.create(localDirectory, LocalClusterSettings.DEFAULT.withReplicaCount(replicaCount));
+        }
+        printResult(new JsonObject()
+                .put("cluster_id", clusterId)
+                .put("previous_cluster_id", manifest.clusterId())
+                .put("position", manifest.position())
+                .put("sources", manifest.describeSources()));
+        return ExitStatus.SUCCESS;
+    }
+
+    /** A new ID ends in the start of the backup's checksum, so that two backups cannot be mixed in one cluster. */
+    private UUID resolveClusterId(BackupManifest manifest) {
+        String suffix = String.format(Locale.ROOT, "%.8s", manifest.checksum());
+        if (givenClusterId == null) {
+            String random = UUID.randomUUID().toString();
+            return UUID.fromString(random.substring(0, random.length() - suffix.length()) + suffix);
+        }
+        if (!givenClusterId.toString().endsWith(suffix)) {
+            throw new UsageException("--cluster-id " + givenClusterId + " was not printed by a restore of this backup");
+        }
+        return givenClusterId;
+    }
+
+    private Targets resolveTargets() throws IOException {
+        if (localDirectory == null && configFile != null && replicaId != null && dataDirectory != null) {
+            ClusterConfig config = ClusterConfig.loadForReplica(configFile, replicaId);
+            return new Targets(
+                    config.getReplicaIds(),
+                    Map.of(ClientOptions.resolveReplicaId("--id", replicaId, config), dataDirectory));
+        }
+        if (localDirectory == null || configFile != null || replicaId != null || dataDirectory != null) {
+            throw new UsageException("pass either --directory, or --config, --id and --data-directory");
+        }
+        if (!List.of(1, 3, 5).contains(replicaCount)) {
+            throw new UsageException("--replicas must be 1, 3 or 5, not " + replicaCount);
+        }
+        requireEmpty(localDirectory);
+        Map<Integer, Path> directories = new TreeMap<>();
+        for (int id = 1; id <= replicaCount; id++) {
+            directories.put(id, localDirectory.resolve("replica-" + id));
+        }
+        return new Targets(List.copyOf(directories.keySet()), directories);
+    }
+
+    private static void requireEmpty(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            try (Stream<Path> entries = Files.list(directory)) {
+                if (entries.anyMatch(entry -> !entry.endsWith("lost+found"))) {
+                    throw new UsageException(directory + " is not empty; a restore never replaces data");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package io.ruthven.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.cli.local.LocalCluster;
+import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.cli.testing.ClusterFixture;
+import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.storage.sealed.SealedFileNames;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Backs up one cluster of real processes, with a replica down, and restores the backup in several ways. */
+class BackupRestoreTest {
+    private static final String HEADER = "trade_date,source,fill_id,account_id,instrument_id,quantity,price\n";
+    private static final String FILLS_BEFORE_CUT = "2026-03-02,1,a1,1,1,10,2.5\n2026-03-02,2,b1,1,1,20,3\n";
+    private static final String FILL_AFTER_CUT = "2026-03-02,1,a2,1,1,300,4\n";
+    private static final String FILL_AFTER_BACKUP = "2026-03-02,1,a3,1,1,4000,5\n";
+
+    @TempDir
+    static Path original;
+
+    private static Path backup;
+    private static long cutPosition;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void createBackup() throws IOException {
+        backup = original.resolve("backup");
+        try (ClusterFixture fixture = ClusterFixture.start(original)) {
+            fixture.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,ES,50\n")
+                    .assertExitStatus(0);
+            fixture.loadCsv("accounts", "account_id,name\n1,alpha\n").assertExitStatus(0);
+            fixture.loadCsv("fills", HEADER + FILLS_BEFORE_CUT).assertExitStatus(0);
+            fixture.runJson("backup", "--output-directory", original.resolve("earlier"));
+            cutPosition = fixture.runJson("cut", "create", "--output", original.resolve("original.cut"))
+                    .get("position")
+                    .asLong();
+            fixture.loadCsv("fills", HEADER + FILL_AFTER_CUT).assertExitStatus(0);
+            fixture.getCluster().getReplica(2).kill();
+            fixture.runJson("backup", "--output-directory", backup);
+            fixture.loadCsv("fills", HEADER + FILL_AFTER_BACKUP).assertExitStatus(0);
+            fixture.runCommand("backup", "--output-directory", backup).assertExitStatus(2);
+        }
+    }
+
+    @Test
+    void restoresLocalClusterWithNewIdAndOldCuts() throws IOException {
+        Path clusterDirectory = directory.resolve("cluster");
+        JsonNode result = runJson("restore", backup, "--directory", clusterDirectory, "--json");
+        assertThat(result.get("cluster_id")).isNotEqualTo(result.get("previous_cluster_id"));
+        assertThat(result.get("sources").findValuesAsString("last_fill_id")).containsExactly("a2", "b1");
+        try (LocalCluster cluster = LocalCluster.open(clusterDirectory)) {
+            assertRestored(cluster);
+        }
+    }
+
+    @Test
+    void restoresEachMachineSeparately() throws IOException {
+        try (LocalCluster cluster = LocalCluster.create(directory.resolve("cluster"), LocalClusterSettings.DEFAULT)) {
+            Path config = cluster.getConfigFile();
+            String clusterId = runJson(
+                            "restore",
+                            backup,
+                            "--config",
+                            config,
+                            "--id",
+                            1,
+                            "--data-directory",
+                            cluster.getReplica(1).getDataDirectory(),
+                            "--json")
+                    .get("cluster_id")
+                    .asString();
+            for (int id = 2; id <= 3; id++) {
+                runJson(
+                        "restore",
+                        backup,
+                        "--config",
+                        config,
+                        "--id",
+                        id,
+                        "--data-directory",
+                        cluster.getReplica(id).getDataDirectory(),
+                        "--cluster-id",
+                        clusterId,
+                        "--json");
+            }
+            assertRestored(cluster);
+        }
+    }
+
+    @Test
+    void refusesOldClusterIdAndNonEmptyDirectory() throws IOException {
+        UUID oldId = BackupManifest.readFrom(backup).clusterId();
+        assertThat(CommandResult.runCommand("restore", backup, "--directory", directory, "--cluster-id", oldId)
+                        .assertExitStatus(2)
+                        .err())
+                .contains("--cluster-id " + oldId);
+        assertThat(CommandResult.runCommand("restore", backup, "--directory", original.resolve("cluster"))
+                        .assertExitStatus(2)
+                        .err())
+                .contains("is not empty");
+    }
+
+    @Test
+    void refusesCorruptBackupAndWritesNothing() throws IOException {
+        Path earlier = original.resolve("earlier");
+        String name = SealedFileNames.formatName(
+                SealedFileNames.HISTORY, BackupManifest.readFrom(earlier).position());
+        byte[] bytes = Files.readAllBytes(earlier.resolve(name));
+        bytes[10] ^= 1;
+        Files.write(earlier.resolve(name), bytes);
+        assertThat(CommandResult.runCommand("restore", earlier, "--directory", directory)
+                        .assertExitStatus(1)
+                        .err())
+                .contains(name);
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    private void assertRestored(LocalCluster cluster) throws IOException {
+        cluster.start();
+        Path config = cluster.getConfigFile();
+        Path cut = directory.resolve("restored.cut");
+        runJson("cut", "get", cutPosition, "--output", cut, "--config", config, "--json");
+        assertThat(cut).hasSameBinaryContentAs(original.resolve("original.cut"));
+
+        Path fills = Files.writeString(
+                directory.resolve("fills.csv"), HEADER + FILLS_BEFORE_CUT + FILL_AFTER_CUT + FILL_AFTER_BACKUP);
+        JsonNode replay = runJson("load", "fills", fills, "--config", config, "--json");
+        assertThat(replay.get("duplicate").asInt()).isEqualTo(3);
+        assertThat(replay.get("applied").asInt()).isEqualTo(1);
+        assertThat(runJson("positions", "--account", 1, "--config", config, "--json")
+                        .at("/rows/0/quantity")
+                        .asString())
+                .isEqualTo("4330");
+    }
+
+    private static JsonNode runJson(Object... arguments) {
+        return CommandResult.runCommand(arguments).assertExitStatus(0).getJson();
+    }
+}
