@@ -102,6 +102,7 @@ public final class StateMachine {
     public void apply(byte[] buffer, int offset, int length, String principal, ResultSink results) {
         batch.beginRun(buffer, offset, length);
         for (int count = batch.parseNext(false); count > 0; count = batch.parseNext(false)) {
+            state.getLedger().prefetchFills(batch, count);
             for (int index = 0; index < count; index++) {
                 log.advancePosition();
                 if (state.getLedger().tryApplyFill(batch, index)) {

@@ -52,6 +52,11 @@ public final class Ledger {
         this.fastPath = new FillFastPath(context);
     }
 
+    /** Loads the memory that the batch's first {@code commandCount} commands will need. */
+    public void prefetchFills(CommandBatch batch, int commandCount) {
+        context.book().prefetchSlots(batch, commandCount);
+    }
+
     /** Applies the command at {@code index} if it is a fill that certainly succeeds. Allocates nothing. */
     public boolean tryApplyFill(CommandBatch batch, int index) {
         return batch.isFill(index)

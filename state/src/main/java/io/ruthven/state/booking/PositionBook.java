@@ -39,6 +39,9 @@ final class PositionBook {
     private final IntKeyTable accounts;
     private final IntKeyTable instruments;
 
+    /** Keeps the compiler from removing prefetching loads. */
+    private long prefetchSink;
+
     private record Total(BigInteger quantity, BigInteger cash) {
         Total(long quantity, Int128 cash) {
             this(BigInteger.valueOf(quantity), cash.toBigInteger());
@@ -79,6 +82,18 @@ final class PositionBook {
                 raiseBound(slot, CASH_BOUND, getMagnitude(rows.getCashHigh(row)));
             }
         });
+    }
+
+    /** Loads the table slots of the batch's fills in a loop without dependent branches, so that the misses overlap. */
+    void prefetchSlots(CommandBatch batch, int commandCount) {
+        long sum = prefetchSink;
+        for (int index = 0; index < commandCount; index++) {
+            if (batch.isFill(index)) {
+                FillView fill = batch.getFill(index);
+                sum += accounts.prefetchKey(fill.getAccountId()) + instruments.prefetchKey(fill.getInstrumentId());
+            }
+        }
+        prefetchSink = sum;
     }
 
     boolean hasAccount(int accountId) {

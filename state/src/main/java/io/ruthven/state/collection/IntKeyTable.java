@@ -43,6 +43,12 @@ public final class IntKeyTable {
         return page[index * stride] == 0 ? NO_SLOT : (pageIndex << SLOT_BITS) | index;
     }
 
+    /** Loads the first slot that a lookup of {@code key} probes. The caller must use the result to keep the load. */
+    public long prefetchKey(int key) {
+        int hash = hashKey(key);
+        return directory[getPageIndex(hash)][(hash & SLOT_MASK) * stride];
+    }
+
     /** Returns the slot of {@code key}, adding the key with zero fields if it is absent. */
     public int insertKey(int key) {
         int hash = hashKey(key);
