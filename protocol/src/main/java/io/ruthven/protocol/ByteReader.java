@@ -9,6 +9,8 @@ import java.util.function.Function;
 
 /** A reusable cursor over untrusted bytes. A read beyond the limit throws {@link MalformedDataException}. */
 public final class ByteReader {
+    private static final long CONTINUATION_BITS = 0x8080808080808080L;
+
     private byte[] array;
     private int offset;
     private int limit;
@@ -83,6 +85,24 @@ public final class ByteReader {
 
     /** Reads unsigned LEB128. Only the shortest encoding of a value is valid, so equal values have equal bytes. */
     public long readVarLong() {
+        if (offset > array.length - Long.BYTES) {
+            return readVarLongBytewise();
+        }
+        // Lengths vary unpredictably, so up to 8 bytes are decoded from one word without a branch on the length.
+        long word = Bytes.getLong(array, offset);
+        long stopBits = ~word & CONTINUATION_BITS;
+        int lastByteIndex = Long.numberOfTrailingZeros(stopBits) / Byte.SIZE;
+        long value = word & ~CONTINUATION_BITS & ((stopBits & -stopBits) - 1);
+        if (stopBits == 0 || (value | 1) >>> (lastByteIndex * Byte.SIZE) == 0) {
+            return readVarLongBytewise();
+        }
+        skip(lastByteIndex + 1);
+        value = (value & 0x007F007F007F007FL) | ((value & 0x7F007F007F007F00L) >>> 1);
+        value = (value & 0x00003FFF00003FFFL) | ((value & 0x3FFF00003FFF0000L) >>> 2);
+        return (value & 0x000000000FFFFFFFL) | ((value & 0x0FFFFFFF00000000L) >>> 4);
+    }
+
+    private long readVarLongBytewise() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             long next = array[skip(1)];
