@@ -1,0 +1,134 @@
+package io.ruthven.cli.risk;
+
+import static io.ruthven.cli.testing.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.cli.testing.ClusterFixture;
+import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.cli.testing.SharedData;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.cut.CutClient;
+import io.ruthven.csv.CsvOptions;
+import io.ruthven.risk.report.RiskSettings;
+import io.ruthven.risk.scenario.MarketDataFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class RiskCommandTest {
+    private static final String FILL_HEADER = "trade_date,source,fill_id,account_id,instrument_id,quantity,price\n";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void matchesTheReferenceFiguresToTheCent() throws IOException {
+        Path data = SharedData.getDirectory("sp500-prices");
+        Path cutFile = directory.resolve("book.cut");
+        try (ClusterFixture cluster =
+                ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1))) {
+            cluster.loadReferenceData(data);
+            cluster.runJson("load", "fills", data.resolve("fills.csv"));
+            cluster.runJson("cut", "create", "--output", cutFile);
+        }
+        List<String> lines = Files.readAllLines(data.resolve("expected-var.csv"));
+        assertThat(lines).hasSize(31).startsWith("scope,window,confidence,var,es");
+        for (String line : lines.subList(1, lines.size())) {
+            String[] expected = line.split(",", -1);
+            JsonNode report = runCommand(
+                            "risk",
+                            "var",
+                            "--json",
+                            "--cut=" + cutFile,
+                            "--prices=" + data.resolve("prices.csv"),
+                            "--window=" + expected[1],
+                            "--confidence=" + expected[2],
+                            "--es-confidence=" + expected[2])
+                    .assertExitStatus(0)
+                    .getJson();
+            JsonNode figures = expected[0].equals("firm")
+                    ? report.get("firm")
+                    : report.get("accounts").get(Integer.parseInt(expected[0]) - 1);
+            assertThat(figures.get("var").doubleValue())
+                    .as(line)
+                    .isCloseTo(Double.parseDouble(expected[3]), within(0.005));
+            assertThat(figures.get("es").doubleValue())
+                    .as(line)
+                    .isCloseTo(Double.parseDouble(expected[4]), within(0.005));
+            assertThat(report.at("/accounts/3/profit").stringValue()).isEqualTo("-2418");
+        }
+    }
+
+    @Test
+    void watchReportsChangesThroughFailoverAndRecordsFailures() throws IOException {
+        Path output = directory.resolve("reports");
+        try (ClusterFixture cluster = ClusterFixture.start(directory);
+                RuthvenClient client =
+                        RuthvenClient.connect(cluster.getCluster().getConfigFile());
+                CutClient cuts = new CutClient(client)) {
+            Path prices = cluster.writeCsv("prices", "date,ACME\n2024-01-29,8\n2024-01-30,4\n2024-01-31,5\n");
+            MarketDataFiles files = new MarketDataFiles(prices, null, null, 2, CsvOptions.DEFAULT);
+            RiskWatcher watcher = new RiskWatcher(cuts, files, RiskSettings.DEFAULT, output, Duration.ZERO);
+            bookFirstDay(cluster);
+            assertThat(watcher.runReport("").status()).isEqualTo(RiskRun.Status.LATE);
+
+            cluster.getCluster()
+                    .getReplica(cluster.getCluster().waitForLeader())
+                    .kill();
+            cluster.loadCsv("marks", "instrument_id,mark\n1,7\n", "--marks-version", "noon")
+                    .assertExitStatus(0);
+            watcher.runReport("");
+
+            JsonNode report = JsonMapper.shared().readTree(output.resolve("latest"));
+            assertThat(report.at("/firm/profit").stringValue()).isEqualTo("30");
+            assertThat(report.at("/desks/0/profit_since_eod").stringValue()).isEqualTo("20");
+            assertThat(report.at("/accounts/0/change/var").doubleValue()).isEqualTo(10);
+            assertThat(report.at("/sources/0/age_seconds").doubleValue()).isPositive();
+            JsonNode offline = runCommand(
+                            "risk",
+                            "var",
+                            "--json",
+                            "--window=2",
+                            "--prices=" + prices,
+                            "--cut=" + output.resolve("cut-" + report.get("position") + ".cut"),
+                            "--eod-cut=" + directory.resolve("eod/positions.cut"))
+                    .assertExitStatus(0)
+                    .getJson();
+            assertThat(offline.at("/firm/profit_since_eod").stringValue()).isEqualTo("20");
+
+            cluster.loadCsv("fills", FILL_HEADER + "2024-02-01,1,b,1,2,1,1\n").assertExitStatus(0);
+            CommandResult failed = cluster.runCommand(
+                    "risk",
+                    "watch",
+                    "--prices=" + prices,
+                    "--window=2",
+                    "--output-directory=" + output,
+                    "--interval=10ms",
+                    "--count=2");
+            assertThat(failed.assertExitStatus(1).out()).hasLineCount(2).contains("FAILED");
+            assertThat(JsonMapper.shared()
+                            .readTree(output.resolve("latest"))
+                            .get("error")
+                            .stringValue())
+                    .contains("lacks the mark", "UNMARKED");
+        }
+    }
+
+    private void bookFirstDay(ClusterFixture cluster) {
+        cluster.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,ACME,1\n2,UNMARKED,1\n")
+                .assertExitStatus(0);
+        cluster.loadCsv("accounts", "account_id,name,desk\n1,one,equities\n").assertExitStatus(0);
+        cluster.loadCsv("marks", "instrument_id,mark\n1,5\n", "--marks-version", "close")
+                .assertExitStatus(0);
+        cluster.loadCsv("fills", FILL_HEADER + "2024-01-31,1,a,1,1,10,4\n").assertExitStatus(0);
+        cluster.runJson("eod", "--trade-date", "2024-01-31", "--output-directory", directory.resolve("eod"));
+    }
+}
