@@ -1,5 +1,6 @@
 package io.ruthven.simulator.platform;
 
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -17,6 +18,7 @@ public final class Scheduler {
     private final SplittableRandom random;
     private long nowNs;
     private long eventCount;
+    private String currentHost = "";
 
     public Scheduler(long seed) {
         random = new SplittableRandom(seed);
@@ -30,8 +32,17 @@ public final class Scheduler {
         return nowNs;
     }
 
-    public long getEventCount() {
-        return eventCount;
+    /** Returns the machine whose code is running, or an empty string. */
+    public String getCurrentHost() {
+        return currentHost;
+    }
+
+    void setCurrentHost(String host) {
+        currentHost = host;
+    }
+
+    public <T> T drawElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
     }
 
     public void scheduleEvent(long delayNs, Runnable action) {
@@ -55,6 +66,7 @@ public final class Scheduler {
             Event event = events.remove();
             nowNs = event.timeNs();
             event.action().run();
+            currentHost = "";
         }
         return true;
     }

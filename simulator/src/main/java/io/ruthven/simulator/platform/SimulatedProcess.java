@@ -120,6 +120,12 @@ public final class SimulatedProcess implements Platform, Clock {
         }
     }
 
+    public void stallThreads(String namePrefix, long durationNs) {
+        threads.stream()
+                .filter(thread -> thread.getName().startsWith(namePrefix))
+                .forEach(thread -> thread.stallFor(durationNs));
+    }
+
     public List<SimulatedThread> getThreads() {
         return List.copyOf(threads);
     }

@@ -39,6 +39,7 @@ public abstract sealed class SimulatedThread permits SimulatedEventLoop, Simulat
         } else if (scheduler.getNowNs() < stalledUntilNs) {
             scheduleStep(stalledUntilNs - scheduler.getNowNs());
         } else {
+            scheduler.setCurrentHost(process.host);
             try {
                 runStep();
             } catch (RuntimeException failure) {

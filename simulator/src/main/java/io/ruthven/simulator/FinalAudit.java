@@ -1,0 +1,62 @@
+package io.ruthven.simulator;
+
+import io.ruthven.client.ClientSettings;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.simulator.cluster.SimulatedClient;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedReplica;
+import io.ruthven.simulator.workload.CommandGenerator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Once faults have ended, requires the answers that a client may be refused during them. */
+public final class FinalAudit {
+    private final SimulatedCluster cluster;
+    private final CommandGenerator generator;
+
+    public FinalAudit(SimulatedCluster cluster, CommandGenerator generator) {
+        this.cluster = cluster;
+        this.generator = generator;
+    }
+
+    /** Repeats every booking, takes a cut, and fetches every retained cut and a read from every replica. */
+    public void auditCluster() {
+        cluster.awaitHealthyReplicas();
+        List<Command> commands = new ArrayList<>(generator.getIssuedCommands());
+        commands.add(generator.createFill());
+        commands.add(new CreateCut("audit-" + cluster.getModel().getPosition(), ""));
+        requireDefiniteResults(commands);
+        cluster.getReplicas().forEach(this::auditReplica);
+    }
+
+    private void requireDefiniteResults(List<Command> commands) {
+        SimulatedClient client = cluster.startClient(ClientSettings.DEFAULT);
+        for (CompletableFuture<Result> call :
+                commands.stream().map(client::submitCommand).toList()) {
+            Result result = cluster.awaitResult(call);
+            if (result.status() == Status.UNKNOWN && result.reason() != Reason.DATE_CLOSED) {
+                throw new AssertionError("no progress: a command ended as " + result + " without a fault");
+            }
+        }
+        client.getProcess().close();
+    }
+
+    private void auditReplica(SimulatedReplica replica) {
+        SimulatedClient client = cluster.startClient(ClientSettings.DEFAULT.withReplica(replica.getId()));
+        if (cluster.awaitResult(client.readPositions(1, 0, 0)).isEmpty()) {
+            throw new AssertionError("no progress: a read failed at " + replica);
+        }
+        for (long position : cluster.getModel().getCutPositions()) {
+            if (cluster.awaitResult(client.fetchCut(position)).isEmpty()
+                    && !cluster.getModel().mayBeExpired(position)) {
+                throw new AssertionError("no progress: retained cut " + position + " is unavailable at " + replica);
+            }
+        }
+        client.getProcess().close();
+    }
+}

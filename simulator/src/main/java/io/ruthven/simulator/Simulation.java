@@ -1,0 +1,57 @@
+package io.ruthven.simulator;
+
+import io.ruthven.consensus.RaftSettings;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedReplica;
+import io.ruthven.simulator.fault.FaultInjector;
+import io.ruthven.simulator.platform.Scheduler;
+import io.ruthven.simulator.trace.Trace;
+import io.ruthven.simulator.workload.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** One seed: a cluster with random settings runs a random workload under random faults, and is then audited. */
+public final class Simulation {
+    private static final Duration FAULT_PHASE = Duration.ofSeconds(3);
+    private static final List<Integer> VOTER_COUNTS = List.of(1, 3, 3, 3, 3, 3, 3, 3, 3, 5, 5, 5);
+
+    private final SimulatedCluster cluster;
+
+    public Simulation(long seed) {
+        Scheduler scheduler = new Scheduler(seed);
+        SplittableRandom random = scheduler.getRandom();
+        cluster = new SimulatedCluster(
+                scheduler, scheduler.drawElement(VOTER_COUNTS), drawRaftSettings(random), 40 << random.nextInt(4));
+    }
+
+    /** Throws {@link AssertionError} at the first violation. */
+    public Trace run() {
+        cluster.bootstrap();
+        Workload workload = new Workload(cluster);
+        FaultInjector faults = new FaultInjector(cluster, workload);
+        workload.start(Duration.ofMillis(cluster.getRandom().nextInt(5, 20)));
+        faults.start();
+        cluster.runFor(FAULT_PHASE);
+        faults.stop();
+        workload.stop();
+        if (cluster.getRandom().nextBoolean()) {
+            // The audit then sees only what is durable.
+            cluster.getReplicas().forEach(SimulatedReplica::losePower);
+        }
+        new FinalAudit(cluster, workload.getGenerator()).auditCluster();
+        return cluster.getTrace();
+    }
+
+    /** Shortens the longer timeouts and lowers the byte limits, so that a short run with few fills reaches them. */
+    private static RaftSettings drawRaftSettings(SplittableRandom random) {
+        RaftSettings defaults = RaftSettings.DEFAULT;
+        return new RaftSettings(
+                defaults.heartbeatIntervalNs(),
+                defaults.electionTimeoutNs() >> random.nextInt(2),
+                defaults.quorumTimeoutNs() >> random.nextInt(3),
+                defaults.diskTimeoutNs() >> random.nextInt(5),
+                1 << random.nextInt(16),
+                256 << random.nextInt(12));
+    }
+}

@@ -1,0 +1,167 @@
+package io.ruthven.simulator.cluster;
+
+import io.ruthven.client.Versioned;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.RowCursor;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.PositionRow;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.simulator.model.ReferenceModel;
+import io.ruthven.simulator.model.Row;
+import io.ruthven.simulator.trace.Counter;
+import io.ruthven.simulator.trace.Trace;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/** Checks what clients receive against the model. */
+final class AnswerChecker {
+    private final ReferenceModel model;
+    private final Trace trace;
+    private final Set<Long> appliedPositions = new HashSet<>();
+    private final Map<Long, byte[]> cutFiles = new HashMap<>();
+    private long acknowledgedPosition;
+
+    AnswerChecker(ReferenceModel model, Trace trace) {
+        this.model = model;
+        this.trace = trace;
+    }
+
+    /** Returns the highest position in any client's results. */
+    long getAcknowledgedPosition() {
+        return acknowledgedPosition;
+    }
+
+    void checkResult(Command command, Result result) {
+        if (!model.isValidResult(command, result)) {
+            throw new AssertionError(
+                    "wrong result: " + result + " for " + command + ", " + model.describeResults(command));
+        }
+        if (result.status() == Status.APPLIED && !appliedPositions.add(result.position())) {
+            throw new AssertionError("two submissions received " + result + " for " + command);
+        }
+        acknowledgedPosition = Math.max(acknowledgedPosition, result.position());
+        trace.countEvent(classifyResult(result));
+    }
+
+    void checkRead(int accountId, int instrumentId, long minPosition, Versioned<List<PositionRow>> answer) {
+        if (answer.position() < minPosition || answer.position() > model.getPosition()) {
+            throw new AssertionError("a read shows position " + answer.position() + "; expected " + minPosition + " to "
+                    + model.getPosition());
+        }
+        List<Row> expected = model.getRowsAt(answer.position()).stream()
+                .filter(row ->
+                        row.accountId() == accountId && (instrumentId == 0 || row.instrumentId() == instrumentId))
+                .toList();
+        List<Row> actual = answer.value().stream()
+                .map(row -> new Row(row.accountId(), row.instrumentId(), row.quantity(), row.cash()))
+                .toList();
+        checkRows("read at position " + answer.position(), expected, actual);
+        trace.countEvent(Counter.READ_VERIFIED);
+    }
+
+    void checkCut(long position, Cut cut) {
+        if (cut.getPosition() != position
+                || !model.findMarksVersion(position)
+                        .equals(Optional.of(cut.getHeader().marksVersion()))) {
+            throw new AssertionError("wrong cut header: " + cut.getHeader() + " for position " + position
+                    + " with marks " + model.findMarksVersion(position));
+        }
+        byte[] file = encodeCut(cut);
+        byte[] firstFile = cutFiles.putIfAbsent(position, file);
+        if (firstFile == null) {
+            checkRows("cut " + position, model.getRowsAt(position), decodeRows(cut));
+        } else if (!Arrays.equals(firstFile, file)) {
+            throw new AssertionError(
+                    "two downloads of cut " + position + " differ at byte " + Arrays.mismatch(firstFile, file));
+        }
+        trace.countEvent(firstFile == null ? Counter.CUT_VERIFIED : Counter.CUT_FETCHED_AGAIN);
+    }
+
+    void checkCutFailure(long position, Throwable failure) {
+        ErrorCode code = RequestFailedException.fromCause(failure).getCode();
+        if ((code == ErrorCode.CUT_EXPIRED && !model.mayBeExpired(position))
+                || (code == ErrorCode.CUT_NOT_FOUND
+                        && model.findMarksVersion(position).isPresent())) {
+            throw new AssertionError("retained cut " + position + " is reported as " + code, failure);
+        }
+        if (code == ErrorCode.CUT_EXPIRED) {
+            trace.countEvent(Counter.CUT_EXPIRED);
+        } else {
+            checkFailure(failure);
+        }
+    }
+
+    /** A request may fail, but not because acknowledged history is missing or because of a programming error. */
+    void checkFailure(Throwable failure) {
+        RequestFailedException cause = RequestFailedException.fromCause(failure);
+        if (cause.getCode() == ErrorCode.HISTORY_CONFLICT
+                || String.valueOf(cause.getMessage()).matches("(?s).*java\\.(lang|util)\\..*")) {
+            throw new AssertionError("a request failed with " + cause, failure);
+        }
+        trace.countEvent(Counter.REQUEST_FAILED_VISIBLY);
+    }
+
+    private static Counter classifyResult(Result result) {
+        return switch (result.status()) {
+            case APPLIED -> result.reason() == Reason.PENDING ? Counter.RESULT_PENDING : Counter.RESULT_APPLIED;
+            case DUPLICATE -> Counter.RESULT_DUPLICATE;
+            case CONFLICT -> Counter.RESULT_CONFLICT;
+            case REJECTED -> Counter.RESULT_REJECTED;
+            case UNKNOWN ->
+                switch (result.reason()) {
+                    case DATE_CLOSED -> Counter.RESULT_DATE_CLOSED;
+                    case DISK_FULL -> Counter.RESULT_DISK_FULL;
+                    default -> Counter.RESULT_UNKNOWN;
+                };
+        };
+    }
+
+    private static void checkRows(String subject, List<Row> expected, List<Row> actual) {
+        if (!expected.equals(actual)) {
+            throw new AssertionError("wrong rows or row order in " + subject + ": expected "
+                    + expected.stream().filter(row -> !actual.contains(row)).toList() + ", found "
+                    + actual.stream().filter(row -> !expected.contains(row)).toList());
+        }
+    }
+
+    private static List<Row> decodeRows(Cut cut) {
+        Map<Integer, Instrument> instruments = new HashMap<>();
+        cut.decodeInstruments().forEach(instrument -> instruments.put(instrument.id(), instrument));
+        List<Row> rows = new ArrayList<>();
+        for (RowCursor cursor = cut.openCursor(); cursor.advance(); ) {
+            Instrument instrument = Objects.requireNonNull(instruments.get(cursor.getInstrumentId()));
+            rows.add(new Row(
+                    cursor.getAccountId(),
+                    instrument.id(),
+                    BigDecimal.valueOf(cursor.getQuantity(), instrument.quantityScale()),
+                    new BigDecimal(cursor.getCash().toBigInteger(), instrument.getCashScale())));
+        }
+        return rows;
+    }
+
+    private static byte[] encodeCut(Cut cut) {
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        try {
+            cut.writeTo(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return file.toByteArray();
+    }
+}

@@ -1,0 +1,92 @@
+package io.ruthven.simulator.cluster;
+
+import io.ruthven.consensus.CheckpointMetadata;
+import io.ruthven.consensus.EntryType;
+import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.RaftRole;
+import io.ruthven.consensus.RaftStatus;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.server.sequencer.EntryPayload;
+import io.ruthven.simulator.model.ReferenceModel;
+import io.ruthven.simulator.trace.Counter;
+import io.ruthven.simulator.trace.Trace;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** Checks Raft's invariants across all incarnations of all replicas, and feeds the committed log to the model. */
+final class LogChecker {
+    /** {@code maxCommitTerm} is the term of the replica that first applied the entry. */
+    private record Commit(LogEntry entry, long maxCommitTerm, long position) {}
+
+    private final ReferenceModel model;
+    private final Trace trace;
+    private final List<Commit> commits = new ArrayList<>();
+    private final Map<Long, UUID> leadersByTerm = new HashMap<>();
+
+    LogChecker(ReferenceModel model, Trace trace) {
+        this.model = model;
+        this.trace = trace;
+    }
+
+    void checkStatus(RaftStatus status) {
+        if (status.role() != RaftRole.LEADER) {
+            return;
+        }
+        UUID previousLeader = leadersByTerm.put(status.term(), status.incarnation());
+        if (previousLeader == null) {
+            trace.countEvent(Counter.LEADER_ELECTED);
+            // The new leader's last entry is its own first one.
+            if (status.lastIndex() <= commits.size()
+                    && getCommit(status.lastIndex()).maxCommitTerm() < status.term()) {
+                throw new AssertionError(
+                        "leader completeness: " + status + " lacks committed index " + status.lastIndex());
+            }
+        } else if (!previousLeader.equals(status.incarnation())) {
+            throw new AssertionError("election safety: term " + status.term() + " has a second leader, " + status);
+        }
+    }
+
+    void checkAppliedEntry(RaftStatus replica, LogEntry entry, long position) {
+        if (entry.index() == commits.size() + 1L) {
+            if (entry.type() == EntryType.COMMAND) {
+                EntryPayload.readSections(
+                        entry.payload(),
+                        (buffer, offset, length, principal) -> applyCommands(new ByteReader(buffer, offset, length)));
+            }
+            commits.add(new Commit(entry, replica.term(), model.getPosition()));
+        }
+        Commit expected = getCommit(entry.index());
+        if (expected.entry().term() != entry.term()
+                || !Arrays.equals(expected.entry().payload(), entry.payload())
+                || expected.position() != position) {
+            throw new AssertionError("state machine safety: at index " + entry.index() + ", replica " + replica.nodeId()
+                    + " applied term " + entry.term() + " up to position " + position + "; expected term "
+                    + expected.entry().term() + ", the same payload and position " + expected.position());
+        }
+    }
+
+    void checkCheckpoint(CheckpointMetadata checkpoint) {
+        if (checkpoint.index() > commits.size()
+                || getCommit(checkpoint.index()).entry().term() != checkpoint.term()) {
+            throw new AssertionError("state machine safety: " + checkpoint + " does not end with a committed entry");
+        }
+    }
+
+    private void applyCommands(ByteReader commands) {
+        while (commands.hasRemaining()) {
+            Command command = Command.decode(commands);
+            model.applyCommand(command);
+            trace.countEvent(Counter.COMMAND_COMMITTED);
+            trace.printEvent(() -> "position " + model.getPosition() + ": " + command);
+        }
+    }
+
+    private Commit getCommit(long index) {
+        return commits.get((int) index - 1);
+    }
+}

@@ -1,0 +1,125 @@
+package io.ruthven.simulator.cluster;
+
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.Versioned;
+import io.ruthven.client.cut.CutClient;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.wire.PositionRow;
+import io.ruthven.simulator.platform.SimulatedProcess;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A production client on a machine of its own. Each answer is checked against the promises before its future completes,
+ * so a caller that needs no result may drop the future. A request that failed visibly yields an empty result.
+ */
+public final class SimulatedClient {
+    private final SimulatedCluster cluster;
+    private final AnswerChecker checker;
+    private final String host;
+    private final SimulatedProcess process;
+    private final RuthvenClient client;
+
+    private @Nullable CutClient cutClient;
+    private long minReadPosition;
+    private long lastReadPosition;
+    private int pendingCallCount;
+
+    SimulatedClient(SimulatedCluster cluster, AnswerChecker checker, String host, ClientSettings settings) {
+        this.cluster = cluster;
+        this.checker = checker;
+        this.host = host;
+        process = new SimulatedProcess(cluster.getNetwork(), host, failure -> {
+            throw new AssertionError("a client crashed: " + failure, failure);
+        });
+        client = new RuthvenClient(
+                process,
+                process.startEventLoop("client", 0),
+                cluster.createConfig(SimulatedCluster.CLIENT_PRINCIPAL),
+                settings);
+        minReadPosition = checker.getAcknowledgedPosition();
+    }
+
+    public String getHost() {
+        return host;
+    }
+
+    public SimulatedProcess getProcess() {
+        return process;
+    }
+
+    public boolean isIdle() {
+        return pendingCallCount == 0;
+    }
+
+    public CompletableFuture<Result> submitCommand(Command command) {
+        return trackCall(client.submit(command), checker::checkFailure, result -> {
+                    cluster.getTrace().printEvent(() -> host + " got " + result + " for " + command);
+                    checker.checkResult(command, result);
+                    minReadPosition = Math.max(minReadPosition, result.position());
+                })
+                .thenApply(Optional::orElseThrow);
+    }
+
+    /** Reads one row, or the whole account if {@code instrumentId} is 0. */
+    public CompletableFuture<Optional<Versioned<List<PositionRow>>>> readPositions(
+            int accountId, int instrumentId, long minPosition) {
+        long requiredPosition = Math.max(minReadPosition, minPosition);
+        return trackCall(client.readPositions(accountId, instrumentId, minPosition), checker::checkFailure, answer -> {
+            checker.checkRead(accountId, instrumentId, Math.max(requiredPosition, lastReadPosition), answer);
+            lastReadPosition = answer.position();
+        });
+    }
+
+    public CompletableFuture<Optional<Cut>> createCut(String requestId) {
+        return trackCall(
+                getCutClient().createCut(requestId, ""),
+                failure -> checker.checkCutFailure(cluster.getModel().findCutPosition(requestId), failure),
+                cut -> checker.checkCut(cluster.getModel().findCutPosition(requestId), cut));
+    }
+
+    public CompletableFuture<Optional<Cut>> fetchCut(long position) {
+        return trackCall(
+                getCutClient().getCut(position),
+                failure -> checker.checkCutFailure(position, failure),
+                cut -> checker.checkCut(position, cut));
+    }
+
+    /** Runs an operator's call, such as {@link RuthvenClient#forceQuorum}. */
+    public <T> CompletableFuture<Optional<T>> callAsOperator(Function<RuthvenClient, CompletableFuture<T>> call) {
+        return trackCall(call.apply(client), checker::checkFailure, value -> {});
+    }
+
+    private CutClient getCutClient() {
+        if (cutClient == null) {
+            cutClient = new CutClient(client, cluster.getRandom().nextInt(1, 3));
+        }
+        return cutClient;
+    }
+
+    /** The checks run as an event of their own, because a future would swallow their exceptions. */
+    private <T> CompletableFuture<Optional<T>> trackCall(
+            CompletableFuture<T> call, Consumer<Throwable> failureCheck, Consumer<T> valueCheck) {
+        CompletableFuture<Optional<T>> checked = new CompletableFuture<>();
+        pendingCallCount++;
+        var unused =
+                call.whenComplete((value, failure) -> cluster.getScheduler().scheduleEvent(0, () -> {
+                    pendingCallCount--;
+                    if (failure == null) {
+                        valueCheck.accept(value);
+                    } else {
+                        cluster.getTrace().printEvent(() -> host + " got " + failure);
+                        failureCheck.accept(failure);
+                    }
+                    checked.complete(Optional.ofNullable(value));
+                }));
+        return checked;
+    }
+}

@@ -1,0 +1,175 @@
+package io.ruthven.simulator.cluster;
+
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.consensus.RaftSettings;
+import io.ruthven.protocol.handshake.Token;
+import io.ruthven.server.security.Principal;
+import io.ruthven.server.security.PrincipalRegistry;
+import io.ruthven.server.security.Role;
+import io.ruthven.server.settings.ReplicaSettings;
+import io.ruthven.simulator.model.ReferenceModel;
+import io.ruthven.simulator.platform.Network;
+import io.ruthven.simulator.platform.Scheduler;
+import io.ruthven.simulator.trace.Trace;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** The replicas and clients of one simulation. Virtual time advances only inside the {@code run} and {@code await} methods. */
+public final class SimulatedCluster {
+    /** The virtual time within which a cluster without faults must complete anything. */
+    public static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+
+    static final String CLIENT_PRINCIPAL = "operator";
+
+    private static final int MAX_SHARD_COUNT = 4;
+
+    private final Scheduler scheduler;
+    private final Trace trace;
+    private final Network network;
+    private final RaftSettings raftSettings;
+    private final int checkpointCommandCount;
+    private final ReferenceModel model = new ReferenceModel();
+    private final LogChecker logChecker;
+    private final AnswerChecker answerChecker;
+    private final Map<Integer, InetSocketAddress> addresses = new TreeMap<>();
+    private final List<SimulatedReplica> replicas = new ArrayList<>();
+
+    private PrincipalRegistry principals = PrincipalRegistry.EMPTY.withToken(
+            new Principal(CLIENT_PRINCIPAL, Role.ADMINISTRATOR), new Token(CLIENT_PRINCIPAL));
+    private int clientCount;
+    private boolean bootstrapped;
+
+    /** Starts replicas with empty disks. Each process start draws a new shard count. */
+    public SimulatedCluster(
+            Scheduler scheduler, int voterCount, RaftSettings raftSettings, int checkpointCommandCount) {
+        this.scheduler = scheduler;
+        this.raftSettings = raftSettings;
+        this.checkpointCommandCount = checkpointCommandCount;
+        trace = new Trace(scheduler);
+        network = new Network(scheduler);
+        logChecker = new LogChecker(model, trace);
+        answerChecker = new AnswerChecker(model, trace);
+        for (int id = 1; id <= voterCount; id++) {
+            String host = SimulatedReplica.formatHost(id);
+            addresses.put(id, InetSocketAddress.createUnresolved(host, 1));
+            principals = principals.withToken(Principal.ofReplica(id), new Token(host));
+        }
+        addresses.keySet().forEach(id -> replicas.add(new SimulatedReplica(this, id)));
+    }
+
+    /** Bootstraps the cluster as an operator does, and waits until every replica is ACTIVE. */
+    public void bootstrap() {
+        SimulatedClient operator = startClient(ClientSettings.DEFAULT);
+        if (awaitResult(operator.callAsOperator(RuthvenClient::bootstrap)).isEmpty()) {
+            throw new AssertionError("bootstrap failed: " + replicas);
+        }
+        operator.getProcess().close();
+        awaitHealthyReplicas();
+        bootstrapped = true;
+    }
+
+    public SimulatedClient startClient(ClientSettings settings) {
+        clientCount++;
+        return new SimulatedClient(this, answerChecker, "client-" + clientCount, settings);
+    }
+
+    public List<SimulatedReplica> getReplicas() {
+        return Collections.unmodifiableList(replicas);
+    }
+
+    /** Returns the running replica that leads the highest term. */
+    public Optional<SimulatedReplica> findLeader() {
+        return replicas.stream()
+                .filter(replica -> replica.getLeaderTerm() > 0)
+                .max(Comparator.comparingLong(SimulatedReplica::getLeaderTerm));
+    }
+
+    /** Replaces any partition with one between {@code side} and the other replicas. Clients reach both sides. */
+    public void isolateReplicas(List<SimulatedReplica> side) {
+        Map<String, Boolean> sides = new HashMap<>();
+        replicas.forEach(replica -> sides.put(replica.getHost(), side.contains(replica)));
+        network.setPartition((sender, recipient) -> sides.containsKey(sender)
+                && sides.containsKey(recipient)
+                && !sides.get(sender).equals(sides.get(recipient)));
+    }
+
+    public void runFor(Duration duration) {
+        scheduler.runUntil(() -> false, duration.toNanos());
+    }
+
+    /** Fails, naming {@code goal}, unless {@code condition} holds within {@link #PROGRESS_TIMEOUT}. */
+    public void runUntil(String goal, BooleanSupplier condition) {
+        if (!scheduler.runUntil(condition, PROGRESS_TIMEOUT.toNanos())) {
+            StringJoiner message = new StringJoiner("\n  ").add("no progress: timed out waiting for " + goal);
+            replicas.forEach(replica -> message.add(replica.toString()));
+            throw new AssertionError(message);
+        }
+    }
+
+    public <T> T awaitResult(CompletableFuture<T> call) {
+        runUntil("a client's call", call::isDone);
+        return call.join();
+    }
+
+    public void awaitHealthyReplicas() {
+        for (SimulatedReplica replica : replicas) {
+            runUntil("every replica to be ACTIVE and repaired", replica::isHealthy);
+        }
+    }
+
+    public Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    public SplittableRandom getRandom() {
+        return scheduler.getRandom();
+    }
+
+    public Network getNetwork() {
+        return network;
+    }
+
+    public Trace getTrace() {
+        return trace;
+    }
+
+    public ReferenceModel getModel() {
+        return model;
+    }
+
+    boolean isBootstrapped() {
+        return bootstrapped;
+    }
+
+    LogChecker getLogChecker() {
+        return logChecker;
+    }
+
+    PrincipalRegistry getPrincipals() {
+        return principals;
+    }
+
+    /** A principal's token is its name. */
+    ClusterConfig createConfig(String principalName) {
+        return ClusterConfig.of(addresses, new Token(principalName));
+    }
+
+    ReplicaSettings createSettings() {
+        return ReplicaSettings.createSmall(
+                raftSettings, getRandom().nextInt(MAX_SHARD_COUNT) + 1, checkpointCommandCount);
+    }
+}

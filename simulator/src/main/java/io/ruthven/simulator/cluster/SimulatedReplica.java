@@ -1,0 +1,254 @@
+package io.ruthven.simulator.cluster;
+
+import io.ruthven.consensus.CheckpointMetadata;
+import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.RaftNode;
+import io.ruthven.consensus.RaftRole;
+import io.ruthven.consensus.RaftStatus;
+import io.ruthven.consensus.VoterState;
+import io.ruthven.server.Replica;
+import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.simulator.platform.SimulatedProcess;
+import io.ruthven.simulator.trace.Counter;
+import io.ruthven.simulator.trace.Trace;
+import io.ruthven.storage.file.CorruptFileException;
+import io.ruthven.storage.file.MemoryDirectory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: a disk, and the successive processes of the replica that uses it. */
+public final class SimulatedReplica {
+    /** Phrases of the operator's log that identify a recovery path. */
+    private static final Map<String, Counter> COUNTERS_BY_PHRASE = new TreeMap<>(Map.of(
+            "no quorum responded", Counter.LEADER_LOST_QUORUM,
+            "no log write completed", Counter.LEADER_RESIGNED_FOR_DISK,
+            "transferred leadership", Counter.LEADERSHIP_TRANSFERRED,
+            "forced a quorum", Counter.QUORUM_FORCED));
+
+    private final SimulatedCluster cluster;
+    private final Trace trace;
+    private final int id;
+    private final List<FlippedBit> flippedBits = new ArrayList<>();
+
+    private MemoryDirectory disk;
+    private SimulatedProcess process;
+    private @Nullable RaftStatus status;
+
+    /** What to count once the replica has recovered from its bad disk; null while the disk is trusted. */
+    private @Nullable Counter pendingRecovery;
+
+    private boolean damageDetected;
+
+    SimulatedReplica(SimulatedCluster cluster, int id) {
+        this.cluster = cluster;
+        this.trace = cluster.getTrace();
+        this.id = id;
+        disk = new MemoryDirectory(cluster.getRandom().nextLong());
+        startProcess();
+    }
+
+    static String formatHost(int id) {
+        return "replica-" + id;
+    }
+
+    public int getId() {
+        return id;
+    }
+
+    public String getHost() {
+        return formatHost(id);
+    }
+
+    public MemoryDirectory getDisk() {
+        return disk;
+    }
+
+    /** Returns the running process, or else the last one. */
+    public SimulatedProcess getProcess() {
+        return process;
+    }
+
+    public boolean isActive() {
+        return process.isRunning() && status != null && status.voterState() == VoterState.ACTIVE;
+    }
+
+    /** Returns whether the replica is ACTIVE and repairs no file. */
+    public boolean isHealthy() {
+        return isActive() && status != null && !status.damaged();
+    }
+
+    /** Returns the term that this replica believes it leads, or 0. */
+    public long getLeaderTerm() {
+        return process.isRunning() && status != null && status.role() == RaftRole.LEADER ? status.term() : 0;
+    }
+
+    /** Returns whether the disk is old, empty or corrupt and the replica has not recovered from that. */
+    public boolean hasBadDisk() {
+        updateDiskCondition();
+        return pendingRecovery != null;
+    }
+
+    /** Starts a process, unless one is running. */
+    public void start() {
+        if (!process.isRunning()) {
+            startProcess();
+        }
+    }
+
+    /** Kills the process. Its unsynced writes stay in the page cache. */
+    public void kill() {
+        process.close();
+    }
+
+    /** Stops the machine without closing its connections, and drops or tears its unsynced writes. */
+    public void losePower() {
+        process.losePower();
+        if (disk.losePower()) {
+            trace.countEvent(Counter.UNSYNCED_WRITE_TORN);
+        }
+    }
+
+    /** Kills the process and installs a copy of {@code backup}, which comes from {@link MemoryDirectory#copyImage}. */
+    public void restoreDisk(MemoryDirectory backup) {
+        replaceDisk(backup.copyImage(), Counter.REJOINED_WITH_OLD_DISK);
+    }
+
+    /** Kills the process and installs an empty disk. */
+    public void eraseDisk() {
+        replaceDisk(new MemoryDirectory(cluster.getRandom().nextLong()), Counter.REJOINED_WITH_EMPTY_DISK);
+    }
+
+    public void flipBit(String fileName, long bitIndex) {
+        trace.printEvent(() -> "flipping bit " + bitIndex + " of " + fileName + " on " + getHost());
+        flippedBits.add(FlippedBit.flipBit(disk, fileName, bitIndex));
+        if (pendingRecovery == null) {
+            pendingRecovery = fileName.startsWith("log/")
+                    ? Counter.LOG_CORRUPTION_REPAIRED
+                    : Counter.SEALED_FILE_CORRUPTION_REPAIRED;
+            damageDetected = false;
+        }
+    }
+
+    @Override
+    public String toString() {
+        return getHost() + (process.isRunning() ? " last reported " + status : " is down");
+    }
+
+    private void startProcess() {
+        trace.printEvent(() -> "starting " + getHost() + " with " + disk.listAllFiles());
+        status = null;
+        process = new SimulatedProcess(cluster.getNetwork(), getHost(), this::onFatalError);
+        try {
+            Replica unused = new Replica(
+                    id,
+                    cluster.createConfig(getHost()),
+                    cluster.createSettings(),
+                    process,
+                    disk,
+                    cluster::getPrincipals,
+                    new Observer());
+        } catch (RuntimeException failure) {
+            onFatalError(failure);
+            process.close();
+        }
+    }
+
+    private void replaceDisk(MemoryDirectory replacement, Counter recovery) {
+        kill();
+        disk = replacement;
+        flippedBits.clear();
+        pendingRecovery = recovery;
+        damageDetected = true;
+    }
+
+    private void updateDiskCondition() {
+        if (pendingRecovery == null || !isHealthy()) {
+            return;
+        }
+        flippedBits.removeIf(bit -> !bit.isPresent(disk));
+        if (flippedBits.isEmpty()) {
+            if (damageDetected) {
+                trace.countEvent(pendingRecovery);
+            }
+            pendingRecovery = null;
+        }
+    }
+
+    /** A replica may stop only for an injected I/O error, which can be the start of a power loss, or a corrupt log. */
+    private void onFatalError(RuntimeException failure) {
+        trace.printEvent(() -> getHost() + " halts: " + failure);
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CorruptFileException corrupt
+                    && corrupt.getFileName().startsWith("log/")
+                    && !flippedBits.isEmpty()) {
+                trace.countEvent(Counter.HALTED_ON_CORRUPT_LOG);
+                return;
+            }
+            if (cause instanceof IOException
+                    && String.valueOf(cause.getMessage()).endsWith("(injected)")) {
+                trace.countEvent(Counter.HALTED_ON_IO_ERROR);
+                if (cluster.getRandom().nextBoolean()) {
+                    losePower();
+                }
+                return;
+            }
+        }
+        throw new AssertionError("a replica crashed: " + failure, failure);
+    }
+
+    /** Watches one incarnation. */
+    private final class Observer implements ReplicaListener {
+        private long appliedIndex = RaftNode.NO_INDEX;
+
+        @Override
+        public void onEntryApplied(LogEntry entry, long position) {
+            if (entry.index() != ++appliedIndex) {
+                throw new AssertionError(getHost() + " applied index " + entry.index() + "; expected " + appliedIndex);
+            }
+            cluster.getLogChecker().checkAppliedEntry(Objects.requireNonNull(status), entry, position);
+        }
+
+        @Override
+        public void onCheckpointLoaded(CheckpointMetadata checkpoint) {
+            if (checkpoint.index() < appliedIndex && pendingRecovery == null) {
+                throw new AssertionError(getHost() + " went back from index " + appliedIndex + " to " + checkpoint);
+            }
+            if (checkpoint.index() > 0) {
+                cluster.getLogChecker().checkCheckpoint(checkpoint);
+                trace.countEvent(
+                        appliedIndex == RaftNode.NO_INDEX
+                                ? Counter.CHECKPOINT_LOADED_AT_START
+                                : Counter.CHECKPOINT_LOADED_WHILE_RUNNING);
+            }
+            appliedIndex = checkpoint.index();
+        }
+
+        @Override
+        public void onStatusChanged(RaftStatus newStatus, String description) {
+            boolean wasActive = isActive();
+            boolean wasHealthy = isHealthy();
+            status = newStatus;
+            damageDetected |= newStatus.damaged();
+            cluster.getLogChecker().checkStatus(newStatus);
+            if (newStatus.damaged() && pendingRecovery == null && cluster.isBootstrapped()) {
+                throw new AssertionError("an intact disk is marked damaged: " + getHost() + ": " + description);
+            }
+            if (wasHealthy && newStatus.damaged()) {
+                trace.countEvent(Counter.CORRUPTION_FOUND_WHILE_ACTIVE);
+            } else if (!wasActive && isActive() && pendingRecovery == null && cluster.isBootstrapped()) {
+                trace.countEvent(Counter.REJOINED_WITH_INTACT_DISK);
+            }
+            COUNTERS_BY_PHRASE.forEach((phrase, counter) -> {
+                if (description.contains(phrase)) {
+                    trace.countEvent(counter);
+                }
+            });
+            updateDiskCondition();
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.ruthven.simulator.fault;
+
+/** The faults that {@link FaultInjector} draws from. docs/simulator.md describes each. */
+public enum Fault {
+    KILL,
+    POWER_LOSS,
+    POWER_LOSS_OF_ALL,
+    PAUSE,
+    THREAD_STALL,
+    BLOCKED_FSYNC,
+    CLOCK_JUMP,
+    MINORITY_PARTITION,
+    ONE_WAY_PARTITION,
+    RANDOM_PARTITION,
+    CONNECTION_RESET,
+    UNRELIABLE_FRAMES,
+    IO_ERROR,
+    IO_ERROR_ON_ALL,
+    FULL_DISK,
+    OLD_DISK,
+    EMPTY_DISK,
+    BIT_FLIP,
+    CLIENT_RESTART,
+    LEADERSHIP_TRANSFER,
+    FORCE_QUORUM
+}

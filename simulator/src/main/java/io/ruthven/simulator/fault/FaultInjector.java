@@ -1,0 +1,167 @@
+package io.ruthven.simulator.fault;
+
+import io.ruthven.client.ClientSettings;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedReplica;
+import io.ruthven.simulator.platform.FrameInterceptor;
+import io.ruthven.simulator.platform.Scheduler;
+import io.ruthven.simulator.platform.SimulatedProcess;
+import io.ruthven.simulator.workload.Workload;
+import io.ruthven.storage.file.MemoryDirectory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/**
+ * Injects faults at random times, and restarts replicas that have stopped. Each simulation enables a random subset of the
+ * faults, so that rare ones are not always masked by frequent ones.
+ */
+public final class FaultInjector {
+    static final ClientSettings SHORT_LIVED_CLIENT = ClientSettings.DEFAULT.withTimeout(Duration.ofMillis(200));
+
+    private static final long RESTART_INTERVAL_NS = 150_000_000;
+    private static final long MAX_CLOCK_JUMP_NS = 20_000_000_000L;
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final SplittableRandom random;
+    private final Workload workload;
+    private final NetworkFaults networkFaults;
+    private final DiskFaults diskFaults;
+    private final List<Fault> enabledFaults;
+    private final long meanIntervalNs;
+    private final List<Runnable> pendingUndos = new ArrayList<>();
+    private boolean running;
+
+    public FaultInjector(SimulatedCluster cluster, Workload workload) {
+        this.cluster = cluster;
+        this.workload = workload;
+        scheduler = cluster.getScheduler();
+        random = cluster.getRandom();
+        networkFaults = new NetworkFaults(cluster, workload);
+        diskFaults = new DiskFaults(cluster);
+        enabledFaults = Stream.generate(() -> scheduler.drawElement(List.of(Fault.values())))
+                .limit(random.nextInt(2, 16))
+                .toList();
+        meanIntervalNs = 40_000_000L << random.nextInt(4);
+    }
+
+    public void start() {
+        running = true;
+        scheduleFault();
+        cluster.getReplicas().forEach(this::superviseReplica);
+    }
+
+    /** Ends every fault. Flipped bits stay until a replica finds them, so stopped replicas are still restarted. */
+    public void stop() {
+        cluster.getTrace().printEvent(() -> "FAULTS END");
+        running = false;
+        networkFaults.healPartition();
+        pendingUndos.forEach(Runnable::run);
+        pendingUndos.clear();
+    }
+
+    private void superviseReplica(SimulatedReplica replica) {
+        scheduler.scheduleEvent(scheduler.drawDelayNs(RESTART_INTERVAL_NS), () -> {
+            replica.start();
+            superviseReplica(replica);
+        });
+    }
+
+    private void scheduleFault() {
+        scheduler.scheduleEvent((long) (random.nextExponential() * meanIntervalNs), () -> {
+            if (!running) {
+                return;
+            }
+            Fault fault = scheduler.drawElement(enabledFaults);
+            SimulatedReplica anyReplica = scheduler.drawElement(cluster.getReplicas());
+            SimulatedReplica target =
+                    random.nextInt(3) == 0 ? cluster.findLeader().orElse(anyReplica) : anyReplica;
+            long durationNs = random.nextLong(50_000_000L << random.nextInt(6));
+            cluster.getTrace()
+                    .printEvent(() ->
+                            "FAULT " + fault + " at " + target.getHost() + " for " + durationNs / 1_000_000 + " ms");
+            if (tryInjectFault(fault, target, durationNs)) {
+                cluster.getTrace().countEvent(fault);
+            }
+            diskFaults.takeBackup(anyReplica);
+            scheduleFault();
+        });
+    }
+
+    private boolean tryInjectFault(Fault fault, SimulatedReplica target, long durationNs) {
+        SimulatedProcess process = target.getProcess();
+        boolean injected = true;
+        switch (fault) {
+            case KILL -> target.kill();
+            case POWER_LOSS -> target.losePower();
+            case POWER_LOSS_OF_ALL -> cluster.getReplicas().forEach(SimulatedReplica::losePower);
+            case PAUSE -> pauseProcess(drawProcess(target), durationNs);
+            case THREAD_STALL -> scheduler.drawElement(process.getThreads()).stallFor(durationNs);
+            case BLOCKED_FSYNC -> process.stallThreads("log", durationNs);
+            case CLOCK_JUMP -> drawProcess(target).jumpClock(random.nextLong(-MAX_CLOCK_JUMP_NS, MAX_CLOCK_JUMP_NS));
+            case MINORITY_PARTITION -> injected = networkFaults.isolateMinority(target, durationNs);
+            case ONE_WAY_PARTITION -> networkFaults.blockOneDirection(target, durationNs);
+            case RANDOM_PARTITION -> networkFaults.blockRandomLinks(durationNs);
+            case CONNECTION_RESET -> process.resetRandomConnections();
+            case UNRELIABLE_FRAMES -> makeFramesUnreliable(durationNs);
+            case IO_ERROR -> failDisk(target.getDisk(), durationNs);
+            case IO_ERROR_ON_ALL -> cluster.getReplicas().forEach(replica -> failDisk(replica.getDisk(), durationNs));
+            case FULL_DISK -> fillDisk(target.getDisk(), durationNs);
+            case OLD_DISK -> injected = diskFaults.restoreBackup(target);
+            case EMPTY_DISK -> injected = diskFaults.eraseDisk(target);
+            case BIT_FLIP -> injected = diskFaults.flipRandomBit(target);
+            case CLIENT_RESTART -> workload.restartRandomClient();
+            case LEADERSHIP_TRANSFER -> transferLeadership(target);
+            case FORCE_QUORUM -> injected = diskFaults.forceQuorum();
+        }
+        return injected;
+    }
+
+    private SimulatedProcess drawProcess(SimulatedReplica target) {
+        return random.nextInt(5) == 0
+                ? scheduler.drawElement(workload.getClients()).getProcess()
+                : target.getProcess();
+    }
+
+    private void pauseProcess(SimulatedProcess process, long durationNs) {
+        process.setPaused(true);
+        scheduleUndo(durationNs, () -> process.setPaused(false));
+    }
+
+    private void makeFramesUnreliable(long durationNs) {
+        cluster.getNetwork().setInterceptor(new UnreliableFrames(scheduler));
+        scheduleUndo(durationNs, () -> cluster.getNetwork().setInterceptor(FrameInterceptor.NONE));
+    }
+
+    /** Stops the replica between two arbitrary file operations, which a kill between two tasks cannot do. */
+    private void failDisk(MemoryDirectory disk, long durationNs) {
+        disk.failAfterMutations(random.nextInt(60));
+        scheduleUndo(durationNs, disk::clearFailure);
+    }
+
+    private void fillDisk(MemoryDirectory disk, long durationNs) {
+        long usedBytes = disk.listAllFiles().stream()
+                .mapToLong(name -> disk.openFile(name).getSize())
+                .sum();
+        disk.setCapacityBytes(usedBytes + random.nextInt(4096 << random.nextInt(8)));
+        scheduleUndo(durationNs, () -> disk.setCapacityBytes(1L << 40));
+    }
+
+    private void transferLeadership(SimulatedReplica target) {
+        var unused = scheduler
+                .drawElement(workload.getClients())
+                .callAsOperator(client -> client.transferLeadership(target.getId()));
+    }
+
+    private void scheduleUndo(long delayNs, Runnable undo) {
+        pendingUndos.add(undo);
+        scheduler.scheduleEvent(delayNs, () -> {
+            if (pendingUndos.remove(undo)) {
+                undo.run();
+            }
+        });
+    }
+}

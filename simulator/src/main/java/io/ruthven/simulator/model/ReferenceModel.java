@@ -1,0 +1,199 @@
+package io.ruthven.simulator.model;
+
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.CloseDates;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommitMarks;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.DismissPending;
+import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.MarksChunk;
+import io.ruthven.protocol.command.PinEndOfDay;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SetRetention;
+import io.ruthven.protocol.command.Status;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Follows the committed log, and tells which results, rows and cuts a client may see. */
+public final class ReferenceModel {
+    static final Result REJECTED = Result.ofRejected(Reason.NONE);
+
+    private final BookingModel book = new BookingModel();
+    private final Map<Command, List<Result>> loggedResults = new HashMap<>();
+    private final Map<String, Long> cutsByRequestId = new HashMap<>();
+    private final Map<Long, String> marksVersionsByCut = new TreeMap<>();
+    private final Map<LocalDate, Long> endOfDayCuts = new HashMap<>();
+    private final Set<Long> pinnedCuts = new HashSet<>();
+    private final Set<Long> releasedCuts = new HashSet<>();
+    private final Set<String> stagedMarksVersions = new HashSet<>();
+    private final Map<String, Long> marksPositions = new HashMap<>();
+
+    private long position;
+    private long closurePosition;
+    private String latestMarksVersion = "";
+    private boolean hasRetentionPeriod;
+
+    public long getPosition() {
+        return position;
+    }
+
+    public List<Row> getRowsAt(long rowsPosition) {
+        return book.getRowsAt(rowsPosition);
+    }
+
+    public List<Long> getCutPositions() {
+        return List.copyOf(marksVersionsByCut.keySet());
+    }
+
+    /** Returns the marks version of the cut at {@code cutPosition}, if a cut was taken there. */
+    public Optional<String> findMarksVersion(long cutPosition) {
+        return Optional.ofNullable(marksVersionsByCut.get(cutPosition));
+    }
+
+    /** Returns the position of the cut with {@code requestId}, or 0 if there is none. */
+    public long findCutPosition(String requestId) {
+        return cutsByRequestId.getOrDefault(requestId, 0L);
+    }
+
+    public boolean mayBeExpired(long cutPosition) {
+        return releasedCuts.contains(cutPosition) || (hasRetentionPeriod && !pinnedCuts.contains(cutPosition));
+    }
+
+    /** Applies the command at the next log position. */
+    public void applyCommand(Command command) {
+        position++;
+        loggedResults.computeIfAbsent(command, key -> new ArrayList<>()).add(decideResult(command));
+    }
+
+    /** Returns whether a client that submitted {@code command} may receive {@code result} by now. */
+    public boolean isValidResult(Command command, Result result) {
+        List<? extends Booking> bookings = getBookings(command);
+        if (result.status() == Status.UNKNOWN) {
+            return result.reason() == Reason.DATE_CLOSED
+                    ? bookings.isEmpty() || book.hasClosedDate(bookings)
+                    : result.reason() != Reason.HISTORY_CONFLICT;
+        }
+        List<Result> candidates = new ArrayList<>(loggedResults.getOrDefault(command, List.of()));
+        // The leader answers a repeated booking without logging it again.
+        Optional.ofNullable(book.findRepeatResult(bookings)).ifPresent(candidates::add);
+        return candidates.stream()
+                .anyMatch(candidate ->
+                        candidate.status() == result.status() && candidate.position() == result.position());
+    }
+
+    public String describeResults(Command command) {
+        return "logged as " + loggedResults.get(command) + ", as a repeat "
+                + book.findRepeatResult(getBookings(command));
+    }
+
+    private static List<? extends Booking> getBookings(Command command) {
+        if (command instanceof Group group) {
+            return group.members();
+        }
+        return command instanceof Booking booking ? List.of(booking) : List.of();
+    }
+
+    private Result decideResult(Command command) {
+        if (command instanceof Booking || command instanceof Group) {
+            return book.applyBookings(getBookings(command), position);
+        } else if (command instanceof CreateCut cut) {
+            return createCut(cut.requestId());
+        } else if (command instanceof PinEndOfDay pin) {
+            return pinEndOfDay(pin);
+        } else if (command instanceof CloseDates close) {
+            return closeDates(close);
+        } else if (command instanceof MarksChunk chunk) {
+            return stageMarks(chunk.version());
+        } else if (command instanceof CommitMarks commit) {
+            return commitMarks(commit.version());
+        }
+        return applySimpleCommand(command) ? Result.ofApplied(position) : REJECTED;
+    }
+
+    private boolean applySimpleCommand(Command command) {
+        if (command instanceof PutAccount put) {
+            book.accountIds.add(put.account().id());
+        } else if (command instanceof PutInstrument put) {
+            book.instruments.put(put.instrument().id(), put.instrument());
+        } else if (command instanceof SetRetention retention) {
+            hasRetentionPeriod |= retention.periodSeconds() > 0;
+        } else if (command instanceof DismissPending dismissal) {
+            return book.dismissPending(dismissal.amendmentId());
+        } else if (command instanceof ReleaseCut release) {
+            releasedCuts.add(release.position());
+            return marksVersionsByCut.containsKey(release.position());
+        }
+        return true;
+    }
+
+    private Result stageMarks(String version) {
+        stagedMarksVersions.add(version);
+        Long committed = marksPositions.get(version);
+        return committed == null ? Result.ofApplied(position) : Result.ofDuplicate(committed);
+    }
+
+    /** The workload's versions have one chunk each. */
+    private Result commitMarks(String version) {
+        if (!stagedMarksVersions.contains(version)) {
+            return REJECTED;
+        }
+        Long committed = marksPositions.putIfAbsent(version, position);
+        if (committed != null) {
+            return Result.ofDuplicate(committed);
+        }
+        latestMarksVersion = version;
+        return Result.ofApplied(position);
+    }
+
+    private Result createCut(String requestId) {
+        Long existing = cutsByRequestId.putIfAbsent(requestId, position);
+        if (existing != null) {
+            return Result.ofDuplicate(existing);
+        }
+        marksVersionsByCut.put(position, latestMarksVersion);
+        return Result.ofApplied(position);
+    }
+
+    /** The workload confirms every end of day, so the rules for unconfirmed ones are not modelled. */
+    private Result pinEndOfDay(PinEndOfDay pin) {
+        Long existing = cutsByRequestId.get(pin.requestId());
+        if (existing == null && !pin.restate()) {
+            existing = endOfDayCuts.get(pin.tradeDate());
+        }
+        if (existing != null) {
+            return Result.ofDuplicate(existing);
+        }
+        if (pin.tradeDate().isBefore(book.firstOpenDate)) {
+            return REJECTED;
+        }
+        endOfDayCuts.put(pin.tradeDate(), position);
+        pinnedCuts.add(position);
+        return createCut(pin.requestId());
+    }
+
+    private Result closeDates(CloseDates close) {
+        if (!close.tradeDate().isAfter(book.firstOpenDate)) {
+            return Result.ofDuplicate(closurePosition);
+        }
+        boolean archived =
+                book.getDatesBookedAfter(close.archivedPosition()).stream().noneMatch(close.tradeDate()::isAfter);
+        if (!archived || !endOfDayCuts.containsKey(close.tradeDate())) {
+            return REJECTED;
+        }
+        book.firstOpenDate = close.tradeDate();
+        closurePosition = position;
+        return Result.ofApplied(position);
+    }
+}

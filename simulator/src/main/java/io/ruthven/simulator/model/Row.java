@@ -1,0 +1,35 @@
+package io.ruthven.simulator.model;
+
+import java.math.BigDecimal;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A position, or an amount added to one. Equality is numeric. */
+public record Row(int accountId, int instrumentId, BigDecimal quantity, BigDecimal cash) {
+    private static final Comparator<Row> KEY_ORDER =
+            Comparator.comparingInt(Row::accountId).thenComparingInt(Row::instrumentId);
+
+    public Row {
+        quantity = quantity.stripTrailingZeros();
+        cash = cash.stripTrailingZeros();
+    }
+
+    /** Returns the sum for each account and instrument, in that order. */
+    static List<Row> sumByKey(Collection<Row> rows, Collection<Row> changes) {
+        Map<Row, Row> sums = new TreeMap<>(KEY_ORDER);
+        rows.forEach(row -> sums.put(row, row));
+        changes.forEach(change -> sums.merge(change, change, Row::add));
+        return List.copyOf(sums.values());
+    }
+
+    Row negate() {
+        return new Row(accountId, instrumentId, quantity.negate(), cash.negate());
+    }
+
+    private Row add(Row other) {
+        return new Row(accountId, instrumentId, quantity.add(other.quantity), cash.add(other.cash));
+    }
+}

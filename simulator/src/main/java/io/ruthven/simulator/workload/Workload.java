@@ -1,0 +1,145 @@
+package io.ruthven.simulator.workload;
+
+import io.ruthven.client.ClientSettings;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.CloseDates;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.PinEndOfDay;
+import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.command.SetRetention;
+import io.ruthven.simulator.cluster.SimulatedClient;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.platform.Scheduler;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+
+/** Sends bookings, reads, cuts and administrative commands through several clients, open loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // A SimulatedClient checks every outcome itself.
+public final class Workload {
+    private static final int CLIENT_COUNT = 3;
+    private static final String ARCHIVE_CHECKSUM = "0".repeat(64);
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final SplittableRandom random;
+    private final CommandGenerator generator;
+    private final List<SimulatedClient> clients = new ArrayList<>();
+    private boolean running;
+
+    /** Starts the clients and loads the reference data. */
+    public Workload(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        scheduler = cluster.getScheduler();
+        random = cluster.getRandom();
+        generator = new CommandGenerator(scheduler);
+        SimulatedClient loader = cluster.startClient(ClientSettings.DEFAULT);
+        CommandGenerator.createReferenceData().forEach(loader::submitCommand);
+        cluster.runUntil("the reference data to load", loader::isIdle);
+        clients.add(loader);
+        while (clients.size() < CLIENT_COUNT) {
+            clients.add(startRandomClient());
+        }
+    }
+
+    public CommandGenerator getGenerator() {
+        return generator;
+    }
+
+    public List<SimulatedClient> getClients() {
+        return Collections.unmodifiableList(clients);
+    }
+
+    public void start(Duration meanInterval) {
+        running = true;
+        scheduleOperation(meanInterval.toNanos());
+    }
+
+    /** Stops sending, and waits until every call has completed. */
+    public void stop() {
+        running = false;
+        clients.forEach(client -> cluster.runUntil("the calls of " + client.getHost(), client::isIdle));
+    }
+
+    /** Kills one client with its calls in progress, and starts one without history. */
+    public void restartRandomClient() {
+        clients.set(random.nextInt(clients.size()), startRandomClient())
+                .getProcess()
+                .close();
+    }
+
+    private SimulatedClient startRandomClient() {
+        return cluster.startClient(ClientSettings.DEFAULT.withTimeout(Duration.ofMillis(150L << random.nextInt(6))));
+    }
+
+    private void scheduleOperation(long meanIntervalNs) {
+        scheduler.scheduleEvent(random.nextLong(2 * meanIntervalNs), () -> {
+            if (running) {
+                startOperation(scheduler.drawElement(clients));
+                scheduleOperation(meanIntervalNs);
+            }
+        });
+    }
+
+    private void startOperation(SimulatedClient client) {
+        int percentile = random.nextInt(100);
+        if (percentile < 45) {
+            client.submitCommand(generator.createBooking());
+        } else if (percentile < 50) {
+            for (int count = random.nextInt(30); count > 0; count--) {
+                client.submitCommand(generator.createBooking());
+            }
+        } else if (percentile < 65) {
+            client.submitCommand(generator.createBooking()).thenRun(() -> readRandomPositions(client));
+        } else if (percentile < 92) {
+            readRandomPositions(client);
+        } else if (percentile < 95) {
+            client.createCut(generator.createName("cut"));
+        } else if (percentile < 97) {
+            drawCutPosition().ifPresent(client::fetchCut);
+        } else {
+            startAdministration(client);
+        }
+    }
+
+    private void readRandomPositions(SimulatedClient client) {
+        int instrumentId = random.nextInt(4) == 0
+                ? scheduler.drawElement(CommandGenerator.INSTRUMENTS).id()
+                : 0;
+        client.readPositions(random.nextInt(CommandGenerator.ACCOUNT_COUNT) + 1, instrumentId, 0);
+    }
+
+    private void startAdministration(SimulatedClient client) {
+        switch (random.nextInt(8)) {
+            case 0, 1 -> generator.createMarks().forEach(client::submitCommand);
+            case 2 -> client.submitCommand(random.nextInt(5) == 0 ? new SetRetention(1) : new Checkpoint());
+            case 3, 4 -> drawCutPosition().ifPresent(position -> client.submitCommand(new ReleaseCut(position)));
+            default -> runEndOfDay(client);
+        }
+    }
+
+    private void runEndOfDay(SimulatedClient client) {
+        LocalDate tradeDate = generator.getTradeDate();
+        if (random.nextInt(4) > 0) {
+            generator.advanceTradeDate();
+        }
+        Command pin = new PinEndOfDay(
+                tradeDate, generator.createName("eod"), "", CreateCut.FORMAT_VERSION, random.nextBoolean(), true);
+        client.submitCommand(pin).thenAccept(result -> {
+            if (result.isSuccess()) {
+                client.fetchCut(result.position());
+                client.submitCommand(new CloseDates(tradeDate, result.position(), ARCHIVE_CHECKSUM, true));
+            }
+        });
+    }
+
+    private Optional<Long> drawCutPosition() {
+        List<Long> positions = cluster.getModel().getCutPositions();
+        return positions.isEmpty() ? Optional.empty() : Optional.of(scheduler.drawElement(positions));
+    }
+}

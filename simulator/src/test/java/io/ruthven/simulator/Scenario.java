@@ -1,0 +1,75 @@
+package io.ruthven.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.client.ClientSettings;
+import io.ruthven.consensus.RaftSettings;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.simulator.cluster.SimulatedClient;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedReplica;
+import io.ruthven.simulator.platform.Scheduler;
+import io.ruthven.simulator.workload.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The start of a scripted test: a bootstrapped cluster with reference data. All of the simulator's checks apply. */
+final class Scenario {
+    static final int CHECKPOINT_COMMAND_COUNT = 100;
+
+    final SimulatedCluster cluster;
+
+    /** Idle until started. */
+    final Workload workload;
+
+    final SimulatedClient client;
+
+    /** The first leader. */
+    final SimulatedReplica leader;
+
+    final List<SimulatedReplica> followers;
+
+    Scenario(int voterCount) {
+        cluster = new SimulatedCluster(new Scheduler(1), voterCount, RaftSettings.DEFAULT, CHECKPOINT_COMMAND_COUNT);
+        cluster.bootstrap();
+        workload = new Workload(cluster);
+        client = cluster.startClient(ClientSettings.DEFAULT);
+        leader = cluster.findLeader().orElseThrow();
+        followers = cluster.getReplicas().stream()
+                .filter(replica -> !replica.equals(leader))
+                .toList();
+    }
+
+    Fill createFill() {
+        return workload.getGenerator().createFill();
+    }
+
+    Result submitCommand(Command command) {
+        return cluster.awaitResult(client.submitCommand(command));
+    }
+
+    /** Commits new fills, one log entry each. */
+    List<Fill> commitFills(int fillCount) {
+        List<Fill> fills = Stream.generate(this::createFill).limit(fillCount).toList();
+        fills.forEach(fill -> assertThat(submitCommand(fill).isSuccess()).isTrue());
+        return fills;
+    }
+
+    void assertFillsAndCutsAreRefused() {
+        SimulatedClient probe = cluster.startClient(ClientSettings.DEFAULT.withTimeout(Duration.ofSeconds(3)));
+        for (Command command : List.of(createFill(), new CreateCut("refused", ""))) {
+            assertThat(cluster.awaitResult(probe.submitCommand(command)).status())
+                    .isEqualTo(Status.UNKNOWN);
+        }
+    }
+
+    void auditCluster() {
+        workload.stop();
+        new FinalAudit(cluster, workload.getGenerator()).auditCluster();
+    }
+}
