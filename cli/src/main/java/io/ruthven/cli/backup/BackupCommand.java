@@ -87,7 +87,7 @@ public final class BackupCommand extends ClientCommand {
         history.scanRange(
                 source.lastPosition(),
                 source.lastPosition(),
-                HistoryFilter.ofTradeDates(source.tradeDate(), source.tradeDate()),
+                HistoryFilter.ofDate(source.tradeDate()),
                 batch -> batch,
                 entries::addAll);
         Collections.reverse(entries);
