@@ -1,8 +1,6 @@
 package io.ruthven.cli.cut;
 
-import io.ruthven.cli.frame.BaseCommand;
-import io.ruthven.cli.frame.ClientOptions;
-import io.ruthven.cli.frame.CommandFailedException;
+import io.ruthven.cli.frame.ClientCommand;
 import io.ruthven.cli.frame.ExitStatus;
 import io.ruthven.cli.frame.JsonObject;
 import io.ruthven.cli.frame.UsageException;
@@ -12,7 +10,6 @@ import io.ruthven.client.file.OutputFile;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.ReleaseCut;
-import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.cut.Cut;
 import java.io.IOException;
@@ -24,7 +21,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -32,22 +28,7 @@ import picocli.CommandLine.Parameters;
 final class OnlineCutCommands {
     private OnlineCutCommands() {}
 
-    abstract static class OnlineCommand extends BaseCommand {
-        @Mixin
-        private ClientOptions clientOptions;
-
-        abstract JsonObject callCluster(RuthvenClient client) throws IOException;
-
-        @Override
-        protected final ExitStatus runCommand() throws IOException {
-            try (RuthvenClient client = clientOptions.openClient()) {
-                printResult(callCluster(client));
-            }
-            return ExitStatus.SUCCESS;
-        }
-    }
-
-    abstract static class DownloadCommand extends OnlineCommand {
+    abstract static class DownloadCommand extends ClientCommand {
         @Option(names = "--output", required = true, paramLabel = "FILE", description = "The cut file to write.")
         private Path outputFile;
 
@@ -55,7 +36,7 @@ final class OnlineCutCommands {
 
         /** The file is opened first, so that an unwritable path creates no cut. */
         @Override
-        final JsonObject callCluster(RuthvenClient client) throws IOException {
+        protected final ExitStatus runWithClient(RuthvenClient client) throws IOException {
             try (OutputFile file = new OutputFile(outputFile);
                     CutClient cuts = new CutClient(client);
                     Cut cut = requestCut(cuts).join()) {
@@ -63,7 +44,8 @@ final class OnlineCutCommands {
                     cut.writeTo(output);
                 }
                 file.commit();
-                return CutCommand.describeCut(cut);
+                printResult(CutCommand.describeCut(cut));
+                return ExitStatus.SUCCESS;
             }
         }
     }
@@ -97,12 +79,13 @@ final class OnlineCutCommands {
     }
 
     @Command(name = "list", description = "List the retained cuts.")
-    static final class ListCuts extends OnlineCommand {
+    static final class ListCuts extends ClientCommand {
         @Override
-        JsonObject callCluster(RuthvenClient client) {
+        protected ExitStatus runWithClient(RuthvenClient client) {
             List<CutInfo> cuts = client.listCuts().join().value();
-            return new JsonObject()
-                    .put("cuts", cuts.stream().map(ListCuts::describeCut).toList());
+            printResult(new JsonObject()
+                    .put("cuts", cuts.stream().map(ListCuts::describeCut).toList()));
+            return ExitStatus.SUCCESS;
         }
 
         private static JsonObject describeCut(CutInfo cut) {
@@ -119,43 +102,36 @@ final class OnlineCutCommands {
     }
 
     @Command(name = "release", description = "Stop retaining a cut, even a pinned one. This cannot be undone.")
-    static final class Release extends OnlineCommand {
+    static final class Release extends ClientCommand {
         @Parameters(paramLabel = "N", description = "The log position of the cut.")
         private long position;
 
         @Override
-        JsonObject callCluster(RuthvenClient client) {
-            requireSuccess(
-                    "the release of cut " + position,
+        protected ExitStatus runWithClient(RuthvenClient client) {
+            return printCommandResult(
+                    new JsonObject().put("cut_position", position),
                     client.submit(new ReleaseCut(position)).join());
-            return new JsonObject().put("released", position);
         }
     }
 
     @Command(name = "retention", description = "Show or set the age at which unpinned cuts are released.")
-    static final class Retention extends OnlineCommand {
+    static final class Retention extends ClientCommand {
         @Parameters(arity = "0..1", paramLabel = "DURATION", description = "Such as 7d; 0 keeps every cut.")
         private @Nullable Duration period;
 
         @Override
-        JsonObject callCluster(RuthvenClient client) {
+        protected ExitStatus runWithClient(RuthvenClient client) {
             if (period != null) {
                 if (period.toNanosPart() != 0) {
                     throw new UsageException("the retention period must be a whole number of seconds");
                 }
-                requireSuccess(
-                        "the retention period",
+                return printCommandResult(
+                        new JsonObject().put("retention_seconds", period.toSeconds()),
                         client.submit(new SetRetention(period.toSeconds())).join());
             }
-            return new JsonObject()
-                    .put("retention_seconds", client.getSummary().join().value().retentionSeconds());
-        }
-    }
-
-    private static void requireSuccess(String subject, Result result) {
-        if (!result.isSuccess()) {
-            throw new CommandFailedException(subject + " is " + result.status().getLabel() + " ("
-                    + result.reason().getLabel() + "): " + result.reason().getDescription());
+            printResult(new JsonObject()
+                    .put("retention_seconds", client.getSummary().join().value().retentionSeconds()));
+            return ExitStatus.SUCCESS;
         }
     }
 }

@@ -1,0 +1,217 @@
+package io.ruthven.server.cut;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Request.GetCutManifest;
+import io.ruthven.protocol.wire.Request.GetCutPart;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Responder;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
+import io.ruthven.runtime.nio.NioPlatform;
+import io.ruthven.state.cut.CutSource;
+import io.ruthven.state.position.PositionSettings;
+import io.ruthven.state.position.PositionStore;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CutServiceTest {
+    private static final int CHUNK_INDEX = 1;
+
+    private final Platform platform = new NioPlatform();
+    private final EventLoop sequencer = platform.startEventLoop("sequencer", 0);
+    private final Map<Long, CutInfo> catalog = new ConcurrentSkipListMap<>();
+    private final BlockingQueue<ChecksumReport> reports = new LinkedBlockingQueue<>();
+    private final List<Long> rebuiltPositions = new CopyOnWriteArrayList<>();
+    private final CutService service = new CutService(
+            1,
+            CutSettings.createSmall(),
+            platform.getClock(),
+            sequencer,
+            platform.startWorkerPool("render", 2),
+            new Host());
+    private volatile CompletableFuture<Boolean> applyBarrier = CompletableFuture.completedFuture(true);
+
+    @AfterEach
+    void closePlatform() {
+        platform.close();
+    }
+
+    @Test
+    void partsStreamEarlyAndTheManifestWaitsForConfirmation() throws InterruptedException {
+        applyBarrier = new CompletableFuture<>();
+        Reply chunk = requestPart(5, CHUNK_INDEX);
+        Reply manifest = requestManifest(5);
+        applyCut(5);
+        applyBarrier.complete(true);
+
+        ChecksumReport report = reports.take();
+        assertThat(chunk.copyBytes()).isNotEmpty();
+        assertThat(manifest.response).isNotDone();
+        confirmCut(5, report.checksum());
+
+        assertThat(manifest.copyBytes()).isNotEmpty();
+        assertThat(rebuiltPositions).isEmpty();
+    }
+
+    @Test
+    void divergedReplicaWithholdsItsManifest() throws InterruptedException {
+        applyCut(5);
+        reports.take();
+        confirmCut(5, "0".repeat(64));
+
+        assertThat(requestManifest(5).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void stalledReaderPreventsNoEvictionAndTheRebuiltCutIsIdentical() throws InterruptedException {
+        applyAndConfirmCut(1);
+        byte[] manifest = requestManifest(1).copyBytes();
+        Reply stalled = requestPart(1, CHUNK_INDEX);
+        byte[] chunk = requestPart(1, CHUNK_INDEX).copyBytes();
+        for (long position = 2; position < 8; position++) {
+            applyAndConfirmCut(position);
+        }
+
+        assertThat(requestManifest(1).copyBytes()).isEqualTo(manifest);
+        assertThat(rebuiltPositions).containsExactly(1L);
+        assertThat(stalled.copyBytes()).isEqualTo(chunk);
+    }
+
+    @Test
+    void releasedCutAndUnknownPartAreRefused() throws InterruptedException {
+        applyAndConfirmCut(1);
+        assertThat(requestPart(1, 2).getErrorCode()).isEqualTo(ErrorCode.NOT_FOUND);
+
+        catalog.remove(1L);
+
+        assertThat(requestManifest(1).getErrorCode()).isEqualTo(ErrorCode.CUT_EXPIRED);
+    }
+
+    @Test
+    void cutsBeyondTheLimitAreSkippedAndReportedLater() throws InterruptedException {
+        int limit = CutSettings.createSmall().maxCutsInProgress();
+        for (long position = 1; position <= limit + 2; position++) {
+            applyCut(position);
+        }
+        assertThat(CompletableFuture.supplyAsync(service::isSaturated, sequencer)
+                        .join())
+                .isTrue();
+
+        for (int count = 0; count < limit + 2; count++) {
+            ChecksumReport report = reports.take();
+            confirmCut(report.position(), report.checksum());
+        }
+
+        assertThat(catalog.values()).allMatch(CutInfo::isConfirmed);
+        assertThat(rebuiltPositions).containsExactly(limit + 1L, limit + 2L);
+    }
+
+    private void applyCut(long position) {
+        CutInfo info = new CutInfo(position, new UUID(1, 2), "request", 0, 1, "", null, 0, "");
+        runOnSequencer(() -> {
+            catalog.put(position, info);
+            service.onCut(createSource(info));
+        });
+    }
+
+    private void confirmCut(long position, String checksum) {
+        runOnSequencer(() -> {
+            catalog.put(position, catalog.get(position).withChecksum(0, checksum));
+            service.onChecksumConfirmed(position, checksum);
+        });
+    }
+
+    private void applyAndConfirmCut(long position) throws InterruptedException {
+        applyCut(position);
+        confirmCut(position, reports.take().checksum());
+    }
+
+    private void runOnSequencer(Runnable task) {
+        CompletableFuture.runAsync(task, sequencer).join();
+    }
+
+    private Reply requestPart(long position, int index) {
+        Reply reply = new Reply();
+        service.getPart(new GetCutPart(position, index), reply);
+        return reply;
+    }
+
+    private Reply requestManifest(long position) {
+        Reply reply = new Reply();
+        service.getManifest(new GetCutManifest(position), reply);
+        return reply;
+    }
+
+    /** The chunk is large enough to be pooled, and differs from cut to cut. */
+    private static CutSource createSource(CutInfo info) {
+        PositionStore store = new PositionStore(PositionSettings.createSmall(2), Runnable::run);
+        for (int instrumentId = 1; instrumentId <= 10_000; instrumentId++) {
+            store.addDelta(1, instrumentId, 1, info.position(), 0, instrumentId);
+        }
+        return new CutSource(info, 0, List.of(), List.of(), List.of(), null, store.takeSnapshot());
+    }
+
+    private static final class Reply implements Responder {
+        final CompletableFuture<Response> response = new CompletableFuture<>();
+        private Runnable onCopied;
+
+        @Override
+        public void respond(Response sent, Runnable onCopied) {
+            this.onCopied = onCopied;
+            response.complete(sent);
+        }
+
+        byte[] copyBytes() {
+            Response.Data data = (Response.Data) response.join();
+            byte[] bytes = Arrays.copyOfRange(data.array(), data.offset(), data.offset() + data.length());
+            onCopied.run();
+            return bytes;
+        }
+
+        ErrorCode getErrorCode() {
+            return ((Response.Failure) response.join()).code();
+        }
+    }
+
+    private final class Host implements CutHost {
+        @Override
+        public CompletionStage<CutInfo> findCut(long position) {
+            return applyBarrier.thenApply(unused -> catalog.computeIfAbsent(position, absent -> {
+                throw new RequestFailedException(ErrorCode.CUT_EXPIRED, "released");
+            }));
+        }
+
+        @Override
+        public CompletionStage<CutSource> rebuildCut(CutInfo cut) {
+            rebuiltPositions.add(cut.position());
+            return CompletableFuture.completedFuture(createSource(cut));
+        }
+
+        @Override
+        public List<CutInfo> listUnconfirmedCuts() {
+            return catalog.values().stream().filter(cut -> !cut.isConfirmed()).toList();
+        }
+
+        @Override
+        public void reportChecksum(ChecksumReport report) {
+            reports.add(report);
+        }
+    }
+}
