@@ -1,0 +1,85 @@
+package io.ruthven.cli.security;
+
+import io.ruthven.cli.frame.BaseCommand;
+import io.ruthven.cli.frame.ExitStatus;
+import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.cli.frame.UsageException;
+import io.ruthven.client.config.ClusterProperties;
+import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.server.security.ClusterInitializer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code ruthven init}. */
+@Command(name = "init", description = "Create the configuration and credentials of a new cluster.")
+public final class InitCommand extends BaseCommand {
+    private static final Set<Integer> REPLICA_COUNTS = Set.of(1, 3, 5);
+
+    @Option(names = "--directory", paramLabel = "DIR", required = true, description = "The output directory.")
+    private Path directory;
+
+    @Option(
+            names = "--addresses",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            required = true,
+            description = "The address of each replica, in ID order. A replica serves HTTP on PORT + 1.")
+    private List<String> addresses;
+
+    @Option(names = "--tls", description = "Use TLS on loopback too. Any other address implies it.")
+    private boolean tls;
+
+    @Option(
+            names = "--ca-certificate",
+            paramLabel = "FILE",
+            description = "Trust your own certificate authority (PEM) and generate no credentials.")
+    private @Nullable Path authorityFile;
+
+    @Override
+    protected ExitStatus runCommand() throws IOException {
+        Path configFile = authorityFile == null
+                ? ClusterInitializer.createCluster(directory, parseReplicas(), tls, Map.of())
+                : ClusterInitializer.createClusterWithAuthority(directory, parseReplicas(), authorityFile);
+        ClusterProperties properties = ClusterProperties.readFile(configFile);
+        printResult(new JsonObject()
+                .put("config", configFile.toAbsolutePath())
+                .put(
+                        "credentials_directory",
+                        properties.resolveCredentials(configFile).path())
+                .put("tls", properties.tls()));
+        return ExitStatus.SUCCESS;
+    }
+
+    private List<ReplicaAddress> parseReplicas() {
+        if (!REPLICA_COUNTS.contains(addresses.size())) {
+            throw new UsageException(
+                    "--addresses has " + addresses.size() + " addresses; expected 3 or 5, or 1 for tests");
+        }
+        List<ReplicaAddress> replicas = new ArrayList<>();
+        List<InetSocketAddress> used = new ArrayList<>();
+        for (String text : addresses) {
+            try {
+                InetSocketAddress address = ReplicaAddress.parseAddress(text.strip());
+                InetSocketAddress http =
+                        InetSocketAddress.createUnresolved(address.getHostString(), address.getPort() + 1);
+                if (used.contains(address) || used.contains(http)) {
+                    throw new UsageException(
+                            "--addresses: " + text + " overlaps another replica, which uses PORT and PORT + 1");
+                }
+                used.addAll(List.of(address, http));
+                replicas.add(new ReplicaAddress(replicas.size() + 1, address, http));
+            } catch (IllegalArgumentException e) {
+                throw new UsageException("--addresses: " + e.getMessage());
+            }
+        }
+        return replicas;
+    }
+}
