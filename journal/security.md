@@ -1,0 +1,25 @@
+# Security
+
+## Problem
+
+Every connection needs a role, rotation and revocation without downtime, and a firm's own authority, while `local
+start` stays one command. The alternatives below were rejected on paper.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Where roles live | In the certificate: a firm's authority will not issue our extensions, and a new source needs a new certificate. In the log: replicas must authenticate before a log exists, and revocation would need a quorum | A registry file on each replica |
+| Revocation | CRLs or OCSP: more infrastructure, and every certificate of the firm's authority would be valid by default | The registry lists valid fingerprints. During a rotation it lists two |
+| Loopback | TLS everywhere: certificate work in each short CLI call, and a client certificate to import before the status page opens. A bearer token: any local process that binds a dead replica's port collects the administrator's token from the reconnecting clients | HMAC challenge and response in which the server proves first |
+| Stored token | A SCRAM verifier: tokens exist only on one machine, in the same private directory as the registry, so it protects nothing | The token itself, mode 600 |
+| Key and certificate | Two files: a reload between the two renames pairs a new key with an old certificate | One PEM file, which curl and Python also accept |
+
+## Details that needed care
+
+- `scp` truncates and then writes. An empty registry is valid and would close every connection, peers included. The
+  format version is therefore the last line, and a test parses every prefix.
+- Revocation must also close connections that a replica opened to the revoked peer, so its dialer checks too.
+- Refusing new handshakes at a limit lets idle sockets lock out replicas. The oldest pending one is evicted instead.
+- "Unknown setting X" would print a token if its file were passed as `--config`. A line without a value is not quoted.
+- The JDK's HTTPS server keeps one `SSLContext` for life, so rotation goes through a delegating context.
+- HTTP requests enter through an in-process session instead of calling the services, so there is one copy of the
+  access rules.
