@@ -2,8 +2,9 @@ package io.ruthven.cli.cluster;
 
 import io.ruthven.cli.frame.BaseCommand;
 import io.ruthven.cli.frame.ExitStatus;
+import io.ruthven.http.HttpService;
+import io.ruthven.http.ReplicaMetrics;
 import io.ruthven.server.ReplicaProcess;
-import io.ruthven.server.sequencer.ReplicaListener;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,9 +44,12 @@ public final class ServerCommand extends BaseCommand {
 
     @Override
     protected ExitStatus runCommand() throws IOException {
-        ReplicaProcess process = ReplicaProcess.start(configFile, replicaId, dataDirectory, ReplicaListener.NONE);
+        ReplicaMetrics metrics = new ReplicaMetrics();
+        ReplicaProcess process = ReplicaProcess.start(configFile, replicaId, dataDirectory, metrics);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process), "shutdown"));
-        CompletableFuture.anyOf(process.getTermination(), watchParentExit()).join();
+        try (HttpService ignored = HttpService.start(replicaId, process, metrics, dataDirectory)) {
+            CompletableFuture.anyOf(process.getTermination(), watchParentExit()).join();
+        }
         return ExitStatus.SUCCESS;
     }
 

@@ -1,0 +1,206 @@
+package io.ruthven.http;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.ReplicaStatus;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.server.ReplicaProcess;
+import io.ruthven.server.security.Principal;
+import io.ruthven.server.session.AccessRules;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** One authenticated request: its parameters and body, its access to the replica, and its response. */
+final class ApiCall implements AutoCloseable {
+    static final String JSON = "application/json";
+
+    private static final int MAX_BODY_BYTES = 1 << 20;
+    private static final int TEMPORARY_REDIRECT = 307;
+    private static final String CLUSTER_ID = "cluster_id";
+
+    private final HttpExchange exchange;
+    private final ReplicaProcess process;
+    private final Principal principal;
+    private final Map<String, String> parameters;
+    private final ReplicaStatus status;
+    private final Map<Purpose, LocalSession> sessions = new TreeMap<>();
+
+    ApiCall(HttpExchange exchange, Set<String> parameterNames, ReplicaProcess process, Principal principal) {
+        this.exchange = exchange;
+        this.process = process;
+        this.principal = principal;
+        parameters = parseQuery(exchange.getRequestURI().getRawQuery(), parameterNames);
+        status = LocalSession.awaitResult(process.getReplica().getStatus());
+        checkClusterId();
+    }
+
+    /** Returns this replica's status at the start of the request. */
+    ReplicaStatus getStatus() {
+        return status;
+    }
+
+    UUID getClusterId() {
+        UUID clusterId = status.clusterId();
+        if (clusterId == null) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE, "the replica belongs to no cluster yet: " + status.waitingFor());
+        }
+        return clusterId;
+    }
+
+    Optional<Long> findParameter(String name, long min, long max) {
+        return Optional.ofNullable(parameters.get(name)).map(text -> {
+            if (!text.matches("\\d{1,18}") || Long.parseLong(text) < min || Long.parseLong(text) > max) {
+                throw ApiException.ofBadRequest(
+                        "parameter " + name + " is '" + text + "'; expected an integer from " + min + " to " + max);
+            }
+            return Long.parseLong(text);
+        });
+    }
+
+    long getPathPosition() {
+        String path = exchange.getRequestURI().getRawPath();
+        return Long.parseLong(path.substring(path.lastIndexOf('/') + 1));
+    }
+
+    /** The media type is mandatory because a cross-site form, which may carry a browser's credentials, cannot set it. */
+    JsonFields readBody(Set<String> fieldNames) throws IOException {
+        String mediaType = String.valueOf(exchange.getRequestHeaders().getFirst("Content-Type"));
+        if (!mediaType.toLowerCase(Locale.ROOT).startsWith(JSON)) {
+            throw new ApiException(
+                    HttpURLConnection.HTTP_UNSUPPORTED_TYPE, "unsupported_media_type", "Content-Type must be " + JSON);
+        }
+        byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
+        if (body.length > MAX_BODY_BYTES) {
+            throw ApiException.ofTooLarge("the body exceeds the limit of " + MAX_BODY_BYTES + " bytes");
+        }
+        return new JsonFields(Json.parseTree(body), "body", fieldNames);
+    }
+
+    LocalSession openSession(Purpose purpose) {
+        return sessions.computeIfAbsent(
+                purpose, key -> new LocalSession(process.getReplica().routeConnection(key, principal)));
+    }
+
+    /** Always obtains a read index: requests share no history, and curl must see its own writes too. */
+    Response.Answer runQuery(Query query) {
+        Request read = new Request.Read(new ReadBarrier(getWatermark(), true), query);
+        return openSession(Purpose.SESSION).call(read, Response.Answer.class);
+    }
+
+    /** Submits encoded commands if this replica leads, and otherwise redirects the client to the leader. */
+    Response.Results submitCommands(byte[] commands) {
+        int leaderId = status.leaderId();
+        if (leaderId != status.replicaId()) {
+            String leaderUrl = leaderId == 0 ? null : StatusEndpoints.formatUrl(process.getConfig(), leaderId);
+            if (leaderUrl == null) {
+                throw new ApiException(
+                        ErrorCode.NOT_LEADER, "replica " + status.replicaId() + " knows no leader that serves HTTP");
+            }
+            URI uri = exchange.getRequestURI();
+            setHeader(
+                    "Location",
+                    leaderUrl + uri.getRawPath() + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery()));
+            throw new ApiException(
+                    TEMPORARY_REDIRECT,
+                    ErrorCode.NOT_LEADER.getLabel(),
+                    "the leader is replica " + leaderId + " at " + leaderUrl);
+        }
+        return openSession(Purpose.SESSION)
+                .call(new Request.Submit(status.term(), 1, getWatermark(), commands), Response.Results.class);
+    }
+
+    void requireCategory(CommandType.Category category) {
+        if (!AccessRules.allowsCategory(principal.role(), category)) {
+            throw new ApiException(
+                    ErrorCode.FORBIDDEN,
+                    "role " + principal.role() + " of principal " + principal.name() + " does not allow this request");
+        }
+    }
+
+    void setHeader(String name, String value) {
+        exchange.getResponseHeaders().set(name, value);
+    }
+
+    void sendJson(Object body) throws IOException {
+        sendBytes(JSON, Json.formatValue(body));
+    }
+
+    void sendBytes(String mediaType, byte[] body) throws IOException {
+        sendResponse(exchange, HttpURLConnection.HTTP_OK, mediaType, body);
+    }
+
+    /** Starts a response with a Content-Length, so that every HTTP client detects truncation. */
+    OutputStream startResponse(String mediaType, long byteCount) throws IOException {
+        setHeader("Content-Type", mediaType);
+        exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, byteCount);
+        return exchange.getResponseBody();
+    }
+
+    static void sendResponse(HttpExchange exchange, int statusCode, String mediaType, byte[] body) throws IOException {
+        boolean hasBody = !exchange.getRequestMethod().equals("HEAD");
+        exchange.getResponseHeaders().set("Content-Type", mediaType);
+        exchange.sendResponseHeaders(statusCode, hasBody ? body.length : -1);
+        if (hasBody) {
+            exchange.getResponseBody().write(body);
+        }
+    }
+
+    @Override
+    public void close() {
+        sessions.values().forEach(LocalSession::close);
+    }
+
+    private Watermark getWatermark() {
+        return new Watermark(
+                findParameter("min_position", 0, Long.MAX_VALUE).orElse(0L),
+                findParameter("min_term", 0, Long.MAX_VALUE).orElse(0L));
+    }
+
+    private void checkClusterId() {
+        String expected = parameters.get(CLUSTER_ID);
+        if (expected != null && !expected.equalsIgnoreCase(getClusterId().toString())) {
+            throw new ApiException(
+                    HttpURLConnection.HTTP_CONFLICT,
+                    "wrong_cluster",
+                    "the replica belongs to cluster " + getClusterId() + ", not " + expected);
+        }
+    }
+
+    private static Map<String, String> parseQuery(@Nullable String query, Set<String> allowedNames) {
+        Map<String, String> values = new HashMap<>();
+        if (query == null || query.isEmpty()) {
+            return values;
+        }
+        for (String pair : query.split("&", -1)) {
+            String[] nameAndValue =
+                    URLDecoder.decode(pair, StandardCharsets.UTF_8).split("=", 2);
+            String name = nameAndValue[0];
+            if (!allowedNames.contains(name) && !name.equals(CLUSTER_ID)) {
+                throw ApiException.ofBadRequest("unknown parameter '" + name + "'");
+            }
+            if (nameAndValue.length != 2 || values.put(name, nameAndValue[1]) != null) {
+                throw ApiException.ofBadRequest("parameter " + name + " must have exactly one value");
+            }
+        }
+        return values;
+    }
+}

@@ -1,0 +1,120 @@
+package io.ruthven.http;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.cut.CutManifest;
+import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** Cut creation, listing and download. */
+final class CutEndpoints {
+    private static final int MAX_CONCURRENT_DOWNLOADS = 32;
+
+    record CreatedBody(
+            UUID clusterId, long position, String requestId, long rowCount, String checksum, long byteCount) {}
+
+    record ListBody(UUID clusterId, long position, List<CutBody> cuts) {}
+
+    record CutBody(
+            long position,
+            String requestId,
+            Instant time,
+            String marksVersion,
+            boolean pinned,
+            long rowCount,
+            String checksum) {
+        CutBody(CutInfo cut) {
+            this(
+                    cut.position(),
+                    cut.requestId(),
+                    ReadEndpoints.toInstant(cut.timestampMicros()),
+                    cut.marksVersion(),
+                    cut.endOfDay() != null,
+                    cut.rowCount(),
+                    cut.checksum());
+        }
+    }
+
+    private final Semaphore downloadPermits = new Semaphore(MAX_CONCURRENT_DOWNLOADS);
+
+    static void createCut(ApiCall call) throws IOException {
+        call.requireCategory(CommandType.Category.CUT);
+        JsonFields body = call.readBody(Set.of("request_id", "marks_version"));
+        CreateCut command = new CreateCut(
+                body.findValue("request_id", Function.identity())
+                        .orElseGet(() -> UUID.randomUUID().toString()),
+                body.findValue("marks_version", Function.identity()).orElse(""));
+        Result result = Result.decode(
+                new ByteReader(call.submitCommands(command.toBytes()).results()));
+        if (!result.isSuccess()) {
+            throw new ApiException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "cut request " + command.requestId() + ": "
+                            + result.reason().getDescription());
+        }
+        CutManifest manifest = fetchManifest(call, result.position());
+        call.sendJson(new CreatedBody(
+                call.getClusterId(),
+                result.position(),
+                command.requestId(),
+                manifest.getRowCount(),
+                manifest.getChecksum(),
+                manifest.getFileLength()));
+    }
+
+    static void listCuts(ApiCall call) throws IOException {
+        long limit = call.findParameter("limit", 1, Integer.MAX_VALUE).orElse(Long.MAX_VALUE);
+        Response.Answer answer = call.runQuery(Query.Table.CUTS);
+        List<CutBody> cuts = new ByteReader(answer.fragment())
+                .readList(CutInfo::decode).stream()
+                        .sorted(Comparator.comparingLong(CutInfo::position).reversed())
+                        .limit(limit)
+                        .map(CutBody::new)
+                        .toList();
+        call.sendJson(new ListBody(call.getClusterId(), answer.watermark().position(), cuts));
+    }
+
+    /** Holds one part at a time, so a slow reader costs little memory. */
+    void downloadCut(ApiCall call) throws IOException {
+        if (!downloadPermits.tryAcquire()) {
+            throw new ApiException(ErrorCode.OVERLOADED, MAX_CONCURRENT_DOWNLOADS + " downloads are in progress");
+        }
+        try {
+            long position = call.getPathPosition();
+            CutManifest manifest = fetchManifest(call, position);
+            call.setHeader("ETag", '"' + manifest.getChecksum() + '"');
+            call.setHeader("Content-Disposition", "attachment; filename=" + position + ".cut");
+            OutputStream output = call.startResponse("application/octet-stream", manifest.getFileLength());
+            output.write(manifest.getBytes());
+            for (int index = 0; index < manifest.getPartCount(); index++) {
+                output.write(fetchBytes(call, new Request.GetCutPart(position, index)));
+            }
+        } finally {
+            downloadPermits.release();
+        }
+    }
+
+    private static CutManifest fetchManifest(ApiCall call, long position) {
+        byte[] bytes = fetchBytes(call, new Request.GetCutManifest(position));
+        return CutManifest.decode(bytes, 0, bytes.length);
+    }
+
+    private static byte[] fetchBytes(ApiCall call, Request request) {
+        return call.openSession(Purpose.BULK).call(request, Response.Data.class).array();
+    }
+}

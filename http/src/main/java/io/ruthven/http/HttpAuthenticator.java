@@ -1,0 +1,56 @@
+package io.ruthven.http;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpsExchange;
+import io.ruthven.protocol.handshake.Token;
+import io.ruthven.server.security.Credential;
+import io.ruthven.server.security.Principal;
+import io.ruthven.server.security.PrincipalRegistry;
+import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
+import java.security.cert.X509Certificate;
+import java.util.Base64;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** Authenticates every request anew, so a revocation also applies to a connection that is kept alive. */
+record HttpAuthenticator(Supplier<PrincipalRegistry> registry) {
+    private static final Pattern AUTHORIZATION = Pattern.compile("(?i)(Bearer|Basic) +(\\S+)");
+
+    Principal authenticateRequest(HttpExchange exchange) throws SSLPeerUnverifiedException {
+        Credential credential = exchange instanceof HttpsExchange https
+                ? registry.get()
+                        .findCertificate((X509Certificate) https.getSSLSession().getPeerCertificates()[0])
+                : registry.get().findToken(new Token(extractSecret(exchange)).computeFingerprint());
+        if (credential != null) {
+            return credential.principal();
+        }
+        if (!(exchange instanceof HttpsExchange)) {
+            exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Ruthven: the password is a token\"");
+        }
+        throw new ApiException(
+                HttpURLConnection.HTTP_UNAUTHORIZED,
+                "unauthenticated",
+                "the credential is missing, unknown or revoked");
+    }
+
+    /** Returns the bearer token or, for browsers, the password of basic authentication; empty if there is none. */
+    private static String extractSecret(HttpExchange exchange) {
+        Matcher header = AUTHORIZATION.matcher(
+                String.valueOf(exchange.getRequestHeaders().getFirst("Authorization")));
+        if (!header.matches()) {
+            return "";
+        }
+        if (header.group(1).equalsIgnoreCase("Bearer")) {
+            return header.group(2);
+        }
+        try {
+            String userAndPassword = new String(Base64.getDecoder().decode(header.group(2)), StandardCharsets.UTF_8);
+            return userAndPassword.substring(userAndPassword.indexOf(':') + 1);
+        } catch (IllegalArgumentException e) {
+            return "";
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.ruthven.http;
+
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsServer;
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.client.config.TlsCredentials;
+import io.ruthven.runtime.nio.Sockets;
+import io.ruthven.server.ReplicaProcess;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Serves HTTP for one replica until it is closed. */
+public final class HttpService implements AutoCloseable {
+    /** The JDK's server takes its limits only as system properties. Times are in seconds. */
+    private static final Map<String, String> SERVER_PROPERTIES = Map.of(
+            "sun.net.httpserver.nodelay", "true",
+            "sun.net.httpserver.maxReqTime", "30",
+            "sun.net.httpserver.maxRspTime", "600",
+            "jdk.httpserver.maxConnections", "256");
+
+    private final HttpServer server;
+    private final ExecutorService requestThreads = Executors.newCachedThreadPool(createThreadFactory("http"));
+    private final ScheduledExecutorService sampler =
+            Executors.newSingleThreadScheduledExecutor(createThreadFactory("metrics"));
+    private final StatusEndpoints status;
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Sampling ends with its executor.
+    private HttpService(InetSocketAddress address, ReplicaProcess process, ReplicaMetrics metrics, Path dataDirectory)
+            throws IOException {
+        ClusterConfig config = process.getConfig();
+        status = new StatusEndpoints(config, metrics);
+        CutEndpoints cuts = new CutEndpoints();
+        Router router = new Router(process)
+                .addResource("/", "index.html", "text/html")
+                .addResource("/page.css", "page.css", "text/css")
+                .addResource("/page.js", "page.js", "text/javascript")
+                .addResource("/openapi.yaml", "openapi.yaml", "application/yaml")
+                .addRoute("GET", "/health", StatusEndpoints::getHealth)
+                .addRoute("GET", "/ready", StatusEndpoints::getReadiness)
+                .addRoute("GET", "/metrics", new MetricsEndpoint(process, metrics, dataDirectory)::getMetrics)
+                .addRoute("GET", "/v1/status", status::getClusterStatus)
+                .addRoute("GET", "/v1/activity", status::getActivity)
+                .addRoute("GET", "/v1/sources", ReadEndpoints::getSources)
+                .addRoute(
+                        "GET",
+                        "/v1/positions",
+                        ReadEndpoints::getPositions,
+                        "account_id",
+                        "instrument_id",
+                        "min_position",
+                        "min_term")
+                .addRoute("POST", "/v1/fills", FillEndpoint::submitFills, "min_position", "min_term")
+                .addRoute("GET", "/v1/cuts", CutEndpoints::listCuts, "limit")
+                .addRoute("POST", "/v1/cuts", CutEndpoints::createCut, "min_position", "min_term")
+                .addRoute("GET", "/v1/cuts/{position}", cuts::downloadCut);
+        server = bindServer(address, config.getTlsCredentials());
+        server.createContext("/", router);
+        server.setExecutor(requestThreads);
+        server.start();
+        sampler.scheduleWithFixedDelay(metrics::recordSample, 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** Starts to serve, or returns null if the configuration gives the replica no HTTP address. */
+    public static @Nullable HttpService start(
+            int replicaId, ReplicaProcess process, ReplicaMetrics metrics, Path dataDirectory) throws IOException {
+        InetSocketAddress address = process.getConfig().getHttpAddress(replicaId);
+        return address == null ? null : new HttpService(address, process, metrics, dataDirectory);
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        sampler.shutdownNow();
+        requestThreads.shutdownNow();
+        status.close();
+    }
+
+    private static HttpServer bindServer(InetSocketAddress address, @Nullable TlsCredentials tls) throws IOException {
+        SERVER_PROPERTIES.forEach(System.getProperties()::putIfAbsent);
+        try {
+            InetSocketAddress resolved = Sockets.resolveAddress(address, tls != null);
+            if (tls == null) {
+                return HttpServer.create(resolved, 0);
+            }
+            HttpsServer server = HttpsServer.create(resolved, 0);
+            server.setHttpsConfigurator(new MutualTlsConfigurator(tls));
+            return server;
+        } catch (IOException e) {
+            throw new IOException(
+                    "cannot serve HTTP on " + ReplicaAddress.formatAddress(address) + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static ThreadFactory createThreadFactory(String name) {
+        return task -> {
+            Thread thread = new Thread(task, name);
+            thread.setDaemon(true);
+            return thread;
+        };
+    }
+}

@@ -1,0 +1,95 @@
+package io.ruthven.http;
+
+import io.ruthven.consensus.CheckpointMetadata;
+import io.ruthven.consensus.LogEntry;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.server.sequencer.ReplicaListener;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SingleWriterRecorder;
+import org.jspecify.annotations.Nullable;
+
+/** Counts a replica's work. The sequencer is the only writer, and never takes a lock or allocates here. */
+public final class ReplicaMetrics implements ReplicaListener {
+    private static final int MAX_SAMPLE_COUNT = 600;
+    private static final long MAX_LATENCY_MICROS = TimeUnit.MINUTES.toMicros(1);
+    private static final int SIGNIFICANT_DIGITS = 2;
+    private static final long UNKNOWN_POSITION = -1;
+
+    /** About one second of activity. Latencies are null if this replica acknowledged nothing. */
+    record Sample(
+            Instant time,
+            long commandsPerSecond,
+            @Nullable Double medianAckMs,
+            @Nullable Double p99AckMs) {}
+
+    private final AtomicLongArray resultCounts = new AtomicLongArray(Status.values().length);
+    private final AtomicLong commandCount = new AtomicLong();
+    private final SingleWriterRecorder latencyMicros = new SingleWriterRecorder(MAX_LATENCY_MICROS, SIGNIFICANT_DIGITS);
+    private long lastPosition = UNKNOWN_POSITION;
+
+    // Guarded by this.
+    private final Histogram totalLatencyMicros = new Histogram(MAX_LATENCY_MICROS, SIGNIFICANT_DIGITS);
+    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    private long sampledCommandCount;
+    private long sampledNs = System.nanoTime();
+
+    /** A checkpoint moves the position without any command being applied. */
+    @Override
+    public void onCheckpointLoaded(CheckpointMetadata checkpoint) {
+        lastPosition = UNKNOWN_POSITION;
+    }
+
+    @Override
+    public void onEntryApplied(LogEntry entry, long position) {
+        if (lastPosition != UNKNOWN_POSITION) {
+            commandCount.setOpaque(commandCount.getPlain() + position - lastPosition);
+        }
+        lastPosition = position;
+    }
+
+    @Override
+    public void onResult(Status status) {
+        resultCounts.setOpaque(status.getCode(), resultCounts.getPlain(status.getCode()) + 1);
+    }
+
+    @Override
+    public void onSubmissionAnswered(int answeredCount, long latencyNs) {
+        latencyMicros.recordValueWithCount(Math.min(Math.max(latencyNs / 1000, 0), MAX_LATENCY_MICROS), answeredCount);
+    }
+
+    long getResultCount(Status status) {
+        return resultCounts.get(status.getCode());
+    }
+
+    synchronized Histogram copyLatencyMicros() {
+        return totalLatencyMicros.copy();
+    }
+
+    synchronized List<Sample> getSamples() {
+        return List.copyOf(samples);
+    }
+
+    synchronized void recordSample() {
+        Histogram interval = latencyMicros.getIntervalHistogram();
+        totalLatencyMicros.add(interval);
+        long nowNs = System.nanoTime();
+        long count = commandCount.get();
+        long rate = Math.round((double) (count - sampledCommandCount) * 1e9 / (double) (nowNs - sampledNs));
+        sampledCommandCount = count;
+        sampledNs = nowNs;
+        if (samples.size() == MAX_SAMPLE_COUNT) {
+            samples.remove();
+        }
+        samples.add(new Sample(Instant.now(), rate, getPercentileMs(interval, 50), getPercentileMs(interval, 99)));
+    }
+
+    private static @Nullable Double getPercentileMs(Histogram micros, double percentile) {
+        return micros.getTotalCount() == 0 ? null : (double) micros.getValueAtPercentile(percentile) / 1000;
+    }
+}
