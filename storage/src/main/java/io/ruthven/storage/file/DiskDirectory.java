@@ -1,6 +1,5 @@
 package io.ruthven.storage.file;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -19,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -143,7 +143,9 @@ public final class DiskDirectory implements DataDirectory {
     public void close() {
         openFiles.forEach(DiskFile::close);
         try {
-            if (lockChannel != null) { lockChannel.close(); }
+            if (lockChannel != null) {
+                lockChannel.close();
+            }
         } catch (IOException e) {
             throw describeFailure("unlock", root, e);
         }

@@ -34,7 +34,13 @@ final class SegmentAllocator {
         this.spares = new ConcurrentLinkedQueue<>(recovery.getSpareSegments());
         this.lastSequence = recovery.getLastSequence();
         for (Segment segment : recovery.getObsoleteSegments()) {
-            publishSpare(segment.getName(), segment.file());
+            if (recovery.getCorruption() == null) {
+                publishSpare(segment.getName(), segment.file());
+            } else {
+                // A file with unexplained contents could hold blocks that become valid under a new sequence number.
+                segment.file().close();
+                directory.renameFile(segment.getName(), DataDirectory.SCRATCH + "/log-" + segment.sequence());
+            }
         }
         if (spares.isEmpty()) {
             createSpare(IoPacer.UNPACED);
