@@ -41,9 +41,9 @@ public record JobSettings(
         checkRange("polling loops", pollingLoopCount, 0, 64);
     }
 
-    /** Returns a number of polling loops that sustains {@code fillsPerSecond} and leaves most cores to the replicas. */
-    public static int choosePollingLoopCount(long fillsPerSecond) {
-        return Math.min(fillsPerSecond > 1_000_000 ? 5 : 3, Runtime.getRuntime().availableProcessors() / 6);
+    /** Returns a number of polling loops that leaves most cores to the replicas. */
+    public static int choosePollingLoopCount(boolean isHighRate) {
+        return Math.min(isHighRate ? 5 : 3, Runtime.getRuntime().availableProcessors() / 6);
     }
 
     private static void checkRange(String name, long value, long min, long max) {

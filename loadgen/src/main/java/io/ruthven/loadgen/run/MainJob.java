@@ -2,10 +2,12 @@ package io.ruthven.loadgen.run;
 
 import io.ruthven.loadgen.measure.CpuMeter;
 import io.ruthven.loadgen.measure.Interval;
+import io.ruthven.loadgen.measure.Latency;
 import io.ruthven.loadgen.measure.Timeline;
 import io.ruthven.loadgen.report.ChartData;
 import io.ruthven.loadgen.report.Figures;
 import io.ruthven.loadgen.traffic.GatewayGroup;
+import io.ruthven.loadgen.workload.IdFormat;
 import io.ruthven.loadgen.workload.KeyPattern;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,10 +66,37 @@ public final class MainJob implements AutoCloseable {
         reportProgress("Loading %,d accounts, %,d instruments and %,d rows"
                 .formatted(
                         settings.bookSize().accountCount(), settings.bookSize().instrumentCount(), rowCount));
+        requireDiskSpace(rowCount
+                + settings.fillsPerSecond()
+                        * settings.warmUp().plus(settings.duration()).toSeconds());
         target.loadReferenceData(generator.getBook());
         GatewayGroup loader = generator.addGateways(1, KeyPattern.OPENING_BALANCES, settings.idFormat());
         loader.startClosedLoop(rowCount, 4 * FULL_SPEED_IN_FLIGHT);
         generator.drainGateways(loader);
+    }
+
+    /** Estimates how many more fills fit on the local disk. An ID of the maximum length doubles the size of a fill. */
+    public long getFillCapacity() {
+        boolean hasLongIds = settings.idFormat() == IdFormat.LONG || settings.idFormat() == IdFormat.COLLIDING;
+        return target.getFillCapacity() / (hasLongIds ? 2 : 1);
+    }
+
+    /** Refuses to continue if the local disk cannot hold {@code fillCount} more fills. */
+    public void requireDiskSpace(long fillCount) {
+        long capacity = getFillCapacity();
+        if (fillCount > capacity) {
+            throw new IllegalStateException("the run needs disk space for %,d fills, but the free space holds about %,d"
+                    .formatted(fillCount, capacity));
+        }
+    }
+
+    /** Sends {@code fillCount} fills as fast as they are acknowledged. The gateways must be stopped, and end so. */
+    public Interval sendAtFullSpeed(long fillCount) {
+        requireDiskSpace(fillCount);
+        long startNs = System.nanoTime();
+        gateways.startClosedLoop(fillCount, FULL_SPEED_IN_FLIGHT);
+        generator.drainGateways(gateways);
+        return Interval.since(startNs);
     }
 
     /** Starts the gateways, and runs a checkpoint and frequent cuts so that their code is compiled. */
@@ -176,7 +205,7 @@ public final class MainJob implements AutoCloseable {
         return new Figures()
                 .put("fills_per_second", timeline.getResponsesPerSecond(interval))
                 .put("replica_cores", period.replicaCores())
-                .put("ack_ms", Figures.ofLatency(timeline.getLatency(interval)))
+                .put("ack_ms", Figures.ofLatency(getAckLatency(period)))
                 .put("cut_ack_ms", Figures.ofLatency(timeline.getLatency(cutWindows)))
                 .put("cut_ms", Figures.ofDurations(cuts))
                 .put("longest_ack_gap_ms", timeline.getLongestGapMs(interval))
@@ -184,6 +213,11 @@ public final class MainJob implements AutoCloseable {
                 .put("checkpoint_completed", period.hasCheckpoint())
                 .put("generator_cores", period.generatorCores())
                 .put("measured_seconds", interval.getSeconds());
+    }
+
+    /** Returns the acknowledgement latency in {@code period}. The gateways must be stopped. */
+    public Latency getAckLatency(Period period) {
+        return gateways.timeline().getLatency(period.interval());
     }
 
     private List<Interval> getCutIntervals(Interval interval) {

@@ -25,7 +25,7 @@ public final class RiskClient {
     public Sample takeCut() {
         try (Verifier.Hold ignored = verifier.acquireHold()) {
             long startNs = System.nanoTime();
-            Target.Cut cut = target.takeCut();
+            Target.DeliveredCut cut = target.takeCut();
             Sample sample = new Sample(
                     Interval.since(startNs), cut.position(), cut.rowCount(), cut.byteCount(), cut.checksum());
             samples.add(sample);

@@ -17,7 +17,7 @@ public interface Target {
      *
      * @param check compares every row with the model at {@code position} and returns the profit at the frozen marks
      */
-    record Cut(
+    record DeliveredCut(
             long position,
             long rowCount,
             long byteCount,
@@ -35,12 +35,15 @@ public interface Target {
 
     void loadReferenceData(Book book);
 
-    Cut takeCut();
+    DeliveredCut takeCut();
 
     /** Starts a checkpoint without waiting for its completion. */
     void requestCheckpoint();
 
     Leader getLeader();
+
+    /** Estimates how many more fills fit on this machine's disk. */
+    long getFillCapacity();
 
     /** Returns the replicas that run on this machine, by replica ID. */
     Map<Integer, ProcessHandle> getReplicaProcesses();

@@ -17,6 +17,7 @@ final class ReorderBuffer {
 
     private long appliedPosition;
     private long highestPosition;
+    private long fillCount;
 
     ReorderBuffer(ReferenceModel model) {
         this.model = model;
@@ -24,6 +25,10 @@ final class ReorderBuffer {
 
     long getAppliedPosition() {
         return appliedPosition;
+    }
+
+    long getFillCount() {
+        return fillCount;
     }
 
     long getHighestPosition() {
@@ -43,6 +48,7 @@ final class ReorderBuffer {
         slots[offset + QUANTITY] = Math.toIntExact(quantity);
         slots[offset + PRICE] = Math.toIntExact(price);
         highestPosition = Math.max(highestPosition, position);
+        fillCount++;
         return true;
     }
 

@@ -17,6 +17,16 @@ public final class RowMatcher {
         row = firstRow;
     }
 
+    /** Converts a reported value to the model's representation, which every correct value fits. */
+    public static long toUnscaled(BigDecimal value, int scale) {
+        try {
+            return value.movePointRight(scale).longValueExact();
+        } catch (ArithmeticException e) {
+            throw new VerificationException(
+                    "value " + value + " is not a 64-bit number with " + scale + " decimals", e);
+        }
+    }
+
     /** Checks the next row and returns its index in the model. {@code cash} has {@link Book#PRICE_SCALE} decimals. */
     public int matchRow(int accountId, int instrumentId, long quantity, long cash) {
         if (!advanceToExpectedRow()

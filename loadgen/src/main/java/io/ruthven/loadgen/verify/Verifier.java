@@ -53,6 +53,7 @@ public final class Verifier implements Agent {
             new PriorityQueue<>(Comparator.comparingLong(Observation::position));
     private final AtomicLong uncheckedObservationCount = new AtomicLong();
     private final AtomicLong checkedAckCount = new AtomicLong();
+    private volatile long fillCount;
     private long highestObservedPosition;
     private long fencedPosition;
     private long settledPosition;
@@ -85,6 +86,11 @@ public final class Verifier implements Agent {
         return uncheckedObservationCount.get();
     }
 
+    /** Returns the number of distinct fills acknowledged so far. */
+    public long getFillCount() {
+        return fillCount;
+    }
+
     public long getCheckedAckCount() {
         return checkedAckCount.get();
     }
@@ -101,6 +107,7 @@ public final class Verifier implements Agent {
             ackCount += checker.checkBatch(buffer);
         }
         checkedAckCount.addAndGet(ackCount);
+        fillCount = buffer.getFillCount();
         if (checkers.stream().allMatch(AckChecker::hasPassedFence)) {
             settledPosition = fencedPosition;
             fencedPosition = Math.max(buffer.getHighestPosition(), highestObservedPosition);

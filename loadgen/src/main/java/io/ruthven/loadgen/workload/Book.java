@@ -1,6 +1,7 @@
 package io.ruthven.loadgen.workload;
 
 import java.math.BigInteger;
+import java.time.LocalDate;
 
 /**
  * The accounts, instruments, marks and position keys of a synthetic firm.
@@ -12,6 +13,8 @@ import java.math.BigInteger;
 public final class Book {
     /** The number of decimals in a generated price or mark. */
     public static final int PRICE_SCALE = 4;
+
+    public static final LocalDate TRADE_DATE = LocalDate.of(2027, 1, 4);
 
     /** The ID of index i is a pseudorandom value in the (i + 1)-th range of this width, so IDs are sparse and sorted. */
     private static final int ID_SPACING = 64;

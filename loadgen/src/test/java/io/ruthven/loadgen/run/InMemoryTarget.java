@@ -98,7 +98,7 @@ final class InMemoryTarget implements Target {
     }
 
     @Override
-    public synchronized Cut takeCut() {
+    public synchronized DeliveredCut takeCut() {
         NavigableMap<Long, Balance> copy = new TreeMap<>(rows);
         if (defect == Defect.CUT_OMITS_LAST_ROW) {
             copy.pollLastEntry();
@@ -106,7 +106,7 @@ final class InMemoryTarget implements Target {
         position++;
         long lastFillPosition =
                 positionsByIdentity.values().stream().max(Long::compare).orElseThrow();
-        return new Cut(
+        return new DeliveredCut(
                 defect == Defect.CUT_POSITION_TOO_LOW ? lastFillPosition - 1 : position, copy.size(), 0, "", model -> {
                     RowMatcher matcher =
                             new RowMatcher(model, 0, model.getBook().getRowCapacity());
@@ -120,6 +120,11 @@ final class InMemoryTarget implements Target {
     @Override
     public synchronized void requestCheckpoint() {
         position++;
+    }
+
+    @Override
+    public long getFillCapacity() {
+        return Long.MAX_VALUE;
     }
 
     @Override

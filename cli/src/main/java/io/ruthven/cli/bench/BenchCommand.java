@@ -1,0 +1,158 @@
+package io.ruthven.cli.bench;
+
+import io.ruthven.cli.frame.ClientOptions;
+import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.local.LocalCluster;
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.loadgen.cluster.RuthvenTarget;
+import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.run.JobSettings;
+import io.ruthven.loadgen.run.MainJob;
+import io.ruthven.loadgen.scenario.LatencyScenarios;
+import io.ruthven.loadgen.scenario.ReaderScenarios;
+import io.ruthven.loadgen.scenario.RecoveryScenarios;
+import io.ruthven.loadgen.scenario.RetentionScenarios;
+import io.ruthven.loadgen.scenario.ThroughputScenarios;
+import io.ruthven.loadgen.scenario.TrafficScenarios;
+import io.ruthven.loadgen.workload.IdFormat;
+import io.ruthven.loadgen.workload.KeyPattern;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs one scenario against the configured cluster, or against a temporary one. */
+@Command(name = "bench", description = "Measure a cluster under synthetic load and verify every answer.")
+public final class BenchCommand extends FiguresCommand {
+    @Mixin
+    private JobOptions jobOptions;
+
+    @Mixin
+    private ReportOptions reportOptions;
+
+    @Mixin
+    private TemporaryClusterOptions clusterOptions;
+
+    @Option(names = "--keep", description = "Keep the temporary cluster's logs and data.")
+    private boolean keepsFiles;
+
+    @Option(
+            names = "--partitions",
+            paramLabel = "N",
+            description = "The number of bench processes that share the cluster, each with its own accounts.")
+    private int partitionCount = 1;
+
+    @Option(names = "--partition", paramLabel = "K", description = "The number of this process, from 1 to N.")
+    private int partitionNumber = 1;
+
+    @Mixin
+    private ClientOptions clientOptions;
+
+    @Override
+    protected Figures runBenchmark() throws IOException {
+        checkOptions();
+        JobSettings settings =
+                jobOptions.createSettings(partitionNumber - 1, Duration.ZERO, clientOptions.getTimeout());
+        if (clientOptions.hasConfigFile()) {
+            Path configFile = clientOptions.getConfigFile();
+            return runAgainstCluster(settings, configFile, findLocalCluster(configFile));
+        }
+        try (TemporaryDirectory directory = new TemporaryDirectory(jobOptions.getParentDirectory(), "ruthven-bench-")) {
+            if (keepsFiles) {
+                directory.retainFiles();
+            }
+            printMessage("Starting a cluster in " + directory.getPath());
+            LocalCluster cluster = clusterOptions.startCluster(directory);
+            return runAgainstCluster(settings, cluster.getConfigFile(), cluster);
+        }
+    }
+
+    private void checkOptions() {
+        if (partitionNumber < 1 || partitionNumber > partitionCount) {
+            throw new UsageException("--partition is %d; expected 1 to --partitions, which is %d"
+                    .formatted(partitionNumber, partitionCount));
+        }
+        if (partitionCount > 1 && !(clientOptions.hasConfigFile() && jobOptions.hasSeed())) {
+            throw new UsageException("--partitions requires --config, and the same --seed and --rows in every process");
+        }
+        if (clientOptions.hasConfigFile() && clusterOptions.hasOverrides()) {
+            throw new UsageException(
+                    "--replicas, --tls, --set and --jvm-option describe a temporary cluster; they exclude --config");
+        }
+    }
+
+    /** Returns the cluster of {@code configFile} if {@code local start} started it. */
+    private static @Nullable LocalCluster findLocalCluster(Path configFile) throws IOException {
+        Path directory = configFile.resolveSibling(".");
+        return LocalCluster.existsIn(directory) && Files.exists(directory.resolve("replica-1.pid"))
+                ? LocalCluster.open(directory)
+                : null;
+    }
+
+    private Figures runAgainstCluster(JobSettings settings, Path configFile, @Nullable LocalCluster cluster)
+            throws IOException {
+        Scenario scenario = jobOptions.getScenario();
+        if (cluster == null
+                && (scenario.needsLocalReplicas() || jobOptions.getFault().isPresent())) {
+            String option = scenario == Scenario.MAIN ? "--fault" : "--scenario " + scenario;
+            throw new UsageException(option + " requires a cluster that 'ruthven local start' started on this machine");
+        }
+
+        Figures machine = ReportOptions.measureMachine(
+                cluster == null ? jobOptions.getParentDirectory() : configFile.resolveSibling("."));
+        RuthvenClient client = clientOptions.hasConfigFile()
+                ? clientOptions.openClient()
+                : RuthvenClient.connect(
+                        ClusterConfig.load(configFile), ClientSettings.DEFAULT.withTimeout(settings.timeout()));
+        LocalClusterReplicas replicas = cluster == null ? null : new LocalClusterReplicas(cluster);
+        try (RuthvenTarget target = new RuthvenTarget(client, replicas, partitionCount);
+                MainJob job = new MainJob(target, settings, this::printMessage)) {
+            loadData(job, target);
+            Figures figures = runScenario(job, target).put("machine", machine);
+            reportOptions.writeReports("ruthven bench: " + scenario, job.getChartData(), figures);
+            return figures;
+        }
+    }
+
+    private void loadData(MainJob job, RuthvenTarget target) {
+        job.loadBook();
+        int rowCount = job.getSettings().bookSize().rowCount();
+        job.getSupervisor()
+                .waitUntil("the opening balances of all partitions", () -> target.areAllPartitionsLoaded(rowCount));
+        if (jobOptions.getFillCount() > 0 && !jobOptions.getScenario().isRetentionScenario()) {
+            printMessage("Sending %,d fills at full speed".formatted(jobOptions.getFillCount()));
+            job.sendAtFullSpeed(jobOptions.getFillCount());
+        }
+    }
+
+    private Figures runScenario(MainJob job, RuthvenTarget target) {
+        IdFormat idFormat = job.getSettings().idFormat();
+        return switch (jobOptions.getScenario()) {
+            case MAIN -> LatencyScenarios.runMainJob(job, jobOptions.getFault());
+            case MAX_RATE -> ThroughputScenarios.searchHighestRate(job);
+            case OVERLOAD -> ThroughputScenarios.runOverload(job);
+            case ONE_AT_A_TIME -> LatencyScenarios.runOneAtATime(job);
+            case AFTER_IDLE -> LatencyScenarios.runAfterIdle(job);
+            case READS -> ReaderScenarios.runPositionReads(job, target);
+            case RETAINED_IDS -> RetentionScenarios.runRetainedIds(job, target, jobOptions.getFillCount());
+            case RETAINED_CUTS -> RetentionScenarios.runRetainedCuts(job, target, jobOptions.getFillCount());
+            case DAY_REPLAY -> TrafficScenarios.runDayReplay(job);
+            case HOT_GATEWAY -> TrafficScenarios.runHotGateway(job, KeyPattern.ZIPF, idFormat);
+            case HOT_ACCOUNT -> TrafficScenarios.runHotGateway(job, KeyPattern.HOT_ACCOUNT, idFormat);
+            case HOT_ROW -> TrafficScenarios.runHotGateway(job, KeyPattern.HOT_ROW, idFormat);
+            case COLLIDING_IDS -> TrafficScenarios.runHotGateway(job, KeyPattern.ZIPF, IdFormat.COLLIDING);
+            case NEW_ROWS -> TrafficScenarios.runNewRowBurst(job);
+            case MANY_CUTS -> TrafficScenarios.runManyCuts(job);
+            case STALLED_READER -> ReaderScenarios.runStalledReaders(job, target);
+            case RESTART -> RecoveryScenarios.runRestart(job, target);
+            case REBUILD -> RecoveryScenarios.runRebuild(job, target);
+            case ROLLING_RESTART -> RecoveryScenarios.runRollingRestart(job, target);
+        };
+    }
+}

@@ -1,0 +1,68 @@
+package io.ruthven.cli.bench;
+
+import io.ruthven.cli.local.LocalCluster;
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.loadgen.cluster.RuthvenTarget;
+import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.run.JobSettings;
+import io.ruthven.loadgen.run.MainJob;
+import io.ruthven.loadgen.scenario.Fault;
+import io.ruthven.loadgen.scenario.LatencyScenarios;
+import io.ruthven.loadgen.workload.Book;
+import io.ruthven.loadgen.workload.IdFormat;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Runs the main job with a leader failure on a temporary cluster, at a size that fits the machine. */
+@Command(name = "demo", description = "Run a temporary cluster under load, kill its leader and verify every answer.")
+public final class DemoCommand extends FiguresCommand {
+    private static final int FULL_SIZE_MIN_CORES = 16;
+    private static final long FULL_SIZE_MIN_HEAP_BYTES = 4L << 30;
+
+    @Mixin
+    private ReportOptions reportOptions;
+
+    @Override
+    protected Figures runBenchmark() throws IOException {
+        try (TemporaryDirectory directory =
+                new TemporaryDirectory(TemporaryDirectory.getDefaultParent(), "ruthven-demo-")) {
+            printMessage("Starting 3 replica processes in " + directory.getPath());
+            LocalCluster cluster = new TemporaryClusterOptions().startCluster(directory);
+            RuthvenClient client = RuthvenClient.connect(cluster.getConfigFile());
+            try (RuthvenTarget target = new RuthvenTarget(client, new LocalClusterReplicas(cluster), 1);
+                    MainJob job = new MainJob(target, chooseSettings(), this::printMessage)) {
+                job.loadBook();
+                job.warmUp();
+                Figures figures = job.finishRun(LatencyScenarios.measureFailover(job, Fault.KILL));
+                reportOptions.writeReports("ruthven demo", job.getChartData(), figures);
+                return figures;
+            }
+        }
+    }
+
+    /** Returns the main job on a large machine, and a tenth of its rows and rate on any other. */
+    private static JobSettings chooseSettings() {
+        Runtime runtime = Runtime.getRuntime();
+        int divisor =
+                runtime.availableProcessors() >= FULL_SIZE_MIN_CORES && runtime.maxMemory() >= FULL_SIZE_MIN_HEAP_BYTES
+                        ? 1
+                        : 10;
+        return new JobSettings(
+                ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE),
+                new Book.Size(2_000_000 / divisor, 40_000 / divisor, 12_000 / divisor),
+                /* partitionIndex= */ 0,
+                /* gatewayCount= */ 30,
+                /* fillsPerSecond= */ 250_000 / divisor,
+                IdFormat.UUID,
+                /* warmUp= */ Duration.ofSeconds(8),
+                /* duration= */ Duration.ofSeconds(18),
+                /* cutInterval= */ Duration.ofSeconds(3),
+                /* sendInterval= */ Duration.ZERO,
+                JobSettings.choosePollingLoopCount(/* isHighRate= */ false),
+                ClientSettings.DEFAULT.timeout());
+    }
+}

@@ -1,0 +1,146 @@
+package io.ruthven.cli.bench;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.ruthven.cli.frame.UsageException;
+import io.ruthven.loadgen.run.JobSettings;
+import io.ruthven.loadgen.scenario.Fault;
+import io.ruthven.loadgen.workload.Book;
+import io.ruthven.loadgen.workload.IdFormat;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that define the load; a picocli mixin that the peer's benchmark shares. */
+public final class JobOptions {
+    private static final int ROWS_PER_ACCOUNT = 50;
+
+    @Option(names = "--scenario", paramLabel = "NAME", description = "One of ${COMPLETION-CANDIDATES} (default: main).")
+    private Scenario scenario = Scenario.MAIN;
+
+    @Option(names = "--rate", paramLabel = "N", description = "Fills per second over all gateways (default: 250000).")
+    private long rate = 250_000;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "DURATION",
+            description = "The length of each measured period (default: 60s for the main job).")
+    private @Nullable Duration duration;
+
+    @Option(
+            names = "--warm-up",
+            paramLabel = "DURATION",
+            description = "The unmeasured load before it (default: the duration, at most 10s).")
+    private @Nullable Duration warmUp;
+
+    @Option(names = "--rows", paramLabel = "N", description = "Rows with an opening balance (default: 2000000).")
+    private int rowCount = 2_000_000;
+
+    @Option(names = "--accounts", paramLabel = "N", description = "Accounts (default: one per 50 rows).")
+    private @Nullable Integer accountCount;
+
+    @Option(names = "--instruments", paramLabel = "N", description = "Instruments (default: 12000).")
+    private int instrumentCount = 12_000;
+
+    @Option(names = "--gateways", paramLabel = "N", description = "Gateways, each with its own client (default: 30).")
+    private int gatewayCount = 30;
+
+    @Option(
+            names = "--cut-interval",
+            paramLabel = "DURATION",
+            description = "The time between cuts; 0 takes only one, after the end (default: 3s).")
+    private Duration cutInterval = Duration.ofSeconds(3);
+
+    @Option(
+            names = "--ids",
+            paramLabel = "FORMAT",
+            description = "Fill IDs: uuid (default), counter, long or colliding.")
+    private IdFormat idFormat = IdFormat.UUID;
+
+    @Option(names = "--seed", paramLabel = "S", description = "Selects the book and the fills (default: random).")
+    private @Nullable Long seed;
+
+    @Option(names = "--fault", paramLabel = "kill|pause", description = "Kill or pause the local leader halfway.")
+    private @Nullable Fault fault;
+
+    @Option(
+            names = "--fills",
+            paramLabel = "N",
+            description = "Fills sent at full speed to build up history (default: depends on the scenario).")
+    private @Nullable Long fillCount;
+
+    @Option(
+            names = "--send-interval",
+            paramLabel = "DURATION",
+            description = "The minimum time between two batches of a gateway; the wait counts as latency.")
+    private @Nullable Duration sendInterval;
+
+    @Option(
+            names = "--polling-loops",
+            paramLabel = "N",
+            description = "Polling threads for the gateways; 0 uses one blocking thread (default: by core count).")
+    private @Nullable Integer pollingLoopCount;
+
+    @Option(
+            names = "--directory",
+            paramLabel = "DIR",
+            description = "The parent of the temporary cluster's directory (default: TMPDIR).")
+    private Path parentDirectory = TemporaryDirectory.getDefaultParent();
+
+    public JobSettings createSettings(int partitionIndex, Duration defaultSendInterval, Duration timeout) {
+        if (fault != null && scenario != Scenario.MAIN) {
+            throw new UsageException("--fault applies to the main job only, not to --scenario " + scenario);
+        }
+        if (getFillCount() < 0) {
+            throw new UsageException("--fills is " + getFillCount() + "; expected 0 or more");
+        }
+        Duration measured = requireNonNullElse(duration, scenario.getDefaultDuration());
+        try {
+            return new JobSettings(
+                    requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(Integer.MAX_VALUE)),
+                    new Book.Size(
+                            rowCount,
+                            requireNonNullElse(accountCount, Math.max(1, rowCount / ROWS_PER_ACCOUNT)),
+                            instrumentCount),
+                    partitionIndex,
+                    gatewayCount,
+                    rate,
+                    idFormat,
+                    requireNonNullElse(warmUp, Duration.ofMillis(Math.min(10_000, measured.toMillis()))),
+                    measured,
+                    cutInterval,
+                    requireNonNullElse(sendInterval, defaultSendInterval),
+                    requireNonNullElse(pollingLoopCount, JobSettings.choosePollingLoopCount(isHighRate())),
+                    timeout);
+        } catch (IllegalArgumentException e) {
+            throw new UsageException(e);
+        }
+    }
+
+    public boolean isHighRate() {
+        return rate >= 1_000_000 || scenario == Scenario.MAX_RATE || scenario == Scenario.OVERLOAD;
+    }
+
+    public Scenario getScenario() {
+        return scenario;
+    }
+
+    public Optional<Fault> getFault() {
+        return Optional.ofNullable(fault);
+    }
+
+    public Path getParentDirectory() {
+        return parentDirectory;
+    }
+
+    boolean hasSeed() {
+        return seed != null;
+    }
+
+    long getFillCount() {
+        return requireNonNullElse(fillCount, scenario.getDefaultFillCount());
+    }
+}

@@ -1,0 +1,48 @@
+package io.ruthven.cli.bench;
+
+import io.ruthven.cli.local.LocalCluster;
+import io.ruthven.cli.local.LocalClusterSettings;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine.Option;
+
+/** The options of the cluster that a benchmark starts for itself; a picocli mixin. */
+final class TemporaryClusterOptions {
+    @Option(names = "--replicas", paramLabel = "N", description = "Replicas of the temporary cluster (default: 3).")
+    private int replicaCount = LocalClusterSettings.DEFAULT.replicaCount();
+
+    @Option(names = "--tls", description = "Use mutual TLS in the temporary cluster.")
+    private boolean usesTls;
+
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Override a server setting of its replicas.")
+    private Map<String, String> serverSettings = new TreeMap<>();
+
+    @Option(names = "--jvm-option", paramLabel = "OPTION", description = "Pass an option to the JVMs of its replicas.")
+    private List<String> jvmOptions = new ArrayList<>();
+
+    boolean hasOverrides() {
+        return !createSettings().equals(LocalClusterSettings.DEFAULT);
+    }
+
+    /** Starts a cluster that is killed when {@code directory} is closed. */
+    LocalCluster startCluster(TemporaryDirectory directory) throws IOException {
+        LocalCluster cluster = LocalCluster.create(directory.getPath(), createSettings());
+        directory.addStopAction(cluster::close);
+        cluster.start();
+        return cluster;
+    }
+
+    private LocalClusterSettings createSettings() {
+        LocalClusterSettings settings = LocalClusterSettings.DEFAULT
+                .withReplicaCount(replicaCount)
+                .withTls(usesTls)
+                .withJvmOptions(jvmOptions.toArray(String[]::new));
+        for (Map.Entry<String, String> setting : serverSettings.entrySet()) {
+            settings = settings.withServerSetting(setting.getKey(), setting.getValue());
+        }
+        return settings;
+    }
+}

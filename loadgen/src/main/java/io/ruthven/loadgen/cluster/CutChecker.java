@@ -1,0 +1,60 @@
+package io.ruthven.loadgen.cluster;
+
+import io.ruthven.loadgen.verify.ReferenceModel;
+import io.ruthven.loadgen.verify.RowMatcher;
+import io.ruthven.loadgen.verify.VerificationException;
+import io.ruthven.loadgen.workload.Book;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Mark;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.number.Decimals;
+import io.ruthven.protocol.number.Int128;
+import java.math.BigDecimal;
+import java.util.List;
+
+/** Compares a delivered cut with the model. */
+final class CutChecker {
+    /** The number of a cut's cash units in one of the model's. */
+    private static final long CASH_UNIT = Decimals.getPowerOfTen(Instrument.DEFAULT_PRICE_SCALE - Book.PRICE_SCALE);
+
+    private CutChecker() {}
+
+    /** Checks the marks and every row of this partition's accounts, and returns the profit of those rows. */
+    static BigDecimal checkCut(Cut cut, ReferenceModel model, boolean hasOtherPartitions) {
+        Book book = model.getBook();
+        checkMarks(cut.decodeMarks(), book);
+        int minAccountId = hasOtherPartitions ? book.getAccountId(0) : 0;
+        int maxAccountId =
+                hasOtherPartitions ? book.getAccountId(book.getSize().accountCount() - 1) : Integer.MAX_VALUE;
+        RowMatcher matcher = new RowMatcher(model, 0, book.getRowCapacity());
+        RowBatch rows = new RowBatch();
+        long profit = 0;
+        for (int chunkIndex = 0; chunkIndex < cut.getChunkCount(); chunkIndex++) {
+            cut.decodeChunk(chunkIndex, rows);
+            for (int index = 0; index < rows.getRowCount(); index++) {
+                int accountId = rows.getAccountId(index);
+                if (minAccountId <= accountId && accountId <= maxAccountId) {
+                    long cash = rescaleCash(rows.getCashHigh(index), rows.getCashLow(index));
+                    int row = matcher.matchRow(accountId, rows.getInstrumentId(index), rows.getQuantity(index), cash);
+                    profit = Math.addExact(profit, model.getProfit(row));
+                }
+            }
+        }
+        matcher.matchEnd();
+        return BigDecimal.valueOf(profit, Book.PRICE_SCALE);
+    }
+
+    private static void checkMarks(List<Mark> marks, Book book) {
+        if (!marks.equals(ReferenceData.createMarks(book))) {
+            throw new VerificationException("its " + marks.size() + " marks differ from the frozen marks");
+        }
+    }
+
+    private static long rescaleCash(long high, long low) {
+        return high == (low >> 63) && low % CASH_UNIT == 0
+                ? low / CASH_UNIT
+                : RowMatcher.toUnscaled(
+                        new Int128(high, low).toBigDecimal(Instrument.DEFAULT_PRICE_SCALE), Book.PRICE_SCALE);
+    }
+}

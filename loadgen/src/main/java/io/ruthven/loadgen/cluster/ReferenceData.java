@@ -1,0 +1,39 @@
+package io.ruthven.loadgen.cluster;
+
+import io.ruthven.loadgen.workload.Book;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Mark;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A book's reference data as protocol records. */
+final class ReferenceData {
+    private static final int DESK_COUNT = 20;
+
+    private ReferenceData() {}
+
+    static List<Instrument> createInstruments(Book book) {
+        return IntStream.range(0, book.getSize().instrumentCount())
+                .mapToObj(index -> new Instrument(
+                        book.getInstrumentId(index),
+                        book.getSymbol(index),
+                        BigDecimal.valueOf(book.getMultiplier(index))))
+                .toList();
+    }
+
+    static List<Account> createAccounts(Book book) {
+        return IntStream.range(0, book.getSize().accountCount())
+                .map(book::getAccountId)
+                .mapToObj(id -> new Account(id, "RH" + id, "desk-" + (1 + id % DESK_COUNT)))
+                .toList();
+    }
+
+    static List<Mark> createMarks(Book book) {
+        return IntStream.range(0, book.getSize().instrumentCount())
+                .mapToObj(index -> new Mark(
+                        book.getInstrumentId(index), BigDecimal.valueOf(book.getMark(index), Book.PRICE_SCALE)))
+                .toList();
+    }
+}

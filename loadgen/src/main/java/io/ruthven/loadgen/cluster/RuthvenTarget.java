@@ -1,0 +1,193 @@
+package io.ruthven.loadgen.cluster;
+
+import io.ruthven.client.ReferenceDataLoader;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.cut.CutClient;
+import io.ruthven.loadgen.measure.Resources;
+import io.ruthven.loadgen.run.Target;
+import io.ruthven.loadgen.traffic.FillSession;
+import io.ruthven.loadgen.verify.VerificationException;
+import io.ruthven.loadgen.workload.Book;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.MarksVersion;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.wire.ReplicaStatus;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A Ruthven cluster as the system under test. */
+public final class RuthvenTarget implements Target, AutoCloseable {
+    private static final String MARKS_VERSION = "bench";
+
+    private final RuthvenClient client;
+    private final CutClient cutClient;
+    private final @Nullable LocalReplicas localReplicas;
+    private final int partitionCount;
+
+    /**
+     * Takes ownership of {@code client}.
+     *
+     * @param localReplicas null for a remote cluster
+     * @param partitionCount the number of generator processes that share the cluster
+     */
+    public RuthvenTarget(RuthvenClient client, @Nullable LocalReplicas localReplicas, int partitionCount) {
+        this.localReplicas = localReplicas;
+        this.partitionCount = partitionCount;
+        this.client = client;
+        cutClient = new CutClient(client);
+    }
+
+    @Override
+    public Platform openPlatform(Consumer<Throwable> fatalErrorHandler) {
+        return getConfig().openPlatform(fatalErrorHandler);
+    }
+
+    @Override
+    public FillSession openSession(Platform platform, EventLoop loop, FillSession.Listener listener) {
+        return new RuthvenSession(openClient(platform, loop), listener);
+    }
+
+    /** Returns a client that lives as long as {@code platform}. */
+    RuthvenClient openClient(Platform platform, EventLoop loop) {
+        return new RuthvenClient(platform, loop, getConfig(), client.getSettings());
+    }
+
+    @Override
+    public void loadReferenceData(Book book) {
+        if (holdsOtherData(book)) {
+            throw new IllegalStateException(
+                    "the cluster already holds data; a benchmark books synthetic fills and needs an empty cluster");
+        }
+        ReferenceDataLoader.loadInstruments(client, ReferenceData.createInstruments(book))
+                .join()
+                .forEach(result -> requireSuccess("an instrument", result));
+        ReferenceDataLoader.loadAccounts(client, ReferenceData.createAccounts(book))
+                .join()
+                .forEach(result -> requireSuccess("an account", result));
+        MarksVersion marks = MarksVersion.of(MARKS_VERSION, ReferenceData.createMarks(book), List.of());
+        requireSuccess("the marks", ReferenceDataLoader.loadMarks(client, marks).join());
+    }
+
+    /** Another partition of the same run may already have loaded the shared instruments and its own accounts. */
+    private boolean holdsOtherData(Book book) {
+        List<Instrument> instruments = client.listInstruments().join().value();
+        List<Account> accounts = client.listAccounts().join().value();
+        if (partitionCount == 1) {
+            return !instruments.isEmpty() || !accounts.isEmpty();
+        }
+        return !new HashSet<>(ReferenceData.createInstruments(book)).containsAll(instruments)
+                || !Collections.disjoint(new HashSet<>(ReferenceData.createAccounts(book)), accounts);
+    }
+
+    /** Returns true once every partition has a source with {@code rowCount} fills, its opening balances. */
+    public boolean areAllPartitionsLoaded(int rowCount) {
+        return client.getSummary().join().value().sources().stream()
+                        .filter(source -> source.fillCount() == rowCount)
+                        .count()
+                >= partitionCount;
+    }
+
+    @Override
+    public DeliveredCut takeCut() {
+        Cut cut =
+                cutClient.createCut(UUID.randomUUID().toString(), MARKS_VERSION).join();
+        return new DeliveredCut(
+                cut.getPosition(), cut.getRowCount(), cut.getManifest().getFileLength(), cut.getChecksum(), model -> {
+                    try (cut) {
+                        return CutChecker.checkCut(cut, model, partitionCount > 1);
+                    }
+                });
+    }
+
+    /** Downloads and verifies every byte of a retained cut, and returns its root checksum. */
+    public String downloadCutChecksum(long position) {
+        try (Cut cut = cutClient.getCut(position).join()) {
+            return cut.getChecksum();
+        }
+    }
+
+    @Override
+    public void requestCheckpoint() {
+        requireSuccess("a checkpoint", client.submit(new Checkpoint()).join());
+    }
+
+    private static void requireSuccess(String subject, Result result) {
+        if (!result.isSuccess()) {
+            throw new VerificationException("the result for %s is %s (%s)"
+                    .formatted(
+                            subject, result.status().getLabel(), result.reason().getLabel()));
+        }
+    }
+
+    @Override
+    public Leader getLeader() {
+        Optional<Leader> leader;
+        do {
+            client.awaitLeader().join();
+            leader = client.getStatus().join().replicas().stream()
+                    .filter(status -> status.role() == ReplicaStatus.Role.LEADER)
+                    .max(Comparator.comparingLong(ReplicaStatus::term))
+                    .map(status -> new Leader(status.replicaId(), status.term(), status.checkpointPosition()));
+        } while (leader.isEmpty());
+        return leader.get();
+    }
+
+    public boolean isActive(int replicaId) {
+        return client.getStatus().join().replicas().stream()
+                .anyMatch(status -> status.replicaId() == replicaId && status.role() != ReplicaStatus.Role.RECOVERING);
+    }
+
+    @Override
+    public long getFillCapacity() {
+        List<Integer> replicaIds = getReplicaIds();
+        return localReplicas == null
+                ? Long.MAX_VALUE
+                : Resources.estimateFillCapacity(localReplicas.getDataDirectory(replicaIds.get(0)), replicaIds.size());
+    }
+
+    @Override
+    public Map<Integer, ProcessHandle> getReplicaProcesses() {
+        Map<Integer, ProcessHandle> processes = new TreeMap<>();
+        if (localReplicas != null) {
+            for (int replicaId : getReplicaIds()) {
+                localReplicas.findProcess(replicaId).ifPresent(process -> processes.put(replicaId, process));
+            }
+        }
+        return processes;
+    }
+
+    public LocalReplicas getLocalReplicas() {
+        if (localReplicas == null) {
+            throw new IllegalStateException("the replicas do not run on this machine");
+        }
+        return localReplicas;
+    }
+
+    public List<Integer> getReplicaIds() {
+        return List.copyOf(getConfig().getReplicaIds());
+    }
+
+    ClusterConfig getConfig() {
+        return client.getConfig();
+    }
+
+    @Override
+    public void close() {
+        cutClient.close();
+        client.close();
+    }
+}
