@@ -21,6 +21,10 @@ public final class DeduplicationBenchmark {
     private long keyCount;
 
     public static void main(String[] arguments) throws Exception {
+        if (arguments[0].equals("index-only")) {
+            new IndexScaling().measureGrowth(Long.parseLong(arguments[1]));
+            return;
+        }
         Path directory = Files.createTempDirectory(Path.of(System.getenv().getOrDefault("TMPDIR", "/tmp")), "dedup");
         try (Deduplicator design = switch (arguments[0]) {
             case "product" -> new ProductDesign(directory);
@@ -81,7 +85,7 @@ public final class DeduplicationBenchmark {
         return elapsedNs;
     }
 
-    private static void printLatencies(String label, long[] batchNs) {
+    static void printLatencies(String label, long[] batchNs) {
         Arrays.sort(batchNs);
         System.out.printf(
                 "  %-13s %.1f ns/fill; batch us: p50 %.1f p99 %.1f p99.99 %.0f max %.0f%n",
@@ -93,7 +97,7 @@ public final class DeduplicationBenchmark {
                 batchNs[batchNs.length - 1] / 1e3);
     }
 
-    private static long readResidentBytes() throws IOException {
+    static long readResidentBytes() throws IOException {
         return Long.parseLong(Files.readString(Path.of("/proc/self/statm")).split(" ")[1]) * 4096;
     }
 

@@ -89,7 +89,7 @@ public final class FingerprintIndex {
         active.insert(hash, block, tradeDate);
         if (active.getEntryCount() == memtableSlotCount / 4 && spare == null) {
             // Half of the capacity is used and the merge has not returned a memtable yet.
-            mergeUrgent = true;
+            mergeUrgent = merging;
             worker.execute(() -> offerSpare(new Memtable(memtableSlotCount)));
         }
     }

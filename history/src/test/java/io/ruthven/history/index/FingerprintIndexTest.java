@@ -54,7 +54,13 @@ class FingerprintIndexTest {
             }
             smallChunks.freezeMemtable();
             for (int step = 0; step < 30; step++) {
+                long[] batch = {hashes[end - 1], hashes[0], ~hashes[0]};
+                smallChunks.prefetch(batch, batch.length);
                 scheduler.runTasks(2);
+                for (long hash : batch) {
+                    smallChunks.findCandidates(hash, candidates);
+                    assertThat(candidates.getCount() == 0).isEqualTo(hash == ~hashes[0]);
+                }
                 for (int i = 0; i < end; i += 11) {
                     smallChunks.findCandidates(hashes[i], candidates);
                     assertThat(candidates.toArray()).containsOnly(i / 80);
