@@ -62,7 +62,7 @@ final class Admission {
             CommandRun run = queue.runs.element();
             if (queue.pendingCheckCount == 0 && (tryRefuseRun(run) || tryAdmitRun(queue, run))) {
                 byteCount += run.length;
-                queue.removeFirstRun(proposals.getOpenEntryNumber());
+                queue.removeFirstRun();
             }
             if (!queue.runs.isEmpty()) {
                 activeQueues.add(queue);
@@ -96,6 +96,7 @@ final class Admission {
                 || !checkRepeats(queue, run)) {
             return false;
         }
+        queue.addUsedBytes(proposals.getOpenEntryNumber(), run.length);
         proposals.addRun(run);
         return true;
     }

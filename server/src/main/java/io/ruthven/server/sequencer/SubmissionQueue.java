@@ -35,14 +35,18 @@ public final class SubmissionQueue {
         refusal = failure;
     }
 
-    /** Returns the bytes taken from this queue since the entry with {@code entryNumber} was opened. */
+    /** Returns the bytes admitted from this queue since the entry with {@code entryNumber} was opened. */
     int getUsedBytes(long entryNumber) {
         return entryNumber == quotaEntryNumber ? quotaUsedBytes : 0;
     }
 
-    void removeFirstRun(long entryNumber) {
-        quotaUsedBytes = getUsedBytes(entryNumber) + runs.remove().length;
+    void addUsedBytes(long entryNumber, int byteCount) {
+        quotaUsedBytes = getUsedBytes(entryNumber) + byteCount;
         quotaEntryNumber = entryNumber;
+    }
+
+    void removeFirstRun() {
+        runs.remove();
         watermarkChecked = false;
         repeatsChecked = false;
     }

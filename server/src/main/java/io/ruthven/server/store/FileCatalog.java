@@ -55,8 +55,11 @@ final class FileCatalog {
     /** Returns the position of the newest usable checkpoint that is not part of an incomplete installation, or 0. */
     long findNewestCheckpoint() {
         long maxPosition = getMaxInstalledPosition();
-        return directory.listFiles(SealedFileNames.CHECKPOINTS).stream().filter(this::isUsable).mapToLong(SealedFileNames::parseNumber)
-                .filter(position -> position <= maxPosition).reduce(0, Math::max);
+        return directory.listFiles(SealedFileNames.CHECKPOINTS).stream()
+                .filter(this::isUsable)
+                .mapToLong(SealedFileNames::parseNumber)
+                .filter(position -> position <= maxPosition)
+                .reduce(0, Math::max);
     }
 
     /**
@@ -78,7 +81,9 @@ final class FileCatalog {
     /** Deletes the checkpoints of an incomplete installation, if any. Its history stays for the next attempt. */
     void abortInstallation() {
         long maxPosition = getMaxInstalledPosition();
-        directory.listFiles(SealedFileNames.CHECKPOINTS).stream().filter(name -> SealedFileNames.parseNumber(name) > maxPosition).forEach(this::deleteFile);
+        directory.listFiles(SealedFileNames.CHECKPOINTS).stream()
+                .filter(name -> SealedFileNames.parseNumber(name) > maxPosition)
+                .forEach(this::deleteFile);
         commitInstallation();
     }
 
@@ -130,7 +135,11 @@ final class FileCatalog {
     }
 
     private long getMaxInstalledPosition() {
-        return directory.listFiles(INSTALLATION).stream().mapToLong(SealedFileNames::parseNumber).filter(position -> position >= 0).min().orElse(Long.MAX_VALUE);
+        return directory.listFiles(INSTALLATION).stream()
+                .mapToLong(SealedFileNames::parseNumber)
+                .filter(position -> position >= 0)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private void publishListing(CheckpointHeader checkpoint, Collection<String> names) {

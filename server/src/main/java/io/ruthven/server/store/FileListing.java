@@ -13,17 +13,14 @@ record FileListing(boolean isLeader, CheckpointHeader checkpoint, NavigableMap<S
     byte[] toBytes() {
         ByteWriter writer = new ByteWriter().writeBoolean(isLeader);
         checkpoint.encode(writer);
-        writer.writeList(
-                files.values(),
-                SealedFileInfo::encode);
+        writer.writeList(files.values(), SealedFileInfo::encode);
         return writer.toByteArray();
     }
 
     static FileListing decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         FileListing listing = new FileListing(reader.readBoolean(), CheckpointHeader.decode(reader), new TreeMap<>());
-        for (SealedFileInfo file : reader.readList(
-                SealedFileInfo::decode)) {
+        for (SealedFileInfo file : reader.readList(SealedFileInfo::decode)) {
             if (file.size() <= 0 || file.size() % DataFile.BLOCK_BYTES != 0) {
                 throw new MalformedDataException("file " + file.name() + " has the invalid size " + file.size());
             }

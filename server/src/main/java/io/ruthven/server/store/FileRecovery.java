@@ -144,7 +144,8 @@ final class FileRecovery {
 
     private void completeLoad(LoadRequest request, CheckpointHeader header) {
         setStatusText("loading the state at position " + header.position());
-        LoadedState state = loader.loadState(header); catalog.abortInstallation();
+        LoadedState state = loader.loadState(header);
+        catalog.abortInstallation();
         catalog.retainCheckpoint(header);
         loadRequest = null;
         statusText = "";
@@ -170,7 +171,8 @@ final class FileRecovery {
         } else if (!corruptNames.isEmpty()) {
             repairOneFile(corruptNames, offers);
         } else {
-            catalog.beginInstallation(); downloadFiles(listUnusableFiles(newest.listAllFiles()), offers, catalog::commitInstallation);
+            catalog.beginInstallation();
+            downloadFiles(listUnusableFiles(newest.listAllFiles()), offers, catalog::commitInstallation);
         }
     }
 
