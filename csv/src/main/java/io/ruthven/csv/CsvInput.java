@@ -29,8 +29,7 @@ public final class CsvInput implements AutoCloseable {
     private final Header header;
     private final BitSet numericIndexes = new BitSet();
     private final NumberParser numberParser;
-    private RowReader rows;
-    private long rowNumber;
+    private final RowReader rows;
 
     private CsvInput(SourceFile file, CsvOptions options, Header header) {
         this.file = file;
@@ -87,7 +86,7 @@ public final class CsvInput implements AutoCloseable {
         if (!rows.nextRow()) {
             return false;
         }
-        rowNumber++;
+
         RowBuffer row = rows.getRow();
         if (row.getWidth() > header.names().size()) {
             throw createError("the row has " + row.getWidth() + " fields but the header has "
@@ -99,18 +98,6 @@ public final class CsvInput implements AutoCloseable {
             checkQuotesClosed(row);
         }
         return true;
-    }
-
-    /** Moves back before the first data row. Accessors and inferred formats stay valid. */
-    public void rewind() {
-        rows.close();
-        rows = header.openDataRows(file);
-        rowNumber = 0;
-    }
-
-    /** Returns the number of the current data row, from 1. Titles, the header and empty rows do not count. */
-    public long getRowNumber() {
-        return rowNumber;
     }
 
     public long getLineNumber() {

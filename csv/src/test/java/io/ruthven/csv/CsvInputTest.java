@@ -120,18 +120,14 @@ class CsvInputTest {
     }
 
     @Test
-    void rewindRestartsRowNumbers() throws IOException {
+    void checksTheRangeOfIntegers() throws IOException {
         Path file = Files.writeString(directory.resolve("input.csv"), "title\ntrade_date,price\n\n2024-01-31,7\n");
         try (CsvInput input = CsvInput.open(file, CsvOptions.DEFAULT, COLUMNS)) {
             CsvField price = input.getField(PRICE);
-            for (int pass = 0; pass < 2; pass++) {
-                assertThat(input.nextRow()).isTrue();
-                assertThat(List.of(input.getRowNumber(), input.getLineNumber())).containsExactly(1L, 4L);
-                assertThat(price.getInt(1, 7)).isEqualTo(7);
-                assertThatThrownBy(() -> price.getInt(1, 6)).hasMessageContaining("from 1 to 6");
-                assertThat(input.nextRow()).isFalse();
-                input.rewind();
-            }
+            assertThat(input.nextRow()).isTrue();
+            assertThat(price.getInt(1, 7)).isEqualTo(7);
+            assertThatThrownBy(() -> price.getInt(1, 6)).hasMessageContaining("from 1 to 6");
+            assertThat(input.nextRow()).isFalse();
         }
     }
 

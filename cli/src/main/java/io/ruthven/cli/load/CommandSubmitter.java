@@ -2,7 +2,6 @@ package io.ruthven.cli.load;
 
 import io.ruthven.client.ResultListener;
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
@@ -10,15 +9,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Pipelines commands over one or more clients, in bounded memory, and reports their results in input order. */
-final class CommandSubmitter implements ResultListener {
+final class CommandSubmitter implements CommandSpool.Visitor, ResultListener {
     private static final int WINDOW_CAPACITY = 1 << 17;
-    private static final int COMMANDS_PER_TURN = 64;
+    private static final int COMMANDS_PER_TURN = 512;
 
     private final List<RuthvenClient> clients;
     private final RateLimiter rateLimiter;
     private final LoadReport report;
     private final ResultWindow window;
-    private final ByteWriter writer = new ByteWriter();
 
     /** The first result that timed out. Later commands get it without being sent, so a load waits for one timeout. */
     private volatile @Nullable Result timedOut;
@@ -30,21 +28,22 @@ final class CommandSubmitter implements ResultListener {
         this.window = new ResultWindow(WINDOW_CAPACITY, report);
     }
 
-    void submitCommand(InputCommand command) {
-        int slot = window.reserveSlot(command);
+    @Override
+    public void onCommand(long lineNumber, int rowCount, byte[] buffer, int offset, int length) {
+        int slot = window.reserveSlot(lineNumber, rowCount);
         Result earlierTimeout = timedOut;
-        if (command instanceof InputCommand.Rejected rejected) {
-            report.describeRejection(rejected);
-            window.completeSlot(slot, Result.ofRejected(rejected.cause().getReason()));
-        } else if (earlierTimeout != null) {
+        if (earlierTimeout != null) {
             window.completeSlot(slot, earlierTimeout);
         } else {
-            writer.clear();
-            ((InputCommand.Valid) command).command().encode(writer);
-            rateLimiter.acquirePermits(command.rowCount());
-            clients.get(slot / COMMANDS_PER_TURN % clients.size())
-                    .submit(writer.getArray(), 0, writer.getLength(), slot, this);
+            rateLimiter.acquirePermits(rowCount);
+            clients.get(slot / COMMANDS_PER_TURN % clients.size()).submit(buffer, offset, length, slot, this);
         }
+    }
+
+    @Override
+    public void onRejection(long lineNumber, int rowCount, Reason reason, String description) {
+        report.describeRejection(lineNumber, reason, description);
+        window.completeSlot(window.reserveSlot(lineNumber, rowCount), Result.ofRejected(reason));
     }
 
     void waitForResults() {

@@ -20,9 +20,9 @@ final class CsvCommandReader {
         this.parser = parser;
     }
 
-    /** Makes one pass over the whole file. Throws {@link CsvException} at the first malformed row. */
+    /** Reads the whole file. Throws {@link CsvException} at the first malformed row. */
     void readCommands(Consumer<InputCommand> consumer) {
-        input.rewind();
+
         List<InputCommand> members = new ArrayList<>();
         String previousGroupId = "";
         while (input.nextRow()) {

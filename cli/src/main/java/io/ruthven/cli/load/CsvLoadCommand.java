@@ -23,7 +23,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Loads a CSV file with one command per row. A first pass checks every row, so a malformed file changes nothing. */
+/** Loads a CSV file with one command per row. It sends none before it has checked all, so a malformed file changes nothing. */
 abstract class CsvLoadCommand extends BaseCommand {
     private static final int MAX_CONNECTIONS = 256;
     private static final int PROGRESS_INTERVAL_LINES = 4096;
@@ -78,24 +78,33 @@ abstract class CsvLoadCommand extends BaseCommand {
                 new FieldResolver(ClusterReferences.indexAccounts(client), ClusterReferences.indexInstruments(client));
         try (CsvInput input = CsvInput.open(file, formatOptions.toCsvOptions(), getRequiredColumns())) {
             CsvCommandReader reader = new CsvCommandReader(input, createParser(input, resolver));
-            Progress progress = startProgress("rows checked");
-            reader.readCommands(command -> {
-                if (input.getRowNumber() % PROGRESS_INTERVAL_LINES < command.rowCount()) {
-                    progress.reportCount(input.getRowNumber());
-                }
-            });
+
             return submitCommands(clients, file + ", line ", reader::readCommands);
         }
     }
 
     final ExitStatus submitCommands(List<RuthvenClient> clients, String locationPrefix, CommandSource source)
             throws IOException {
+        try (CommandSpool spool = new CommandSpool()) {
+            Progress progress = startProgress("lines checked");
+            source.readCommands(command -> {
+                spool.appendCommand(command);
+                if (command.lineNumber() % PROGRESS_INTERVAL_LINES < command.rowCount()) {
+                    progress.reportCount(command.lineNumber());
+                }
+            });
+            return submitSpool(clients, locationPrefix, spool);
+        }
+    }
+
+    private ExitStatus submitSpool(List<RuthvenClient> clients, String locationPrefix, CommandSpool spool)
+            throws IOException {
         try (OutputFile results = resultsFile == null ? null : new OutputFile(resultsFile)) {
             LoadReport report;
             try (OutputStream output = results == null ? null : results.openStream()) {
                 report = new LoadReport(locationPrefix, this::printMessage, startProgress("rows loaded"), output);
                 CommandSubmitter submitter = new CommandSubmitter(clients, new RateLimiter(rowsPerSecond), report);
-                source.readCommands(submitter::submitCommand);
+                spool.replayCommands(submitter);
                 submitter.waitForResults();
             }
             if (results != null) {

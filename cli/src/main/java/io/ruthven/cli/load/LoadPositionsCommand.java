@@ -82,9 +82,9 @@ final class LoadPositionsCommand extends CsvLoadCommand {
             int accountId = resolver.getAccountId(account);
             int instrumentId = resolver.getInstrumentId(instrument);
             // Two equal lots would otherwise be booked once, the second as a duplicate.
-            long firstLineNumber = lineNumbersByRowKey.computeIfAbsent(
-                    RowKey.pack(accountId, instrumentId), key -> input.getLineNumber());
-            if (firstLineNumber != input.getLineNumber()) {
+            Long firstLineNumber =
+                    lineNumbersByRowKey.putIfAbsent(RowKey.pack(accountId, instrumentId), input.getLineNumber());
+            if (firstLineNumber != null) {
                 throw instrument.createError(
                         "line " + firstLineNumber + " opens the same account and instrument; sum the two rows");
             }

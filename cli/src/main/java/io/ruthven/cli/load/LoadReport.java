@@ -69,11 +69,9 @@ final class LoadReport implements ResultWindow.Listener {
     }
 
     /** Describes a local rejection, which unlike its result names the field and the value. */
-    void describeRejection(InputCommand.Rejected rejected) {
-        if (claimDescription(rejected.lineNumber())) {
-            printFailure(
-                    String.valueOf(rejected.cause().getMessage()),
-                    Result.ofRejected(rejected.cause().getReason()));
+    void describeRejection(long lineNumber, Reason reason, String description) {
+        if (claimDescription(lineNumber)) {
+            printFailure(description, Result.ofRejected(reason));
         }
     }
 

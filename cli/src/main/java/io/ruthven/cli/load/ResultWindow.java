@@ -34,12 +34,12 @@ final class ResultWindow {
         mask = capacity - 1;
     }
 
-    /** Delivers the results that are ready, waits while the ring is full, and returns the slot of {@code command}. */
-    int reserveSlot(InputCommand command) {
+    /** Delivers the results that are ready, waits while the ring is full, and returns a free slot. */
+    int reserveSlot(long lineNumber, int rowCount) {
         deliverResults(tail - mask);
         int slot = (int) tail++ & mask;
-        lineNumbers[slot] = command.lineNumber();
-        rowCounts[slot] = command.rowCount();
+        lineNumbers[slot] = lineNumber;
+        rowCounts[slot] = rowCount;
         return slot;
     }
 
