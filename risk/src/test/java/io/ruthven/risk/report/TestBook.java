@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.UUID;
 
 /** Builds a cut from decimal rows. IDs count from 1 in the order of the calls. */
-final class TestBook {
+public final class TestBook {
     private final List<Instrument> instruments = new ArrayList<>();
     private final List<Account> accounts = new ArrayList<>();
     private final List<Mark> marks = new ArrayList<>();
@@ -28,7 +28,7 @@ final class TestBook {
     private final PositionStore positions = new PositionStore(PositionSettings.createSmall(1), Runnable::run);
 
     /** {@code mark} may be null. */
-    Instrument addInstrument(String symbol, String currency, String multiplier, int quantityScale, String mark) {
+    public Instrument addInstrument(String symbol, String currency, String multiplier, int quantityScale, String mark) {
         Instrument instrument =
                 new Instrument(instruments.size() + 1, symbol, currency, new BigDecimal(multiplier), 9, quantityScale);
         instruments.add(instrument);
@@ -38,20 +38,20 @@ final class TestBook {
         return instrument;
     }
 
-    Instrument addStock(String symbol, String mark) {
+    public Instrument addStock(String symbol, String mark) {
         return addInstrument(symbol, "USD", "1", 0, mark);
     }
 
-    int addAccount(String desk) {
+    public int addAccount(String desk) {
         accounts.add(new Account(accounts.size() + 1, "account-" + (accounts.size() + 1), desk));
         return accounts.size();
     }
 
-    void addRate(String fromCurrency, String toCurrency, String rate) {
+    public void addRate(String fromCurrency, String toCurrency, String rate) {
         rates.add(new ExchangeRate(fromCurrency, toCurrency, new BigDecimal(rate)));
     }
 
-    void addRow(int accountId, Instrument instrument, String quantity, String cash) {
+    public void addRow(int accountId, Instrument instrument, String quantity, String cash) {
         Int128 unscaledCash = Int128.valueOf(
                 new BigDecimal(cash).setScale(instrument.getCashScale()).unscaledValue());
         long unscaledQuantity = new BigDecimal(quantity)
@@ -60,7 +60,7 @@ final class TestBook {
         positions.addDelta(accountId, instrument.id(), 0, unscaledQuantity, unscaledCash.high(), unscaledCash.low());
     }
 
-    Cut renderCut() {
+    public Cut renderCut() {
         CutInfo info = new CutInfo(1, new UUID(1, 1), "test", 0, 1, "close", null, 0, "");
         CutSource source = new CutSource(
                 info,

@@ -1,0 +1,137 @@
+package io.ruthven.risk.export;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.number.Decimals;
+import io.ruthven.risk.report.TestBook;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExportTest {
+    private static final String HEADER = "account_id,instrument_id,symbol,currency,quantity,cash,mark,profit";
+
+    private final TestBook book = new TestBook();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void emptyCutHasOnlyTheColumnNames() throws Exception {
+        assertBothExports(List.of(HEADER));
+    }
+
+    @Test
+    void onlyAnOpenPositionNeedsAMark() throws Exception {
+        int account = book.addAccount("");
+        book.addRow(account, book.addInstrument("ÉS", "EUR", "12.5", 2, "-0.04"), "-1.5", "0.001");
+        book.addRow(account, book.addStock("ZERO", "0"), "10", "-100");
+        book.addRow(account, book.addStock("OPEN", null), "10", "-100");
+        book.addRow(account, book.addStock("FLAT", null), "0", "25.5");
+
+        assertBothExports(List.of(
+                HEADER,
+                "1,1,ÉS,EUR,-1.5,0.001,-0.04,0.751",
+                "1,2,ZERO,USD,10,-100,0,-100",
+                "1,3,OPEN,USD,10,-100,,",
+                "1,4,FLAT,USD,0,25.5,,25.5"));
+    }
+
+    @Test
+    void valuesBeyond38DigitsStayExact() throws Exception {
+        String cash = "-170141183460469231731687303715.884105728";
+        book.addRow(book.addAccount(""), book.addStock("X", "1"), "-9223372036854775808", cash);
+
+        assertBothExports(List.of(
+                HEADER, "1,1,X,USD,-9223372036854775808," + cash + ",1,-170141183469692603768542079523.884105728"));
+    }
+
+    @Test
+    void manyChunksEqualANaiveValuation() throws Exception {
+        Random random = new Random(1);
+        List<Instrument> instruments = new ArrayList<>();
+        for (int id = 1; id <= 500; id++) {
+            instruments.add(book.addInstrument("S" + id, "USD", "0.5", 2, id % 7 == 0 ? null : id + ".25"));
+        }
+        List<String> expectedLines = new ArrayList<>(List.of(HEADER));
+        for (int account = book.addAccount(""); account <= 500; account = book.addAccount("")) {
+            for (Instrument instrument : instruments) {
+                BigDecimal quantity = BigDecimal.valueOf(random.nextInt() | 1, 2);
+                BigDecimal cash = BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(10));
+                BigDecimal mark = instrument.id() % 7 == 0 ? null : new BigDecimal(instrument.id() + ".25");
+                BigDecimal profit =
+                        mark == null ? null : cash.add(quantity.multiply(mark).multiply(instrument.multiplier()));
+                book.addRow(account, instrument, quantity.toPlainString(), cash.toPlainString());
+                expectedLines.add(
+                        formatLine(account, instrument.id(), instrument.symbol(), "USD", quantity, cash, mark, profit));
+            }
+        }
+
+        assertBothExports(expectedLines);
+    }
+
+    @Test
+    void csvQuotesSeparatorsAndKeepsFormulasAsText() throws Exception {
+        book.addRow(book.addAccount(""), book.addStock("=A(\"x\",1)", "1"), "1", "0");
+
+        assertThat(exportCsv()).containsExactly(HEADER, "1,1,\"'=A(\"\"x\"\",1)\",USD,1,0,1,1");
+        assertThat(exportParquetAndReadWithDuckDb()).containsExactly(HEADER, "1,1,=A(\"x\",1),USD,1,0,1,1");
+    }
+
+    private void assertBothExports(List<String> expectedLines) throws IOException, SQLException {
+        assertThat(exportCsv()).isEqualTo(expectedLines);
+        assertThat(exportParquetAndReadWithDuckDb()).isEqualTo(expectedLines);
+    }
+
+    private List<String> exportCsv() throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        CsvExporter.exportCut(book.renderCut(), output);
+        return output.toString(StandardCharsets.UTF_8).lines().toList();
+    }
+
+    private List<String> exportParquetAndReadWithDuckDb() throws IOException, SQLException {
+        Path file = directory.resolve("positions.parquet");
+        try (OutputStream output = Files.newOutputStream(file)) {
+            ParquetExporter.exportCut(book.renderCut(), output);
+        }
+        List<String> lines = new ArrayList<>(List.of(HEADER));
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                PreparedStatement query = connection.prepareStatement("SELECT " + HEADER + " FROM read_parquet(?)")) {
+            query.setString(1, file.toString());
+            for (ResultSet rows = query.executeQuery(); rows.next(); ) {
+                Object[] values = new Object[rows.getMetaData().getColumnCount()];
+                for (int column = 0; column < values.length; column++) {
+                    values[column] = rows.getObject(column + 1);
+                }
+                lines.add(formatLine(values));
+            }
+        }
+        return lines;
+    }
+
+    private static String formatLine(Object... values) {
+        return Stream.of(values)
+                .map(value -> value instanceof BigDecimal decimal
+                        ? Decimals.formatDecimal(decimal)
+                        : Objects.toString(value, ""))
+                .collect(Collectors.joining(","));
+    }
+}
