@@ -13,7 +13,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves commands from the connections' queues into the open log entry, one run per connection in turn.
+ * Moves commands from the connections' queues into the open log entry, each connection in turn.
  *
  * <p>A retry of an applied command is answered here and never reaches the log. While its original is read from disk,
  * only its own connection waits.
@@ -22,6 +22,7 @@ final class Admission {
     /** The share of one connection in one entry, which bounds how long it delays the others. */
     private static final int QUOTA_BYTES = 32 << 10;
 
+    private static final int TURN_BYTES = 4 << 10;
     private static final int MAX_BYTES_PER_POLL = 64 << 10;
 
     private final RaftNode raft;
@@ -59,16 +60,26 @@ final class Admission {
         int byteCount = 0;
         for (int turn = activeQueues.size(); turn > 0 && byteCount < MAX_BYTES_PER_POLL; turn--) {
             SubmissionQueue queue = activeQueues.remove();
-            CommandRun run = queue.runs.element();
-            if (queue.pendingCheckCount == 0 && (tryRefuseRun(run) || tryAdmitRun(queue, run))) {
-                byteCount += run.length;
-                queue.removeFirstRun();
-            }
+            byteCount += takeTurn(queue);
             if (!queue.runs.isEmpty()) {
                 activeQueues.add(queue);
             }
         }
         return byteCount > 0;
+    }
+
+    /** Returns the bytes that left {@code queue}. */
+    private int takeTurn(SubmissionQueue queue) {
+        int byteCount = 0;
+        while (byteCount < TURN_BYTES && queue.pendingCheckCount == 0 && !queue.runs.isEmpty()) {
+            CommandRun run = queue.runs.element();
+            if (!tryRefuseRun(run) && !tryAdmitRun(queue, run)) {
+                break;
+            }
+            byteCount += run.length;
+            queue.removeFirstRun();
+        }
+        return byteCount;
     }
 
     private boolean tryRefuseRun(CommandRun run) {
