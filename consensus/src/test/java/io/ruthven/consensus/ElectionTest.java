@@ -36,6 +36,7 @@ class ElectionTest extends ThreeVoterFixture {
         assertThat(cluster.runUntil(c.node::isLeader)).isLessThan(10);
     }
 
+    /** F04. */
     @Test
     void pausedLeaderIsReplacedAndStepsDownWithoutAppendingInTheNewTerm() {
         a.paused = true;
@@ -80,6 +81,7 @@ class ElectionTest extends ThreeVoterFixture {
         cluster.commitEntries(1);
     }
 
+    /** F05. */
     @Test
     void voteIsNotSentBeforeItIsDurable() {
         List<Message> sentByC = new ArrayList<>();
@@ -102,6 +104,7 @@ class ElectionTest extends ThreeVoterFixture {
         assertThat(cluster.runUntilLeaderChanges(a).node.getTerm()).isEqualTo(initialTerm + 1);
     }
 
+    /** F10. */
     @Test
     void leaderWithBlockedDiskCommitsThroughFollowersAndThenResigns() {
         a.diskBlocked = true;

@@ -66,6 +66,7 @@ class RecoveryTest extends ThreeVoterFixture {
         }
     }
 
+    /** F01. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void voterThatLostEntriesFormsNoQuorumWithOneThatNeverHadThem(boolean emptyDisk) {
@@ -86,6 +87,7 @@ class RecoveryTest extends ThreeVoterFixture {
         assertThat(restored.node.getAppliedIndex()).isGreaterThan(index);
     }
 
+    /** F21. */
     @Test
     void acknowledgementsOfAPreviousIncarnationAreIgnored() {
         List<Packet> delayed = new ArrayList<>();
@@ -172,6 +174,7 @@ class RecoveryTest extends ThreeVoterFixture {
         assertThat(c.log.getTermAt(index)).isEqualTo(initialTerm);
     }
 
+    /** F20. */
     @Test
     void changedVoterSetIsRefused() {
         assertThatIllegalArgumentException()

@@ -58,6 +58,7 @@ class ReplicationTest extends ThreeVoterFixture {
         cluster.runUntilConverged();
     }
 
+    /** F02. */
     @Test
     void oldLeadersConflictingSuffixIsNotCountedAsReplicated() {
         cluster.isolateVoter(a);
@@ -70,6 +71,7 @@ class ReplicationTest extends ThreeVoterFixture {
         assertThat(a.log.disk.getTermAt(index)).isEqualTo(leader.node.getTerm());
     }
 
+    /** F07. */
     @Test
     void thousandsOfConflictingEntriesTakeOneProbePerTerm() {
         cluster.isolateVoter(a);
@@ -84,6 +86,7 @@ class ReplicationTest extends ThreeVoterFixture {
                 .hasSize(1);
     }
 
+    /** F03. */
     @Test
     void restartedVoterDoesNotApplyEntriesOfAMinority() {
         TestCluster five = TestCluster.startCluster(5);
@@ -101,6 +104,7 @@ class ReplicationTest extends ThreeVoterFixture {
         five.runUntilConverged();
     }
 
+    /** F15. */
     @Test
     void conflictingLogIsReplacedByOneCheckpointTransfer() {
         cluster.isolateVoter(a);
@@ -118,6 +122,7 @@ class ReplicationTest extends ThreeVoterFixture {
         assertThat(a.node.getCheckpointMetadata()).isEqualTo(leader.node.getCheckpointMetadata());
     }
 
+    /** F14. */
     @Test
     void delayedCheckpointKeepsLaterAcknowledgedEntries() {
         cluster.isolateVoter(b);
@@ -171,6 +176,7 @@ class ReplicationTest extends ThreeVoterFixture {
         assertThat(readIndexes).containsExactly(index, index, index);
     }
 
+    /** F25. */
     @Test
     void deposedLeaderGivesNoReadIndex() {
         a.paused = true;

@@ -3,12 +3,14 @@ package io.ruthven.simulator;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
+import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.workload.CommandGenerator;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,10 +26,12 @@ public final class FinalAudit {
         this.generator = generator;
     }
 
-    /** Repeats every booking, takes a cut, and fetches every retained cut and a read from every replica. */
+    /** Repeats every booking, takes a cut, and fetches a read, the history and every retained cut from every replica. */
     public void auditCluster() {
         cluster.awaitHealthyReplicas();
         List<Command> commands = new ArrayList<>(generator.getIssuedCommands());
+        // A dismissal is not idempotent, so the client reports its rejection as unknown after any retry.
+        commands.removeIf(DismissPending.class::isInstance);
         commands.add(generator.createFill());
         commands.add(new CreateCut("audit-" + cluster.getModel().getPosition(), ""));
         requireDefiniteResults(commands);
@@ -51,9 +55,13 @@ public final class FinalAudit {
         if (cluster.awaitResult(client.readPositions(1, 0, 0)).isEmpty()) {
             throw new AssertionError("no progress: a read failed at " + replica);
         }
-        for (long position : cluster.getModel().getCutPositions()) {
-            if (cluster.awaitResult(client.fetchCut(position)).isEmpty()
-                    && !cluster.getModel().mayBeExpired(position)) {
+        ReferenceModel model = cluster.getModel();
+        if (cluster.awaitResult(client.readHistory(model.getArchivedPosition() + 1, model.getPosition()))
+                .isEmpty()) {
+            throw new AssertionError("no progress: the fill history is unavailable at " + replica);
+        }
+        for (long position : model.getCutPositions()) {
+            if (cluster.awaitResult(client.fetchCut(position)).isEmpty() && !model.mayBeExpired(position)) {
                 throw new AssertionError("no progress: retained cut " + position + " is unavailable at " + replica);
             }
         }

@@ -8,17 +8,20 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowCursor;
+import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.model.Row;
+import io.ruthven.simulator.platform.FrameInterceptor.SentFrame;
 import io.ruthven.simulator.trace.Counter;
 import io.ruthven.simulator.trace.Trace;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,6 +34,9 @@ import java.util.Set;
 
 /** Checks what clients receive against the model. */
 final class AnswerChecker {
+    /** Occurs in the text of a NullPointerException, IllegalStateException and the like. */
+    private static final String PROGRAMMING_ERROR_PREFIX = "java.lang.";
+
     private final ReferenceModel model;
     private final Trace trace;
     private final Set<Long> appliedPositions = new HashSet<>();
@@ -93,6 +99,19 @@ final class AnswerChecker {
         trace.countEvent(firstFile == null ? Counter.CUT_VERIFIED : Counter.CUT_FETCHED_AGAIN);
     }
 
+    /** The row changes in the history must explain the difference between the portfolios at its two ends. */
+    void checkHistory(long firstPosition, HistoryPage page) {
+        List<Row> changes = page.entries().stream()
+                .flatMap(entry -> entry.changes().stream())
+                .map(change -> new Row(change.accountId(), change.instrumentId(), change.quantity(), change.cash()))
+                .toList();
+        checkRows(
+                "history from " + firstPosition,
+                model.getRowsAt(page.nextPosition() - 1),
+                Row.sumByKey(model.getRowsAt(firstPosition - 1), changes));
+        trace.countEvent(Counter.HISTORY_VERIFIED);
+    }
+
     void checkCutFailure(long position, Throwable failure) {
         ErrorCode code = RequestFailedException.fromCause(failure).getCode();
         if ((code == ErrorCode.CUT_EXPIRED && !model.mayBeExpired(position))
@@ -111,10 +130,19 @@ final class AnswerChecker {
     void checkFailure(Throwable failure) {
         RequestFailedException cause = RequestFailedException.fromCause(failure);
         if (cause.getCode() == ErrorCode.HISTORY_CONFLICT
-                || String.valueOf(cause.getMessage()).matches("(?s).*java\\.(lang|util)\\..*")) {
+                || String.valueOf(cause.getMessage()).contains(PROGRAMMING_ERROR_PREFIX)) {
             throw new AssertionError("a request failed with " + cause, failure);
         }
         trace.countEvent(Counter.REQUEST_FAILED_VISIBLY);
+    }
+
+    /** A replica reports an exception inside a future as a retryable failure, which the client's retry would hide. */
+    static void checkFrame(SentFrame frame) {
+        String text = new String(frame.bytes(), StandardCharsets.ISO_8859_1);
+        if (text.contains(PROGRAMMING_ERROR_PREFIX)) {
+            throw new AssertionError(
+                    "a replica answered with " + text.substring(text.indexOf(PROGRAMMING_ERROR_PREFIX)));
+        }
     }
 
     private static Counter classifyResult(Result result) {

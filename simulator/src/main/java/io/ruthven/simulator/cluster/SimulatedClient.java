@@ -7,7 +7,10 @@ import io.ruthven.client.cut.CutClient;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.history.HistoryFilter;
+import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.wire.PositionRow;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.simulator.platform.SimulatedProcess;
 import java.util.List;
 import java.util.Optional;
@@ -90,6 +93,15 @@ public final class SimulatedClient {
                 getCutClient().getCut(position),
                 failure -> checker.checkCutFailure(position, failure),
                 cut -> checker.checkCut(position, cut));
+    }
+
+    /** Reads the first page of the fill history in an inclusive range of committed positions. */
+    public CompletableFuture<Optional<Versioned<byte[]>>> readHistory(long firstPosition, long lastPosition) {
+        Query query = new Query.History(firstPosition, lastPosition, HistoryFilter.ofRows(0, 0, false));
+        return trackCall(
+                client.query(query),
+                checker::checkFailure,
+                answer -> checker.checkHistory(firstPosition, HistoryPage.decode(answer.value())));
     }
 
     /** Runs an operator's call, such as {@link RuthvenClient#forceQuorum}. */

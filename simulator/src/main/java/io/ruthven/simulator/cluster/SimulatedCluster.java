@@ -60,7 +60,7 @@ public final class SimulatedCluster {
         this.raftSettings = raftSettings;
         this.checkpointCommandCount = checkpointCommandCount;
         trace = new Trace(scheduler);
-        network = new Network(scheduler);
+        network = new Network(scheduler, AnswerChecker::checkFrame);
         logChecker = new LogChecker(model, trace);
         answerChecker = new AnswerChecker(model, trace);
         for (int id = 1; id <= voterCount; id++) {

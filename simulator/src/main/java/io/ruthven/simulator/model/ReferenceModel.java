@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -34,7 +35,7 @@ public final class ReferenceModel {
     private final Map<Command, List<Result>> loggedResults = new HashMap<>();
     private final Map<String, Long> cutsByRequestId = new HashMap<>();
     private final Map<Long, String> marksVersionsByCut = new TreeMap<>();
-    private final Map<LocalDate, Long> endOfDayCuts = new HashMap<>();
+    private final NavigableMap<LocalDate, Long> endOfDayCuts = new TreeMap<>();
     private final Set<Long> pinnedCuts = new HashSet<>();
     private final Set<Long> releasedCuts = new HashSet<>();
     private final Set<String> stagedMarksVersions = new HashSet<>();
@@ -42,11 +43,17 @@ public final class ReferenceModel {
 
     private long position;
     private long closurePosition;
+    private long archivedPosition;
     private String latestMarksVersion = "";
     private boolean hasRetentionPeriod;
 
     public long getPosition() {
         return position;
+    }
+
+    /** Returns the position above which the fill history must be retained. */
+    public long getArchivedPosition() {
+        return archivedPosition;
     }
 
     public List<Row> getRowsAt(long rowsPosition) {
@@ -139,14 +146,17 @@ public final class ReferenceModel {
     }
 
     private Result stageMarks(String version) {
-        stagedMarksVersions.add(version);
         Long committed = marksPositions.get(version);
-        return committed == null ? Result.ofApplied(position) : Result.ofDuplicate(committed);
+        if (committed != null) {
+            return Result.ofDuplicate(committed);
+        }
+        stagedMarksVersions.add(version);
+        return Result.ofApplied(position);
     }
 
     /** The workload's versions have one chunk each. */
     private Result commitMarks(String version) {
-        if (!stagedMarksVersions.contains(version)) {
+        if (!stagedMarksVersions.remove(version) && !marksPositions.containsKey(version)) {
             return REJECTED;
         }
         Long committed = marksPositions.putIfAbsent(version, position);
@@ -194,6 +204,14 @@ public final class ReferenceModel {
         }
         book.firstOpenDate = close.tradeDate();
         closurePosition = position;
+        archivedPosition = Math.max(archivedPosition, close.archivedPosition());
+        Map.Entry<LocalDate, Long> previousEndOfDay = endOfDayCuts.lowerEntry(close.tradeDate());
+        if (previousEndOfDay != null) {
+            marksPositions
+                    .entrySet()
+                    .removeIf(version -> version.getValue() < previousEndOfDay.getValue()
+                            && !version.getKey().equals(latestMarksVersion));
+        }
         return Result.ofApplied(position);
     }
 }

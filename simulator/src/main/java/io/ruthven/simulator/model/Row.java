@@ -18,7 +18,7 @@ public record Row(int accountId, int instrumentId, BigDecimal quantity, BigDecim
     }
 
     /** Returns the sum for each account and instrument, in that order. */
-    static List<Row> sumByKey(Collection<Row> rows, Collection<Row> changes) {
+    public static List<Row> sumByKey(Collection<Row> rows, Collection<Row> changes) {
         Map<Row, Row> sums = new TreeMap<>(KEY_ORDER);
         rows.forEach(row -> sums.put(row, row));
         changes.forEach(change -> sums.merge(change, change, Row::add));

@@ -2,6 +2,7 @@ package io.ruthven.simulator.platform;
 
 import io.ruthven.runtime.Connection;
 import io.ruthven.runtime.ConnectionHandler;
+import io.ruthven.simulator.platform.FrameInterceptor.SentFrame;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ public final class Network {
     record Listener(SimulatedEventLoop loop, Function<Connection, ConnectionHandler> handlerFactory) {}
 
     final Scheduler scheduler;
+    final Consumer<SentFrame> frameObserver;
 
     /** The bytes that a connection accepts before its peer reads any. */
     final int socketBufferBytes;
@@ -31,8 +34,9 @@ public final class Network {
     private BiPredicate<String, String> blockedLinks = (sender, recipient) -> false;
     private FrameInterceptor interceptor = FrameInterceptor.NONE;
 
-    /** Draws the latency and the socket buffer size from the scheduler's seed. */
-    public Network(Scheduler scheduler) {
+    /** Draws the latency and the socket buffer size from the seed. {@code frameObserver} sees every frame sent. */
+    public Network(Scheduler scheduler, Consumer<SentFrame> frameObserver) {
+        this.frameObserver = frameObserver;
         this.scheduler = scheduler;
         typicalLatencyNs = 30_000L << scheduler.getRandom().nextInt(6);
         socketBufferBytes = 512 << scheduler.getRandom().nextInt(10);

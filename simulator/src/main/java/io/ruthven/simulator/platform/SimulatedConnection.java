@@ -186,6 +186,7 @@ final class SimulatedConnection implements Connection {
             return;
         }
         inFlightBytes -= frame.bytes().length;
+        network.frameObserver.accept(frame);
         if (recipient.closed) {
             recipient.sendPacket(() -> endInput("connection reset"));
         } else {

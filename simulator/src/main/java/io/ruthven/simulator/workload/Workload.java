@@ -96,8 +96,11 @@ public final class Workload {
             }
         } else if (percentile < 65) {
             client.submitCommand(generator.createBooking()).thenRun(() -> readRandomPositions(client));
-        } else if (percentile < 92) {
+        } else if (percentile < 91) {
             readRandomPositions(client);
+        } else if (percentile < 92) {
+            long lastPosition = cluster.getModel().getPosition();
+            client.readHistory(random.nextLong(lastPosition) + 1, lastPosition);
         } else if (percentile < 95) {
             client.createCut(generator.createName("cut"));
         } else if (percentile < 97) {

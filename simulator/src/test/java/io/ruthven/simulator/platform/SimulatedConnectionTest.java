@@ -17,7 +17,7 @@ class SimulatedConnectionTest {
             IntStream.range(0, 100).boxed().toList();
 
     private final Scheduler scheduler = new Scheduler(1);
-    private final Network network = new Network(scheduler);
+    private final Network network = new Network(scheduler, frame -> {});
     private final SimulatedProcess server = new SimulatedProcess(network, "server", Assertions::fail);
     private final Recorder serverEvents = new Recorder();
     private final Recorder clientEvents = new Recorder();
