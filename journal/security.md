@@ -23,3 +23,9 @@ start` stays one command. The alternatives below were rejected on paper.
 - The JDK's HTTPS server keeps one `SSLContext` for life, so rotation goes through a delegating context.
 - HTTP requests enter through an in-process session instead of calling the services, so there is one copy of the
   access rules.
+
+## Check with an external authority
+
+An RSA root and intermediate from `openssl`, three replica processes, and 500,000 fills at 20,000 a second. Meanwhile
+replica 3 was killed, given a new host name, port, certificate and empty disk, and made leader. The running client
+followed it, and all 500,000 fills were `applied`. curl and Python's `ssl` module accepted the same PEM files.
