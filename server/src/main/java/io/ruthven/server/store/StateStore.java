@@ -96,6 +96,9 @@ public final class StateStore {
         // The history is durable first, so that a checkpoint's file proves that the files it refers to existed.
         CompletableFuture<Void> ready = CompletableFuture.allOf(
                 checkpointsWritten, state.history().seal(snapshot.getPosition()), snapshot.whenReady());
+        // A load completes only the newest of these futures, which must release the waiters of the earlier ones.
+        CompletableFuture<Void> previous = checkpointsWritten;
+        var unusedRelease = written.thenRun(() -> previous.complete(null));
         checkpointsWritten = written;
         int checkpointNumber = checkpointCount.incrementAndGet();
         var unused = ready.thenRun(() -> checkpointWriter.execute(() -> {

@@ -3,11 +3,13 @@ package io.ruthven.server.store;
 import static io.ruthven.server.store.StoreFixture.createAtIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.state.cut.CutSource;
 import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.MemoryDirectory;
 import io.ruthven.storage.sealed.SealedFileInfo;
@@ -178,6 +180,15 @@ class StateStoreTest {
         assertThat(replica.rebuildCut(peer.cutChecksums.higherKey(basePosition)))
                 .isCompletedExceptionally();
         assertConverges(replica);
+    }
+
+    @Test
+    void failsCutThatWaitsForCheckpointWhenLoadIntervenes() {
+        peer.applyCommands(new Checkpoint().toBytes());
+        CompletableFuture<CutSource> cut = peer.store.rebuildCut(peer.cutChecksums.lastKey());
+        peer.applyCommands(new Checkpoint().toBytes());
+        peer.load(0);
+        assertThat(cut).isCompletedExceptionally();
     }
 
     @Test

@@ -1,0 +1,26 @@
+# Checkpoints, state transfer and repair
+
+**Problem.** With 100 million fill IDs a replica holds gigabytes of history but only megabytes of positions. A snapshot
+that the leader pushes as one stream would resend the history, and would use the one network link that limits the cluster.
+
+**Decision.** The checkpoint is a log command, so checkpoints and history segments are byte-identical everywhere. A replica
+pulls the files that it lacks by name, from followers first. Lag, an empty disk, a corrupt file and backup share that path.
+The pushed snapshot was not built.
+
+- Pacing is a duty cycle, not a byte rate. One rate would be too slow for a fast disk or would saturate a slow one.
+- A restart verifies only the footers of history segments, so its time does not grow with the history's bytes. The scrub and
+  every later read verify the blocks.
+- The download window is 8 requests of 128 KiB, refilled after each paced write. That paces the source without any state there.
+
+## Failures
+
+- **Downloading the checkpoint last was not enough.** I assumed that it made installation atomic. The test that crashes after
+  every file operation restarted at index 20 and 30, between the old 10 and the new 40: the base checkpoints of retained cuts
+  arrive earlier and look like the newest checkpoint. Their own dependencies may be gone, and then an intact disk is marked
+  damaged, which with one truly damaged disk halts the cluster. Simulator seed 1821 reached the same state. A marker file now
+  hides checkpoints above the old one until the download is complete.
+- **A cut request could wait forever.** Recomputing a cut waits for pending checkpoints, and a load released only the waiters
+  of the newest. The simulator found it.
+- **Replaying the log is the slow way back.** On a heavily loaded machine at 250,000 fills/s, a replica that lost its whole log
+  needed 9.6 s to receive it again. Compaction still leaves 256 MiB before a checkpoint,
+  because installing a checkpoint reloads the whole fill ID index, which a briefly lagging follower must not pay.
