@@ -1,15 +1,17 @@
 package io.ruthven.history.index;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The owner's view of the index: an active memtable, frozen memtables that await their merge, and the packed table. */
 public final class FingerprintIndex {
     private static final int MAX_FROZEN_MEMTABLES = 4;
+    private static final int MAX_SPARE_MEMTABLES = 3;
 
     private final int memtableSlotCount;
     private final int chunkBytes;
@@ -17,10 +19,10 @@ public final class FingerprintIndex {
     private final Executor worker;
     private final Consumer<Memtable> onFrozen;
     private final TablePrefetcher prefetcher = new TablePrefetcher();
+    private final Queue<Memtable> spares = new ArrayDeque<>();
     private Merger merger;
     private Memtable active;
     private Memtable[] frozen = {};
-    private @Nullable Memtable spare;
     private PackedTable table = PackedTable.EMPTY;
     private boolean merging;
     private volatile boolean mergeUrgent;
@@ -46,7 +48,7 @@ public final class FingerprintIndex {
         this.onFrozen = onFrozen;
         this.merger = new Merger(chunkBytes);
         this.active = new Memtable(memtableSlotCount);
-        this.spare = new Memtable(memtableSlotCount);
+        spares.add(new Memtable(memtableSlotCount));
     }
 
     /** Fills an empty index, on the calling thread, from files in block order. A failure leaves it empty. */
@@ -87,7 +89,7 @@ public final class FingerprintIndex {
             freezeMemtable();
         }
         active.insert(hash, block, tradeDate);
-        if (active.getEntryCount() == memtableSlotCount / 4 && spare == null) {
+        if (active.getEntryCount() == memtableSlotCount / 4 && spares.isEmpty()) {
             // Half of the capacity is used and the merge has not returned a memtable yet.
             mergeUrgent = merging;
             worker.execute(() -> offerSpare(new Memtable(memtableSlotCount)));
@@ -102,8 +104,7 @@ public final class FingerprintIndex {
         onFrozen.accept(active);
         frozen = Arrays.copyOf(frozen, frozen.length + 1);
         frozen[frozen.length - 1] = active;
-        active = spare != null ? spare : new Memtable(memtableSlotCount);
-        spare = null;
+        active = spares.isEmpty() ? new Memtable(memtableSlotCount) : spares.remove();
         startMergeIfNeeded();
     }
 
@@ -126,7 +127,7 @@ public final class FingerprintIndex {
     }
 
     public long getMemoryBytes() {
-        int memtableCount = 1 + frozen.length + (spare == null ? 0 : 1);
+        int memtableCount = 1 + frozen.length + spares.size();
         return table.getMemoryBytes() + (long) memtableCount * memtableSlotCount * Long.BYTES;
     }
 
@@ -165,15 +166,19 @@ public final class FingerprintIndex {
         mergeUrgent = frozen.length > 0;
         worker.execute(() -> {
             merger.endMerge();
-            if (!inputs.isEmpty()) {
-                inputs.get(0).clear();
-                offerSpare(inputs.get(0));
+            for (Memtable memtable : inputs) {
+                memtable.clear();
+                offerSpare(memtable);
             }
         });
         startMergeIfNeeded();
     }
 
     private void offerSpare(Memtable memtable) {
-        owner.execute(() -> spare = memtable);
+        owner.execute(() -> {
+            if (spares.size() < MAX_SPARE_MEMTABLES) {
+                spares.add(memtable);
+            }
+        });
     }
 }
