@@ -26,7 +26,7 @@ public final class LogThroughput {
         byte[] payload = new byte[ENTRY_BYTES];
         new SplittableRandom(1).nextBytes(payload);
         try (DiskDirectory directory = DiskDirectory.open(Path.of(arguments[0]));
-                Platform platform = new NioPlatform(Throwable::printStackTrace)) {
+                Platform platform = new NioPlatform()) {
             IoPacer pacer = IoPacer.withDutyCycle(platform.getClock(), 20);
             SegmentedLog log =
                     SegmentedLog.open(directory, LogSettings.DEFAULT, LogExecutors.start(platform, tasks::add), pacer);

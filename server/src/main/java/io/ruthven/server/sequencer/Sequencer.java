@@ -264,6 +264,11 @@ public final class Sequencer {
         }
 
         @Override
+        public void reloadState() {
+            raft.reloadCheckpoint();
+        }
+
+        @Override
         public void markRepaired() {
             raft.markRepaired();
         }

@@ -2,6 +2,7 @@ package io.ruthven.server.store;
 
 import io.ruthven.server.store.FileTransfer.Offer;
 import io.ruthven.storage.file.CorruptFileException;
+import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,15 +72,23 @@ final class FileRecovery {
         updateState(() -> catalog.retainCheckpoint(header));
     }
 
-    /** Reports a failed read. It is ignored unless the current checkpoint refers to the file. */
+    /** Reports a failed read. It is ignored unless the file is still in use. */
     void reportCorruption(String name) {
         updateState(() -> {
             FileListing listing = catalog.getListing();
             if (listing.files().containsKey(name)
                     && listing.checkpoint().listAllFiles().contains(name)) {
                 markCorrupt(new CorruptFileException(name, "is unreadable or fails a checksum"));
+            } else if (loadRequest == null && isOpenHistorySegment(name)) {
+                LOG.error("File {} fails a checksum; replaying the log to regenerate it", name);
+                environment.sequencer().execute(host::reloadState);
             }
         });
+    }
+
+    private boolean isOpenHistorySegment(String name) {
+        return name.startsWith(DataDirectory.SCRATCH + "/" + SealedFileNames.HISTORY)
+                && environment.directory().hasFile(name);
     }
 
     private void updateState(Runnable update) {

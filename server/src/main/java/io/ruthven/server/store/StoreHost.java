@@ -7,6 +7,9 @@ public interface StoreHost {
 
     void markRepaired();
 
+    /** Loads the newest checkpoint again and replays the log, which regenerates the open history segment. */
+    void reloadState();
+
     /** Asks the leader for a checkpoint, so that compaction can remove a corrupt log segment. May be lost. */
     void requestCheckpoint();
 

@@ -192,6 +192,23 @@ class StateStoreTest {
     }
 
     @Test
+    void regeneratesCorruptOpenSegmentFromLog() {
+        StoreFixture replica = createAtIndex(30);
+        for (int index = 31; index < 400; index++) {
+            if (index % StoreFixture.ROUND_LENGTH != 0) {
+                replica.applyCommands(StoreFixture.createCommands(index));
+                replica.runTasks();
+            }
+        }
+        long basePosition = replica.checkpointChecksums.lastKey();
+        replica.directory.flipBit("scratch/history-after-" + basePosition, 100);
+        assertThat(replica.rebuildCut(replica.cutChecksums.higherKey(basePosition)))
+                .isCompletedExceptionally();
+        assertThat(replica.damageCount).isZero();
+        assertConverges(replica);
+    }
+
+    @Test
     void rebuildsCorruptIndexFileWithoutPeers() {
         StoreFixture replica = createAtIndex(40);
         replica.directory.listFiles(SealedFileNames.INDEX).forEach(replica.directory::flipRandomBit);

@@ -225,6 +225,13 @@ final class StoreFixture implements StoreHost, StateListener {
     }
 
     @Override
+    public void reloadState() {
+        if (state != null) {
+            load(0);
+        }
+    }
+
+    @Override
     public void requestCheckpoint() {
         checkpointRequestCount++;
     }
