@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A cursor over the data rows of a CSV file. Memory use does not depend on the number of rows.
@@ -25,6 +26,7 @@ import java.util.function.Function;
  */
 public final class CsvInput implements AutoCloseable {
     private final SourceFile file;
+    private final boolean ownsFile;
     private final CsvOptions options;
     private final Header header;
     private final BitSet numericIndexes = new BitSet();
@@ -33,13 +35,23 @@ public final class CsvInput implements AutoCloseable {
 
     private CsvInput(SourceFile file, CsvOptions options, Header header) {
         this.file = file;
+        this.ownsFile = true;
         this.options = options;
         this.header = header;
-        this.rows = header.openDataRows(file);
+        this.rows = header.openDataRows(file, FileSegment.WHOLE_FILE);
         this.numberParser = new NumberParser(
                 options.decimalSeparator(),
                 header.separator() == ',',
                 () -> inferFormat(numericIndexes.stream().toArray(), NumberParser::findImpliedSeparator));
+    }
+
+    private CsvInput(CsvInput parent, FileSegment segment) {
+        file = parent.file;
+        ownsFile = false;
+        options = parent.options;
+        header = parent.header;
+        rows = header.openDataRows(file, segment);
+        numberParser = parent.numberParser;
     }
 
     /** Opens {@code path} and finds the header, which must have each of the required {@code columns}. */
@@ -79,6 +91,20 @@ public final class CsvInput implements AutoCloseable {
     /** Returns the header's names as the file spells them. */
     public List<String> getColumnNames() {
         return header.names();
+    }
+
+    /**
+     * Divides the data rows into at most {@code maxCount} consecutive segments. Each supplier opens one, for use on any one
+     * thread while this input is open.
+     */
+    public List<Supplier<CsvInput>> splitRows(int maxCount, long minSegmentBytes) {
+        List<FileSegment> segments = FileSegment.splitFile(file, maxCount, minSegmentBytes);
+        if (segments.size() > 1 && segments.get(1).precedingLineCount() < header.lineNumber()) {
+            segments = List.of(FileSegment.WHOLE_FILE);
+        }
+        return segments.stream()
+                .<Supplier<CsvInput>>map(segment -> () -> new CsvInput(this, segment))
+                .toList();
     }
 
     /** Advances to the next row that is not empty; returns false at the end of the file. */
@@ -121,8 +147,9 @@ public final class CsvInput implements AutoCloseable {
 
     @Override
     public void close() {
-        try (file) {
-            rows.close();
+        rows.close();
+        if (ownsFile) {
+            file.close();
         }
     }
 
@@ -139,7 +166,7 @@ public final class CsvInput implements AutoCloseable {
     /** Scans whole columns and returns the format that their unambiguous values imply, if there is exactly one. */
     private <T> Optional<T> inferFormat(int[] columnIndexes, Function<String, Optional<T>> findImpliedFormat) {
         Set<T> formats = new HashSet<>();
-        try (RowReader scan = header.openDataRows(file)) {
+        try (RowReader scan = header.openDataRows(file, FileSegment.WHOLE_FILE)) {
             while (formats.size() < 2 && scan.nextRow()) {
                 for (int index : columnIndexes) {
                     findImpliedFormat.apply(scan.getRow().getString(index)).ifPresent(formats::add);

@@ -20,7 +20,7 @@ record Header(char separator, boolean padded, int lineNumber, List<String> names
         List<Header> partialMatches = new ArrayList<>();
         List<CsvException> readErrors = new ArrayList<>();
         for (char separator : SEPARATORS) {
-            try (RowReader rows = new RowReader(file, separator, true)) {
+            try (RowReader rows = new RowReader(file, FileSegment.WHOLE_FILE, separator, true)) {
                 for (int rowIndex = 0; rowIndex <= MAX_TITLE_ROWS && rows.nextRow(); rowIndex++) {
                     Header candidate = fromRow(rows.getRow(), separator);
                     int missingCount = candidate.listMissingColumns(required).size();
@@ -61,10 +61,12 @@ record Header(char separator, boolean padded, int lineNumber, List<String> names
     }
 
     /** Opens a pass over the rows below this header. */
-    RowReader openDataRows(SourceFile file) {
-        RowReader rows = new RowReader(file, separator, padded);
-        rows.skipLines(lineNumber - 1);
-        rows.nextRow();
+    RowReader openDataRows(SourceFile file, FileSegment segment) {
+        RowReader rows = new RowReader(file, segment, separator, padded);
+        if (segment.start() == 0) {
+            rows.skipLines(lineNumber - 1);
+            rows.nextRow();
+        }
         return rows;
     }
 
@@ -75,7 +77,7 @@ record Header(char separator, boolean padded, int lineNumber, List<String> names
 
     /** The fast parser reads the file unless its header has spaces around the fields. */
     private Header withPadding(SourceFile file) {
-        try (RowReader rows = new RowReader(file, separator, false)) {
+        try (RowReader rows = new RowReader(file, FileSegment.WHOLE_FILE, separator, false)) {
             rows.skipLines(lineNumber - 1);
             rows.nextRow();
             return new Header(separator, rows.getRow().hasPaddedField(), lineNumber, names, normalizedNames);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Parses the numbers of one file, which has one decimal separator. A value such as 1,234 is valid under both, so the
  * separator comes from the user or from the file's other values. In a comma-separated file, 1.234 has a decimal point.
+ * Thread-safe.
  */
 final class NumberParser {
     private static final int MAX_LENGTH = 100;
@@ -27,7 +28,8 @@ final class NumberParser {
 
     private final boolean commaSeparatedFile;
     private final Supplier<Optional<DecimalSeparator>> fileScanner;
-    private @Nullable DecimalSeparator separator;
+    private volatile @Nullable DecimalSeparator separator;
+    private boolean fileScanned;
 
     NumberParser(
             @Nullable DecimalSeparator separator,
@@ -54,16 +56,13 @@ final class NumberParser {
         if (withPoint != null && withComma != null && withPoint.compareTo(withComma) == 0) {
             return withPoint;
         }
-        if (separator == null) {
-            separator = findImpliedSeparator(text)
-                    .or(() -> commaSeparatedFile && text.contains(".") ? Optional.of(POINT) : fileScanner.get())
-                    .orElseThrow(() -> new IllegalArgumentException("ambiguous number: " + withPoint
-                            + " with a decimal point, " + withComma + " with a decimal comma; " + REMEDY));
-        }
-        value = separator == POINT ? withPoint : withComma;
+        DecimalSeparator resolved = resolveSeparator(text)
+                .orElseThrow(() -> new IllegalArgumentException("ambiguous number: " + withPoint
+                        + " with a decimal point, " + withComma + " with a decimal comma; " + REMEDY));
+        value = resolved == POINT ? withPoint : withComma;
         if (value == null) {
             throw new IllegalArgumentException(
-                    "the file's decimal separator is a " + separator.name().toLowerCase(Locale.ROOT)
+                    "the file's decimal separator is a " + resolved.name().toLowerCase(Locale.ROOT)
                             + ", which this value contradicts; correct it, or " + REMEDY);
         }
         return value;
@@ -82,6 +81,17 @@ final class NumberParser {
         boolean validWithPoint = matchSyntax(text, POINT_SYNTAX) != null;
         boolean validWithComma = matchSyntax(text, COMMA_SYNTAX) != null;
         return validWithPoint == validWithComma ? Optional.empty() : Optional.of(validWithPoint ? POINT : COMMA);
+    }
+
+    private synchronized Optional<DecimalSeparator> resolveSeparator(String text) {
+        if (separator == null) {
+            separator = findImpliedSeparator(text).orElse(commaSeparatedFile && text.contains(".") ? POINT : null);
+        }
+        if (separator == null && !fileScanned) {
+            separator = fileScanner.get().orElse(null);
+            fileScanned = true;
+        }
+        return Optional.ofNullable(separator);
     }
 
     /** The fast path: a minus sign, digits that fit a long, and the file's separator once that is known. */

@@ -10,6 +10,7 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
 
     static final int MAX_ROW_LENGTH = 1 << 26;
 
+    private final long precedingLineCount;
     private char[] characters = new char[1024];
     private int[] offsets = new int[32];
     private int fieldCount;
@@ -17,6 +18,10 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
     private boolean hasPaddedField;
     private boolean hasQuotedField;
     private boolean oversized;
+
+    RowBuffer(long precedingLineCount) {
+        this.precedingLineCount = precedingLineCount;
+    }
 
     @Override
     protected void handleBegin(long startingLineNumber) {
@@ -62,7 +67,7 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
     }
 
     long getLineNumber() {
-        return getStartingLineNumber();
+        return precedingLineCount + getStartingLineNumber();
     }
 
     /** Returns the number of fields up to the last one that is not empty. */

@@ -12,22 +12,23 @@ final class RowReader implements AutoCloseable {
     private static final int MAX_FIELD_LENGTH = 1 << 24;
 
     private final SourceFile file;
-    private final RowBuffer row = new RowBuffer();
+    private final RowBuffer row;
     private final CsvReader<RowBuffer> reader;
     private final Iterator<RowBuffer> iterator;
 
     /** {@code padded} accepts spaces around quoted fields, which selects FastCSV's slower parser. */
-    RowReader(SourceFile file, char separator, boolean padded) {
+    RowReader(SourceFile file, FileSegment segment, char separator, boolean padded) {
+        this.row = new RowBuffer(segment.precedingLineCount());
         this.file = file;
         try {
             reader = CsvReader.builder()
                     .fieldSeparator(separator)
-                    .detectBomHeader(true)
+                    .detectBomHeader(segment.start() == 0)
                     .trimWhitespacesAroundQuotes(padded)
                     .allowExtraFields(true)
                     .allowMissingFields(true)
                     .maxBufferSize(MAX_FIELD_LENGTH)
-                    .build(row, file.getReadablePath());
+                    .build(row, segment.openStream(file));
         } catch (IOException e) {
             throw file.createReadError(e);
         }

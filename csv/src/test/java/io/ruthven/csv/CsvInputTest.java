@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +130,36 @@ class CsvInputTest {
             assertThatThrownBy(() -> price.getInt(1, 6)).hasMessageContaining("from 1 to 6");
             assertThat(input.nextRow()).isFalse();
         }
+    }
+
+    @Test
+    void segmentsCoverEveryRowOnceWithItsLineNumber() throws IOException {
+        String rows = "title\ntrade_date,price\n" + "2024-01-31,1\r\n\n2024-01-31,2\r2024-01-31,3\n".repeat(20)
+                + "2024-01-31,4";
+        List<String> expected = readSegments(rows, 1).get(0);
+        for (int count = 2; count < 100; count++) {
+            assertThat(readSegments(rows, count).stream().flatMap(List::stream)).isEqualTo(expected);
+        }
+        assertThat(readSegments(rows, 4)).hasSize(4);
+        assertThat(readSegments(rows + "\n2024-01-31,\"5\"", 4)).hasSize(1);
+    }
+
+    private List<List<String>> readSegments(String contents, int maxCount) throws IOException {
+        List<List<String>> segments = new ArrayList<>();
+        try (CsvInput input = CsvInput.open(
+                Files.writeString(directory.resolve("input.csv"), contents), CsvOptions.DEFAULT, COLUMNS)) {
+            for (Supplier<CsvInput> opener : input.splitRows(maxCount, 1)) {
+                List<String> rows = new ArrayList<>();
+                try (CsvInput segment = opener.get()) {
+                    while (segment.nextRow()) {
+                        rows.add(segment.getLineNumber() + ":"
+                                + segment.getField(PRICE).getDecimal());
+                    }
+                }
+                segments.add(rows);
+            }
+        }
+        return segments;
     }
 
     private void assertRefused(String contents, String... expectedFragments) {

@@ -4,7 +4,6 @@ import io.ruthven.cli.frame.BaseCommand;
 import io.ruthven.cli.frame.ClientOptions;
 import io.ruthven.cli.frame.CsvFormatOptions;
 import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.Progress;
 import io.ruthven.cli.frame.UsageException;
 import io.ruthven.cli.query.ClusterReferences;
 import io.ruthven.client.RuthvenClient;
@@ -17,7 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,12 +25,7 @@ import picocli.CommandLine.Parameters;
 /** Loads a CSV file with one command per row. It sends none before it has checked all, so a malformed file changes nothing. */
 abstract class CsvLoadCommand extends BaseCommand {
     private static final int MAX_CONNECTIONS = 256;
-    private static final int PROGRESS_INTERVAL_LINES = 4096;
-
-    /** Passes every command of the input to {@code consumer}, in order. */
-    interface CommandSource {
-        void readCommands(Consumer<InputCommand> consumer);
-    }
+    private static final long MIN_SEGMENT_BYTES = 4 << 20;
 
     @Parameters(paramLabel = "FILE", description = "The input file; /dev/stdin reads a pipe.")
     Path file;
@@ -77,34 +71,35 @@ abstract class CsvLoadCommand extends BaseCommand {
         FieldResolver resolver =
                 new FieldResolver(ClusterReferences.indexAccounts(client), ClusterReferences.indexInstruments(client));
         try (CsvInput input = CsvInput.open(file, formatOptions.toCsvOptions(), getRequiredColumns())) {
-            CsvCommandReader reader = new CsvCommandReader(input, createParser(input, resolver));
-
-            return submitCommands(clients, file + ", line ", reader::readCommands);
+            int segmentCount = createParser(input, resolver).getMaxSegmentCount();
+            List<CommandSource> segments = new ArrayList<>();
+            for (Supplier<CsvInput> opener : input.splitRows(segmentCount, MIN_SEGMENT_BYTES)) {
+                segments.add(consumer -> {
+                    try (CsvInput segment = opener.get()) {
+                        new CsvCommandReader(segment, createParser(segment, resolver)).readCommands(consumer);
+                    }
+                });
+            }
+            return submitCommands(clients, file + ", line ", segments);
         }
     }
 
-    final ExitStatus submitCommands(List<RuthvenClient> clients, String locationPrefix, CommandSource source)
+    final ExitStatus submitCommands(List<RuthvenClient> clients, String locationPrefix, List<CommandSource> segments)
             throws IOException {
-        try (CommandSpool spool = new CommandSpool()) {
-            Progress progress = startProgress("lines checked");
-            source.readCommands(command -> {
-                spool.appendCommand(command);
-                if (command.lineNumber() % PROGRESS_INTERVAL_LINES < command.rowCount()) {
-                    progress.reportCount(command.lineNumber());
-                }
-            });
-            return submitSpool(clients, locationPrefix, spool);
+        try (CheckedInput input = new CheckedInput()) {
+            input.readSegments(segments, startProgress("lines checked"));
+            return submitInput(clients, locationPrefix, input);
         }
     }
 
-    private ExitStatus submitSpool(List<RuthvenClient> clients, String locationPrefix, CommandSpool spool)
+    private ExitStatus submitInput(List<RuthvenClient> clients, String locationPrefix, CheckedInput input)
             throws IOException {
         try (OutputFile results = resultsFile == null ? null : new OutputFile(resultsFile)) {
             LoadReport report;
             try (OutputStream output = results == null ? null : results.openStream()) {
                 report = new LoadReport(locationPrefix, this::printMessage, startProgress("rows loaded"), output);
                 CommandSubmitter submitter = new CommandSubmitter(clients, new RateLimiter(rowsPerSecond), report);
-                spool.replayCommands(submitter);
+                input.replayCommands(submitter);
                 submitter.waitForResults();
             }
             if (results != null) {

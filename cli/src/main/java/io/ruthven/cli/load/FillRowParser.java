@@ -51,6 +51,8 @@ final class FillRowParser implements RowParser {
     private static final Map<String, Side> SIDES = createSideNames();
     private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("\\d([.,]\\d+)?E\\+\\d\\d");
 
+    private static final int MAX_SEGMENT_COUNT = 8;
+
     private final FieldResolver resolver;
     private final CsvField tradeDate;
     private final CsvField source;
@@ -103,6 +105,13 @@ final class FillRowParser implements RowParser {
     @Override
     public String getGroupId() {
         return groupId.isEmpty() ? "" : groupId.getText();
+    }
+
+    @Override
+    public int getMaxSegmentCount() {
+        return groupId.isPresent()
+                ? 1
+                : Math.min(MAX_SEGMENT_COUNT, Runtime.getRuntime().availableProcessors());
     }
 
     private FillId parseId(LocalDate date, CsvField field) {

@@ -61,7 +61,7 @@ final class LoadPositionsCommand extends CsvLoadCommand {
         }
         try (Cut cut = CutFile.readCut(cutFile)) {
             CutReferenceData.defineMissingEntries(clients.get(0), cut);
-            return submitCommands(clients, cutFile + ", row ", consumer -> readRows(cut, consumer));
+            return submitCommands(clients, cutFile + ", row ", List.of(consumer -> readRows(cut, consumer)));
         }
     }
 

@@ -11,4 +11,9 @@ interface RowParser {
     default String getGroupId() {
         return "";
     }
+
+    /** Returns how many parsers may share the input; 1 if a row's meaning or validity depends on earlier rows. */
+    default int getMaxSegmentCount() {
+        return 1;
+    }
 }

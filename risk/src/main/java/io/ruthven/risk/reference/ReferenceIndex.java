@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Finds the ID of an instrument or account that a user gave by ID or by name. The reference data is loaded when the first name needs it.
+ * Finds the ID of an instrument or account that a user gave by ID or by name. The reference data is loaded when the first name needs it. Thread-safe.
  */
 public final class ReferenceIndex {
     public static final int UNKNOWN = 0;
@@ -28,7 +28,7 @@ public final class ReferenceIndex {
     private final Supplier<Stream<Entry>> loader;
     private final NameIndex names;
     private final Set<Integer> ids = new HashSet<>();
-    private boolean loaded;
+    private volatile boolean loaded;
 
     private ReferenceIndex(String kind, Supplier<Stream<Entry>> loader) {
         this.kind = kind;
@@ -87,11 +87,13 @@ public final class ReferenceIndex {
     }
 
     private int findIdByName(String name) {
-        loadEntries();
+        if (!loaded) {
+            loadEntries();
+        }
         return names.findNumber(name).orElse(UNKNOWN);
     }
 
-    private void loadEntries() {
+    private synchronized void loadEntries() {
         if (!loaded) {
             loader.get().forEach(entry -> {
                 ids.add(entry.id());

@@ -1,4 +1,4 @@
-/** Resolves the symbols, account names and currency codes of users' files. An instance belongs to one thread. */
+/** Resolves the symbols, account names and currency codes of users' files. Any thread may query a filled index. */
 @NullMarked
 package io.ruthven.risk.reference;
 
