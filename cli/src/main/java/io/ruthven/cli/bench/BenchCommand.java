@@ -114,7 +114,7 @@ public final class BenchCommand extends FiguresCommand {
         try (RuthvenTarget target = new RuthvenTarget(client, replicas, partitionCount);
                 MainJob job = new MainJob(target, settings, this::printMessage)) {
             loadData(job, target);
-            Figures figures = runScenario(job, target).put("machine", machine);
+            Figures figures = runScenario(job, target, configFile).put("machine", machine);
             reportOptions.writeReports("ruthven bench: " + scenario, job.getChartData(), figures);
             return figures;
         }
@@ -127,11 +127,11 @@ public final class BenchCommand extends FiguresCommand {
                 .waitUntil("the opening balances of all partitions", () -> target.areAllPartitionsLoaded(rowCount));
         if (jobOptions.getFillCount() > 0 && !jobOptions.getScenario().isRetentionScenario()) {
             printMessage("Sending %,d fills at full speed".formatted(jobOptions.getFillCount()));
-            job.sendAtFullSpeed(jobOptions.getFillCount());
+            job.sendAtFullSpeed(job.getGateways(), jobOptions.getFillCount());
         }
     }
 
-    private Figures runScenario(MainJob job, RuthvenTarget target) {
+    private Figures runScenario(MainJob job, RuthvenTarget target, Path configFile) throws IOException {
         IdFormat idFormat = job.getSettings().idFormat();
         return switch (jobOptions.getScenario()) {
             case MAIN -> LatencyScenarios.runMainJob(job, jobOptions.getFault());
@@ -140,6 +140,10 @@ public final class BenchCommand extends FiguresCommand {
             case ONE_AT_A_TIME -> LatencyScenarios.runOneAtATime(job);
             case AFTER_IDLE -> LatencyScenarios.runAfterIdle(job);
             case READS -> ReaderScenarios.runPositionReads(job, target);
+            case RISK_WATCH ->
+                RiskWatchScenario.runRiskWatch(
+                        job, configFile, jobOptions.getParentDirectory(), () -> job.measurePeriod("risk watch"));
+            case TRADING_DAYS -> TradingDaysScenario.runTradingDays(job, target, configFile, jobOptions);
             case RETAINED_IDS -> RetentionScenarios.runRetainedIds(job, target, jobOptions.getFillCount());
             case RETAINED_CUTS -> RetentionScenarios.runRetainedCuts(job, target, jobOptions.getFillCount());
             case DAY_REPLAY -> TrafficScenarios.runDayReplay(job);

@@ -36,8 +36,11 @@ public final class DemoCommand extends FiguresCommand {
             try (RuthvenTarget target = new RuthvenTarget(client, new LocalClusterReplicas(cluster), 1);
                     MainJob job = new MainJob(target, chooseSettings(), this::printMessage)) {
                 job.loadBook();
-                job.warmUp();
-                Figures figures = job.finishRun(LatencyScenarios.measureFailover(job, Fault.KILL));
+                Figures figures = RiskWatchScenario.runRiskWatch(
+                        job,
+                        cluster.getConfigFile(),
+                        TemporaryDirectory.getDefaultParent(),
+                        () -> LatencyScenarios.measureFailover(job, Fault.KILL));
                 reportOptions.writeReports("ruthven demo", job.getChartData(), figures);
                 return figures;
             }

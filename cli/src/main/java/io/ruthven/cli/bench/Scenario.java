@@ -11,8 +11,10 @@ public enum Scenario {
     ONE_AT_A_TIME,
     AFTER_IDLE,
     READS,
+    RISK_WATCH,
     RETAINED_IDS,
     RETAINED_CUTS,
+    TRADING_DAYS,
     DAY_REPLAY,
     HOT_GATEWAY,
     HOT_ACCOUNT,
@@ -36,14 +38,14 @@ public enum Scenario {
     long getDefaultFillCount() {
         return switch (this) {
             case RETAINED_IDS, RETAINED_CUTS -> 1_000_000_000;
-            case DAY_REPLAY, RESTART, REBUILD -> 100_000_000;
+            case TRADING_DAYS, DAY_REPLAY, RESTART, REBUILD -> 100_000_000;
             default -> 0;
         };
     }
 
     /** Returns whether the scenario sends {@code --fills} itself, instead of having them sent before it starts. */
     boolean isRetentionScenario() {
-        return this == RETAINED_IDS || this == RETAINED_CUTS;
+        return this == RETAINED_IDS || this == RETAINED_CUTS || this == TRADING_DAYS;
     }
 
     boolean needsLocalReplicas() {

@@ -10,7 +10,6 @@ import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.protocol.number.Int128;
-import java.math.BigDecimal;
 import java.util.List;
 
 /** Compares a delivered cut with the model. */
@@ -20,8 +19,8 @@ final class CutChecker {
 
     private CutChecker() {}
 
-    /** Checks the marks and every row of this partition's accounts, and returns the profit of those rows. */
-    static BigDecimal checkCut(Cut cut, ReferenceModel model, boolean hasOtherPartitions) {
+    /** Checks the marks and every row of this partition's accounts. */
+    static void checkCut(Cut cut, ReferenceModel model, boolean hasOtherPartitions) {
         Book book = model.getBook();
         checkMarks(cut.decodeMarks(), book);
         int minAccountId = hasOtherPartitions ? book.getAccountId(0) : 0;
@@ -29,20 +28,18 @@ final class CutChecker {
                 hasOtherPartitions ? book.getAccountId(book.getSize().accountCount() - 1) : Integer.MAX_VALUE;
         RowMatcher matcher = new RowMatcher(model, 0, book.getRowCapacity());
         RowBatch rows = new RowBatch();
-        long profit = 0;
+
         for (int chunkIndex = 0; chunkIndex < cut.getChunkCount(); chunkIndex++) {
             cut.decodeChunk(chunkIndex, rows);
             for (int index = 0; index < rows.getRowCount(); index++) {
                 int accountId = rows.getAccountId(index);
                 if (minAccountId <= accountId && accountId <= maxAccountId) {
                     long cash = rescaleCash(rows.getCashHigh(index), rows.getCashLow(index));
-                    int row = matcher.matchRow(accountId, rows.getInstrumentId(index), rows.getQuantity(index), cash);
-                    profit = Math.addExact(profit, model.getProfit(row));
+                    matcher.matchRow(accountId, rows.getInstrumentId(index), rows.getQuantity(index), cash);
                 }
             }
         }
         matcher.matchEnd();
-        return BigDecimal.valueOf(profit, Book.PRICE_SCALE);
     }
 
     private static void checkMarks(List<Mark> marks, Book book) {

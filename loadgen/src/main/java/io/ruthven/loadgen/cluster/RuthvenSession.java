@@ -13,13 +13,12 @@ import io.ruthven.protocol.command.FillEncoder;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Status;
 import java.time.LocalTime;
-import java.time.ZoneOffset;
+import java.util.concurrent.TimeUnit;
 
 /** Submits generated fills through one client, without allocation. IDs are passed as text, as a venue sends them. */
 final class RuthvenSession implements FillSession, ResultListener {
-    private static final int EPOCH_DAY = (int) Book.TRADE_DATE.toEpochDay();
-    private static final long OPEN_MICROS =
-            Book.TRADE_DATE.toEpochSecond(LocalTime.of(14, 30), ZoneOffset.UTC) * 1_000_000;
+    private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
+    private static final long OPEN_MICROS = LocalTime.of(14, 30).toNanoOfDay() / 1000;
 
     /** The mean time between the fills of one source in the main job. A retry repeats the execution time. */
     private static final long MICROS_PER_FILL = 120;
@@ -39,11 +38,13 @@ final class RuthvenSession implements FillSession, ResultListener {
     public boolean offerFill(long sequence, FillCursor fill) {
         id.length = fill.writeId(id.bytes);
         writer.clear();
-        encoder.setId(EPOCH_DAY, fill.getSource().id(), id)
+        encoder.setId(fill.getEpochDay(), fill.getSource().id(), id)
                 .setRow(fill.getAccountId(), fill.getInstrumentId())
                 .setQuantity(fill.getQuantity(), 0)
                 .setPrice(fill.getPrice(), Book.PRICE_SCALE)
-                .setTimeMicros(OPEN_MICROS + fill.getOriginalSequence() * MICROS_PER_FILL)
+                .setTimeMicros(fill.getEpochDay() * MICROS_PER_DAY
+                        + OPEN_MICROS
+                        + fill.getOriginalSequence() * MICROS_PER_FILL)
                 .encode(writer);
         return client.trySubmit(writer.getArray(), 0, writer.getLength(), sequence, this);
     }

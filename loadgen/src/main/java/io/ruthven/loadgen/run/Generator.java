@@ -11,6 +11,7 @@ import io.ruthven.loadgen.workload.IdFormat;
 import io.ruthven.loadgen.workload.KeyPattern;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -69,7 +70,11 @@ public final class Generator implements AutoCloseable {
 
     /** Connects {@code count} gateways, each with a new source. */
     public GatewayGroup addGateways(int count, KeyPattern keyPattern, IdFormat idFormat) {
-        return addGateways(Stream.generate(() -> new FillSource(book, ++lastSourceId, keyPattern, idFormat))
+        return addGateways(count, Book.TRADE_DATE, keyPattern, idFormat);
+    }
+
+    public GatewayGroup addGateways(int count, LocalDate tradeDate, KeyPattern keyPattern, IdFormat idFormat) {
+        return addGateways(Stream.generate(() -> new FillSource(book, tradeDate, ++lastSourceId, keyPattern, idFormat))
                 .limit(count)
                 .toList());
     }

@@ -90,12 +90,12 @@ public final class MainJob implements AutoCloseable {
         }
     }
 
-    /** Sends {@code fillCount} fills as fast as they are acknowledged. The gateways must be stopped, and end so. */
-    public Interval sendAtFullSpeed(long fillCount) {
+    /** Sends {@code fillCount} fills as fast as they are acknowledged. {@code group} must be stopped. */
+    public Interval sendAtFullSpeed(GatewayGroup group, long fillCount) {
         requireDiskSpace(fillCount);
         long startNs = System.nanoTime();
-        gateways.startClosedLoop(fillCount, FULL_SPEED_IN_FLIGHT);
-        generator.drainGateways(gateways);
+        group.startClosedLoop(fillCount, FULL_SPEED_IN_FLIGHT);
+        generator.drainGateways(group);
         return Interval.since(startNs);
     }
 

@@ -29,8 +29,10 @@ public final class RiskClient {
             Sample sample = new Sample(
                     Interval.since(startNs), cut.position(), cut.rowCount(), cut.byteCount(), cut.checksum());
             samples.add(sample);
-            verifier.addObservation(new Observation(
-                    "cut", cut.position(), model -> lastProfit = cut.check().apply(model)));
+            verifier.addObservation(new Observation("cut", cut.position(), model -> {
+                cut.check().accept(model);
+                lastProfit = model.computeProfit();
+            }));
             return sample;
         }
     }

@@ -5,24 +5,18 @@ import io.ruthven.loadgen.verify.ReferenceModel;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
-import java.math.BigDecimal;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** A system under test: Ruthven, or a peer that it is compared with. Methods block and are thread-safe. */
 public interface Target {
     /**
      * A cut whose delivery is complete.
      *
-     * @param check compares every row with the model at {@code position} and returns the profit at the frozen marks
+     * @param check compares every row with the model at {@code position}
      */
     record DeliveredCut(
-            long position,
-            long rowCount,
-            long byteCount,
-            String checksum,
-            Function<ReferenceModel, BigDecimal> check) {}
+            long position, long rowCount, long byteCount, String checksum, Consumer<ReferenceModel> check) {}
 
     /** The leader's view of the cluster. */
     record Leader(int replicaId, long term, long checkpointPosition) {}

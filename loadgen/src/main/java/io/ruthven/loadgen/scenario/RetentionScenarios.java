@@ -34,7 +34,7 @@ public final class RetentionScenarios {
         long pageCacheBefore = Resources.getPageCacheBytes();
 
         job.reportProgress("Sending %,d fills at full speed".formatted(fillCount));
-        Interval prefill = job.sendAtFullSpeed(fillCount);
+        Interval prefill = job.sendAtFullSpeed(job.getGateways(), fillCount);
         job.getGateways().startOpenLoop(job.getSettings().fillsPerSecond());
         job.getSupervisor().sleepUntil(System.nanoTime() + SETTLING_TIME.toNanos());
         Figures figures = firstMinute.compareWith("the end of the day", planned -> {
@@ -62,7 +62,7 @@ public final class RetentionScenarios {
         job.reportProgress("Taking %d cuts over %,d fills".formatted(CUTS_PER_DAY, fillCount));
         List<RiskClient.Sample> cuts = new ArrayList<>();
         while (cuts.size() < CUTS_PER_DAY) {
-            job.sendAtFullSpeed(fillCount / CUTS_PER_DAY);
+            job.sendAtFullSpeed(job.getGateways(), fillCount / CUTS_PER_DAY);
             cuts.add(job.getRiskClient().takeCut());
         }
         Collections.shuffle(cuts, new Random(job.getSettings().seed()));
@@ -89,7 +89,8 @@ public final class RetentionScenarios {
         return Interval.since(startNs);
     }
 
-    private static Figures describeDiskUse(RuthvenTarget target) {
+    /** Returns the megabytes in the leader's data directory, by kind of file. */
+    public static Figures describeDiskUse(RuthvenTarget target) {
         Path directory = getLeaderDirectory(target);
         Figures megabytes = new Figures().put("total", Resources.getDiskBytes(directory) / 1_000_000);
         for (String name : List.of("log", "history", "index", "checkpoints")) {

@@ -1,6 +1,8 @@
 package io.ruthven.loadgen.verify;
 
 import io.ruthven.loadgen.workload.Book;
+import java.math.BigDecimal;
+import java.util.stream.IntStream;
 
 /** The expected positions: plain sums in an array indexed by the rows of a {@link Book}. */
 public final class ReferenceModel {
@@ -46,8 +48,15 @@ public final class ReferenceModel {
         return Math.multiplyExact(-getCost(row), book.getMultiplier(book.getInstrumentIndex(row)));
     }
 
-    /** Returns the profit at the frozen mark, with {@link Book#PRICE_SCALE} decimals. */
-    public long getProfit(int row) {
+    /** Returns the profit of all rows at the frozen marks. */
+    public BigDecimal computeProfit() {
+        long profit = IntStream.range(0, book.getRowCapacity())
+                .mapToLong(this::getProfit)
+                .reduce(0, Math::addExact);
+        return BigDecimal.valueOf(profit, Book.PRICE_SCALE);
+    }
+
+    private long getProfit(int row) {
         int instrumentIndex = book.getInstrumentIndex(row);
         long marketValue = Math.multiplyExact(getQuantity(row), book.getMark(instrumentIndex));
         return Math.multiplyExact(marketValue - getCost(row), book.getMultiplier(instrumentIndex));

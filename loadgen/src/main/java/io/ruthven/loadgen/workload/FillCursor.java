@@ -14,6 +14,7 @@ public final class FillCursor {
     private final FillSource source;
     private final Book book;
     private final long seed;
+    private final int epochDay;
     private long originalSequence;
     private int row;
     private int instrumentIndex;
@@ -23,6 +24,7 @@ public final class FillCursor {
     public FillCursor(FillSource source) {
         this.source = source;
         book = source.book();
+        epochDay = Math.toIntExact(source.tradeDate().toEpochDay());
         seed = book.getSourceSeed(source.id());
     }
 
@@ -93,6 +95,10 @@ public final class FillCursor {
     /** Returns the sequence number at which this fill was first sent, which is lower than the current for a retry. */
     public long getOriginalSequence() {
         return originalSequence;
+    }
+
+    public int getEpochDay() {
+        return epochDay;
     }
 
     public int getRow() {

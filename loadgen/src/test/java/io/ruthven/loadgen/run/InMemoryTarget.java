@@ -10,7 +10,6 @@ import io.ruthven.loadgen.workload.IdFormat;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
-import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -113,7 +112,6 @@ final class InMemoryTarget implements Target {
                     copy.forEach((key, row) ->
                             matcher.matchRow((int) (key >> 32), key.intValue(), row.quantity(), row.cash()));
                     matcher.matchEnd();
-                    return BigDecimal.ZERO;
                 });
     }
 

@@ -118,7 +118,7 @@ class WorkloadTest {
     }
 
     private FillCursor createCursor(KeyPattern pattern, IdFormat format) {
-        return new FillCursor(new FillSource(book, 1, pattern, format));
+        return new FillCursor(new FillSource(book, Book.TRADE_DATE, 1, pattern, format));
     }
 
     private BitSet collectRows(KeyPattern pattern, int fillCount) {
