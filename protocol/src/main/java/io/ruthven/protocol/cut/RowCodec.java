@@ -4,7 +4,6 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.Bytes;
 import io.ruthven.protocol.MalformedDataException;
-import java.math.BigInteger;
 import java.util.stream.LongStream;
 
 /**
@@ -34,14 +33,6 @@ public final class RowCodec {
     private static final long[] LENGTH_MASKS =
             LongStream.iterate(0, mask -> mask << 8 | 0xFF).limit(32).toArray();
 
-    // Multiplying by the inverse of 5^k modulo 2^64 and rotating right by k bits divides a multiple of 10^k exactly,
-    // and maps every other value above (2^64 - 1) / 10^k.
-    private static final long INVERSE_1 =
-            BigInteger.valueOf(5).modInverse(BigInteger.ONE.shiftLeft(64)).longValue();
-    private static final long INVERSE_2 = INVERSE_1 * INVERSE_1;
-    private static final long INVERSE_4 = INVERSE_2 * INVERSE_2;
-    private static final long INVERSE_8 = INVERSE_4 * INVERSE_4;
-
     private RowCodec() {}
 
     /** Appends {@code rows}, whose keys are strictly ascending. The row count is not written. */
@@ -51,78 +42,58 @@ public final class RowCodec {
         byte[] output = writer.getArray();
         int start = writer.getLength();
         int offset = start + rowCount * Short.BYTES;
-        long previousKey = 0;
-        for (int row = 0; row < rowCount; row++) {
-            offset = encodeRow(rows, row, previousKey, output, start + row * Short.BYTES, offset);
-            previousKey = rows.getKey(row);
+        ZeroStripper cash = new ZeroStripper(rowCount);
+        for (int firstRow = 0; firstRow < rowCount; firstRow += ZeroStripper.BLOCK_ROW_COUNT) {
+            offset = encodeBlock(rows, firstRow, cash, output, start, offset);
         }
         writer.setLength(offset);
     }
 
-    private static int encodeRow(
-            RowBatch rows, int row, long previousKey, byte[] output, int descriptorOffset, int start) {
-        long key = rows.getKey(row);
-        int startsAccount = (RowKey.getAccountId(previousKey) - RowKey.getAccountId(key)) >>> 31;
-        Bytes.putInt(output, start, RowKey.getAccountId(key));
-        int offset = start + startsAccount * Integer.BYTES;
+    /** Returns the offset after the last field of the block. */
+    private static int encodeBlock(
+            RowBatch rows, int firstRow, ZeroStripper cash, byte[] output, int descriptorStart, int fieldStart) {
+        int endRow = Math.min(rows.getRowCount(), firstRow + ZeroStripper.BLOCK_ROW_COUNT);
+        cash.loadBlock(rows, firstRow, endRow);
+        long previousKey = firstRow == 0 ? 0 : rows.getKey(firstRow - 1);
+        int offset = fieldStart;
+        for (int row = firstRow; row < endRow; row++) {
+            long key = rows.getKey(row);
+            int startsAccount = (RowKey.getAccountId(previousKey) - RowKey.getAccountId(key)) >>> 31;
+            Bytes.putInt(output, offset, RowKey.getAccountId(key));
+            offset += startsAccount * Integer.BYTES;
 
-        int instrumentDelta = RowKey.getInstrumentId(key) - (RowKey.getInstrumentId(previousKey) & (startsAccount - 1));
-        int instrumentLength = putField(output, offset, instrumentDelta);
-        offset += instrumentLength;
-        int quantityLength = putField(output, offset, Bytes.encodeZigzag(rows.getQuantity(row)));
-        offset += quantityLength;
+            int instrumentLength = putField(
+                    output,
+                    offset,
+                    RowKey.getInstrumentId(key) - (RowKey.getInstrumentId(previousKey) & (startsAccount - 1)));
+            int descriptor = startsAccount << ACCOUNT_SHIFT | (instrumentLength - 1);
+            offset += instrumentLength;
+            previousKey = key;
 
-        long cashHigh = rows.getCashHigh(row);
-        long cashLow = rows.getCashLow(row);
-        int cashBits = cashHigh == cashLow >> 63
-                ? putCash(output, offset, cashLow)
-                : putWideCash(output, offset, cashHigh, cashLow);
-        Bytes.putShort(
-                output,
-                descriptorOffset,
-                (instrumentLength - 1) | quantityLength << QUANTITY_SHIFT | cashBits | startsAccount << ACCOUNT_SHIFT);
-        return offset + getCashLength(cashBits);
+            int quantityLength = putField(output, offset, Bytes.encodeZigzag(rows.getQuantity(row)));
+            descriptor |= quantityLength << QUANTITY_SHIFT;
+            offset += quantityLength;
+
+            long sign = rows.getCashLow(row) >> 63;
+            int cashLength;
+            if (rows.getCashHigh(row) == sign) {
+                long mantissa = (cash.getMagnitude(row - firstRow) ^ sign) - sign;
+                cashLength = putField(output, offset, Bytes.encodeZigzag(mantissa));
+                descriptor |= cash.getExponent(row - firstRow) << EXPONENT_SHIFT;
+            } else {
+                cashLength = putWideCash(output, offset, rows.getCashHigh(row), rows.getCashLow(row));
+            }
+            offset += cashLength;
+            Bytes.putShort(output, descriptorStart + row * Short.BYTES, descriptor | cashLength << CASH_SHIFT);
+        }
+        return offset;
     }
 
-    /** Stores cash without up to 15 trailing decimal zeros, and returns its descriptor bits. */
-    private static int putCash(byte[] output, int offset, long cash) {
-        long sign = cash >> 63;
-        long magnitude = (cash ^ sign) - sign;
-
-        long quotient = Long.rotateRight(magnitude * INVERSE_8, 8);
-        long divisible = maskIfAtMost(quotient, Long.MAX_VALUE / 100_000_000);
-        long exponent = divisible & 8;
-        magnitude ^= (magnitude ^ quotient) & divisible;
-
-        quotient = Long.rotateRight(magnitude * INVERSE_4, 4);
-        divisible = maskIfAtMost(quotient, Long.MAX_VALUE / 10_000);
-        exponent |= divisible & 4;
-        magnitude ^= (magnitude ^ quotient) & divisible;
-
-        quotient = Long.rotateRight(magnitude * INVERSE_2, 2);
-        divisible = maskIfAtMost(quotient, Long.MAX_VALUE / 100);
-        exponent |= divisible & 2;
-        magnitude ^= (magnitude ^ quotient) & divisible;
-
-        quotient = Long.rotateRight(magnitude * INVERSE_1, 1);
-        divisible = maskIfAtMost(quotient, Long.MAX_VALUE / 10);
-        exponent |= divisible & 1;
-        magnitude ^= (magnitude ^ quotient) & divisible;
-
-        int length = putField(output, offset, Bytes.encodeZigzag((magnitude ^ sign) - sign));
-        return length << CASH_SHIFT | (int) exponent << EXPONENT_SHIFT;
-    }
-
-    /** Stores cash outside the 64-bit range with exponent 0, and returns its descriptor bits. */
+    /** Stores cash outside the 64-bit range, whose exponent is 0, and returns its length. */
     private static int putWideCash(byte[] output, int offset, long high, long low) {
         long sign = high >> 63;
         Bytes.putLong(output, offset, (low << 1) ^ sign);
-        return (Long.BYTES + putField(output, offset + Long.BYTES, (high << 1 | low >>> 63) ^ sign)) << CASH_SHIFT;
-    }
-
-    /** Returns all ones if the unsigned {@code value} is at most the non-negative {@code limit}, else zero. */
-    private static long maskIfAtMost(long value, long limit) {
-        return ((value - (limit + 1)) & ~value) >> 63;
+        return Long.BYTES + putField(output, offset + Long.BYTES, (high << 1 | low >>> 63) ^ sign);
     }
 
     /** Stores 8 bytes and returns how many of them are significant; the next field overwrites the rest. */
@@ -151,7 +122,7 @@ public final class RowCodec {
         int accountLength = startsAccount * Integer.BYTES;
         int instrumentLength = (descriptor & 3) + 1;
         int quantityLength = (descriptor >>> QUANTITY_SHIFT) & 15;
-        int cashLength = getCashLength(descriptor);
+        int cashLength = (descriptor >>> CASH_SHIFT) & 31;
         int exponent = (descriptor >>> EXPONENT_SHIFT) & 15;
         byte[] input = reader.getArray();
         int offset = reader.skip(accountLength + instrumentLength + quantityLength + cashLength);
@@ -186,10 +157,6 @@ public final class RowCodec {
             rows.addRow(key, quantity, (high >>> 1) ^ sign, (low >>> 1 | high << 63) ^ sign);
         }
         return key;
-    }
-
-    private static int getCashLength(int descriptor) {
-        return (descriptor >>> CASH_SHIFT) & 31;
     }
 
     /** Returns the first 8 bytes, at most, of a field of {@code length} bytes. */
