@@ -54,6 +54,19 @@ final class Page {
         return count;
     }
 
+    static boolean hasKeyAt(long[] slab, int base, int slot, long key) {
+        return slot < ROW_CAPACITY && slab[base + slot] == key;
+    }
+
+    /** Prefetches keys and values by loading one word of each cache line. The caller must use the result. */
+    static long touchRows(long[] slab, int base, int rowCount) {
+        long sum = 0;
+        for (int offset = base; offset < getValueOffset(base, rowCount); offset += KEYS_PER_CACHE_LINE) {
+            sum += slab[offset];
+        }
+        return sum;
+    }
+
     static void copyRows(long[] from, int fromBase, int fromSlot, long[] to, int toBase, int toSlot, int count) {
         System.arraycopy(from, fromBase + fromSlot, to, toBase + toSlot, count);
         System.arraycopy(

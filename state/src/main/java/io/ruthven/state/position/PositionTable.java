@@ -10,11 +10,18 @@ import org.jspecify.annotations.Nullable;
  * Only pages are copy-on-write; a snapshot copies the list of pages, 16 bytes for each. Not thread-safe.
  */
 final class PositionTable {
+    /** The words of a queued delta: key, trade date, quantity, high half of cash, low half of cash. */
+    static final int DELTA_LENGTH = 5;
+
+    static final int MAX_GROUP_SIZE = 32;
+
     /** Ascending inserts leave this many rows in a page, so that later inserts do not split every page. */
     private static final int ASCENDING_SPLIT_ROW_COUNT = Page.ROW_CAPACITY - 4;
 
     private final PagePool pool = new PagePool();
     private final InstrumentIndex instrumentIndex = new InstrumentIndex();
+    private final int[] groupPageIds = new int[MAX_GROUP_SIZE];
+    private final int[] groupSlots = new int[MAX_GROUP_SIZE];
     private long[] lowerBounds = {0};
     private PageDirectory[] directories = {new PageDirectory()};
     private int directoryCount = 1;
@@ -35,9 +42,45 @@ final class PositionTable {
         return pool;
     }
 
-    /** Adds to a row, which is created if it is missing. The caller has excluded overflow. */
-    void addDelta(long key, long tradeDate, long quantity, long cashHigh, long cashLow) {
-        PageDirectory directory = directories[findDirectory(key)];
+    /**
+     * Adds {@code count} deltas, creating missing rows. Addition commutes, so each step of the lookup runs for the whole
+     * group before the next step does, and the cache misses of different deltas overlap.
+     */
+    void addDeltas(long[] deltas, int offset, int count) {
+        int deferredBits = 0;
+        for (int index = 0; index < count; index++) {
+            long key = deltas[offset + index * DELTA_LENGTH];
+            PageDirectory directory = directories[findDirectory(key)];
+            int pageIndex = directory.findPage(key);
+            groupPageIds[index] = directory.pageIds[pageIndex];
+            deferredBits |= pool.isPinned(directory.allocationEpochs[pageIndex]) ? 1 << index : 0;
+        }
+        for (int index = 0; index < count; index++) {
+            long key = deltas[offset + index * DELTA_LENGTH];
+            groupSlots[index] =
+                    Page.countKeysBelow(pool.getSlab(groupPageIds[index]), Page.getBase(groupPageIds[index]), key);
+        }
+        for (int index = 0; index < count; index++) {
+            long[] slab = pool.getSlab(groupPageIds[index]);
+            int base = Page.getBase(groupPageIds[index]);
+            int deltaOffset = offset + index * DELTA_LENGTH;
+            if ((deferredBits & (1 << index)) == 0
+                    && Page.hasKeyAt(slab, base, groupSlots[index], deltas[deltaOffset])) {
+                updateRow(slab, base, groupSlots[index], deltas, deltaOffset);
+            } else {
+                deferredBits |= 1 << index;
+            }
+        }
+        // Copying a page or inserting a row invalidates the locations above, so these deltas come last.
+        for (; deferredBits != 0; deferredBits &= deferredBits - 1) {
+            addDelta(deltas, offset + Integer.numberOfTrailingZeros(deferredBits) * DELTA_LENGTH);
+        }
+    }
+
+    private void addDelta(long[] deltas, int deltaOffset) {
+        long key = deltas[deltaOffset];
+        int directoryIndex = findDirectory(key);
+        PageDirectory directory = directories[directoryIndex];
         int pageIndex = directory.findPage(key);
         if (pool.isPinned(directory.allocationEpochs[pageIndex])) {
             copyPage(directory, pageIndex);
@@ -46,24 +89,30 @@ final class PositionTable {
         long[] slab = pool.getSlab(pageId);
         int base = Page.getBase(pageId);
         int slot = Page.countKeysBelow(slab, base, key);
-        if (slot == Page.ROW_CAPACITY || slab[base + slot] != key) {
+        if (!Page.hasKeyAt(slab, base, slot, key)) {
             if (directory.rowCounts[pageIndex] == Page.ROW_CAPACITY) {
-                splitPage(findDirectory(key), pageIndex, slot);
-                addDelta(key, tradeDate, quantity, cashHigh, cashLow);
+                splitPage(directoryIndex, pageIndex, slot);
+                addDelta(deltas, deltaOffset);
                 return;
             }
             insertRow(slab, base, slot, directory.rowCounts[pageIndex]++, key);
         }
+        updateRow(slab, base, slot, deltas, deltaOffset);
+    }
+
+    /** Wraps on overflow. The state machine has checked the net result of each command. */
+    private static void updateRow(long[] slab, int base, int slot, long[] deltas, int deltaOffset) {
         int valueOffset = Page.getValueOffset(base, slot);
         long oldLow = slab[valueOffset + 1];
-        long newLow = oldLow + cashLow;
-        long carry = ((oldLow & cashLow) | ((oldLow | cashLow) & ~newLow)) >>> 63;
-        slab[valueOffset] += quantity;
+        long addedLow = deltas[deltaOffset + 4];
+        long newLow = oldLow + addedLow;
+        long carry = ((oldLow & addedLow) | ((oldLow | addedLow) & ~newLow)) >>> 63;
+        slab[valueOffset] += deltas[deltaOffset + 2];
         slab[valueOffset + 1] = newLow;
-        slab[valueOffset + 2] += cashHigh + carry;
+        slab[valueOffset + 2] += deltas[deltaOffset + 3] + carry;
         int dateOffset = Page.getDateOffset(base, slot);
-        if (tradeDate < slab[dateOffset]) {
-            slab[dateOffset] = tradeDate;
+        if (deltas[deltaOffset + 1] < slab[dateOffset]) {
+            slab[dateOffset] = deltas[deltaOffset + 1];
         }
     }
 
@@ -74,7 +123,7 @@ final class PositionTable {
         long[] slab = pool.getSlab(pageId);
         int base = Page.getBase(pageId);
         int slot = Page.countKeysBelow(slab, base, key);
-        if (slot == Page.ROW_CAPACITY || slab[base + slot] != key) {
+        if (!Page.hasKeyAt(slab, base, slot, key)) {
             return null;
         }
         int offset = Page.getValueOffset(base, slot);

@@ -13,8 +13,6 @@ import java.util.function.Function;
  * full. Progress therefore never depends on a worker being scheduled.
  */
 final class Shard {
-    private static final int DELTA_LENGTH = 5;
-
     /** An action that must see exactly the first {@code deltaCount} deltas. */
     private record Marker(long deltaCount, Consumer<PositionTable> action) {}
 
@@ -39,7 +37,7 @@ final class Shard {
         this.workers = workers;
         capacity = settings.queueCapacity();
         batchSize = settings.batchSize();
-        ring = new long[capacity * DELTA_LENGTH];
+        ring = new long[capacity * PositionTable.DELTA_LENGTH];
         batchEnd = batchSize;
     }
 
@@ -123,15 +121,17 @@ final class Shard {
         if (next >= endCount) {
             return;
         }
-        for (; next < endCount; next++) {
-            int offset = getOffset(next);
-            table.addDelta(ring[offset], ring[offset + 1], ring[offset + 2], ring[offset + 3], ring[offset + 4]);
+        while (next < endCount) {
+            int countBeforeWrap = capacity - ((int) next & (capacity - 1));
+            int count = (int) Math.min(endCount - next, Math.min(countBeforeWrap, PositionTable.MAX_GROUP_SIZE));
+            table.addDeltas(ring, getOffset(next), count);
+            next += count;
         }
         rowCount = table.getRowCount();
         consumedCount = endCount;
     }
 
     private int getOffset(long sequence) {
-        return ((int) sequence & (capacity - 1)) * DELTA_LENGTH;
+        return ((int) sequence & (capacity - 1)) * PositionTable.DELTA_LENGTH;
     }
 }

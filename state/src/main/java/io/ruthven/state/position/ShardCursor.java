@@ -8,6 +8,8 @@ final class ShardCursor {
         void acceptRun(long[] slab, int base, int slot, int rowCount);
     }
 
+    private static final int PREFETCH_PAGE_COUNT = 8;
+
     private final ShardSnapshot snapshot;
     private int pageIndex;
     private long[] slab;
@@ -15,6 +17,10 @@ final class ShardCursor {
     private int pageRowCount;
     private int slot;
     private long key;
+    private int prefetchEnd;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the prefetching loads.
+    private long prefetchSink;
 
     ShardCursor(ShardSnapshot snapshot, long firstKey) {
         this.snapshot = snapshot;
@@ -44,10 +50,17 @@ final class ShardCursor {
     }
 
     private void openPage(int index) {
+        if (index >= prefetchEnd) {
+            prefetchEnd = Math.min(index + PREFETCH_PAGE_COUNT, snapshot.pageIds().length);
+            for (int next = index; next < prefetchEnd; next++) {
+                prefetchSink +=
+                        Page.touchRows(snapshot.getSlab(next), snapshot.getBase(next), snapshot.countPageRows(next));
+            }
+        }
         pageIndex = index;
         slab = snapshot.getSlab(index);
         base = snapshot.getBase(index);
-        pageRowCount = snapshot.rowOffsets()[index + 1] - snapshot.rowOffsets()[index];
+        pageRowCount = snapshot.countPageRows(index);
         slot = 0;
     }
 }

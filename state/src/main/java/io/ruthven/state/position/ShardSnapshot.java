@@ -10,6 +10,10 @@ record ShardSnapshot(long[][] slabs, long[] lowerBounds, int[] pageIds, int[] ro
         return rowOffsets[pageIds.length];
     }
 
+    int countPageRows(int pageIndex) {
+        return rowOffsets[pageIndex + 1] - rowOffsets[pageIndex];
+    }
+
     int findPage(long key) {
         return SortedKeys.findFloor(lowerBounds, lowerBounds.length, key);
     }

@@ -116,7 +116,7 @@ class PositionStoreTest {
         PositionTable table = new PositionTable();
         Runnable updateAllRows = () -> {
             for (int instrumentId = 1; instrumentId <= 5000; instrumentId++) {
-                table.addDelta(RowKey.pack(1, instrumentId), 1, 1, 0, 0);
+                table.addDeltas(new long[] {RowKey.pack(1, instrumentId), 1, 1, 0, 0}, 0, 1);
             }
         };
         updateAllRows.run();
