@@ -23,12 +23,17 @@ final class LogChecker {
     /** {@code maxCommitTerm} is the term of the replica that first applied the entry. */
     private record Commit(LogEntry entry, long maxCommitTerm, long position) {}
 
+    /** Recovering the disks costs more than a commit does, so only some indexes are checked. */
+    private static final int DURABILITY_CHECK_INTERVAL = 16;
+
+    private final DurabilityChecker durability;
     private final ReferenceModel model;
     private final Trace trace;
     private final List<Commit> commits = new ArrayList<>();
     private final Map<Long, UUID> leadersByTerm = new HashMap<>();
 
-    LogChecker(ReferenceModel model, Trace trace) {
+    LogChecker(ReferenceModel model, Trace trace, DurabilityChecker durability) {
+        this.durability = durability;
         this.model = model;
         this.trace = trace;
     }
@@ -40,6 +45,7 @@ final class LogChecker {
         UUID previousLeader = leadersByTerm.put(status.term(), status.incarnation());
         if (previousLeader == null) {
             trace.countEvent(Counter.LEADER_ELECTED);
+            durability.checkElection(status.term());
             // The new leader's last entry is its own first one.
             if (status.lastIndex() <= commits.size()
                     && getCommit(status.lastIndex()).maxCommitTerm() < status.term()) {
@@ -59,6 +65,9 @@ final class LogChecker {
                         (buffer, offset, length, principal) -> applyCommands(new ByteReader(buffer, offset, length)));
             }
             commits.add(new Commit(entry, replica.term(), model.getPosition()));
+            if (entry.index() % DURABILITY_CHECK_INTERVAL == 0) {
+                durability.checkCommit(entry);
+            }
         }
         Commit expected = getCommit(entry.index());
         if (expected.entry().term() != entry.term()

@@ -61,7 +61,7 @@ public final class SimulatedCluster {
         this.checkpointCommandCount = checkpointCommandCount;
         trace = new Trace(scheduler);
         network = new Network(scheduler, AnswerChecker::checkFrame);
-        logChecker = new LogChecker(model, trace);
+        logChecker = new LogChecker(model, trace, new DurabilityChecker(replicas));
         answerChecker = new AnswerChecker(model, trace);
         for (int id = 1; id <= voterCount; id++) {
             String host = SimulatedReplica.formatHost(id);
