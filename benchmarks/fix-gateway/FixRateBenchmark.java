@@ -95,9 +95,13 @@ public final class FixRateBenchmark {
             return null;
         });
         new Thread(run).start();
-        return measureRate(venue, reports, () -> gateway.getCounts().applied(), () -> {
+        // A fill that the client retried across a leader change is acknowledged as a duplicate.
+        LongSupplier acknowledgedCount =
+                () -> gateway.getCounts().applied() + gateway.getCounts().duplicate();
+        return measureRate(venue, reports, acknowledgedCount, () -> {
             gateway.requestStop();
             run.get();
+            System.out.println(gateway.getCounts());
         });
     }
 

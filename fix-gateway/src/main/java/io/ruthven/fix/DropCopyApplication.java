@@ -18,7 +18,7 @@ final class DropCopyApplication extends ApplicationAdapter {
 
     @Override
     public void fromApp(Message message, SessionID sessionId) throws FieldNotFound {
-        booker.submitReport((Report) message);
+        booker.addReport((Report) message);
         log.removeMessagesThrough(message.getHeader().getInt(MsgSeqNum.FIELD));
     }
 

@@ -19,8 +19,8 @@ import quickfix.SocketInitiator;
 public final class FixGateway {
     private static final Logger LOG = LoggerFactory.getLogger(FixGateway.class);
 
-    /** Bounds how many reports are resent after a crash. Submission does not wait for a commit. */
-    private static final long COMMIT_INTERVAL_MS = 50;
+    /** The pause between two batches. Polling spares the session thread a wake-up call per report. */
+    private static final long COMMIT_INTERVAL_MS = 1;
 
     private static final long NAME_RELOAD_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
     private static final int SESSION_QUEUE_CAPACITY = 10_000;
@@ -96,7 +96,7 @@ public final class FixGateway {
     }
 
     private void awaitDurability() throws IOException {
-        Map<String, String> unbooked = booker.awaitResults();
+        Map<String, String> unbooked = booker.bookBatch();
         if (!unbooked.isEmpty()) {
             unbookedStore.addReports(unbooked);
             LOG.warn(

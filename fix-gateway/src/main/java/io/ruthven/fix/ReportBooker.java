@@ -4,9 +4,7 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,19 +17,24 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Pipelines reports to the cluster. One thread may submit while another collects the results in batches. */
+/**
+ * Books reports in batches: those that arrive while one batch is in flight form the next. Any thread may queue reports;
+ * one thread at a time books them, which keeps mapping off the session thread.
+ */
 final class ReportBooker {
     private static final Logger LOG = LoggerFactory.getLogger(ReportBooker.class);
     private static final long RETRY_DELAY_MS = 100;
 
-    /** Bounds the reports that wait for {@link #awaitResults}, and so the size of one batch. */
-    private static final int MAX_BATCH_SIZE = 65_536;
+    /** Bounds the reports that wait for {@link #bookBatch}, and so the size of one batch. */
+    private static final int MAX_BATCH_SIZE = 16_384;
 
     private sealed interface Entry {}
 
-    private record Submitted(String message, Command command, CompletableFuture<Result> result) implements Entry {}
+    private record Received(Report report) implements Entry {}
 
-    private record Unmapped(String message, String reason) implements Entry {}
+    private record Unbookable(String message, String reason) implements Entry {}
+
+    private record Submitted(String message, Command command, CompletableFuture<Result> result) {}
 
     private final GatewaySettings settings;
     private final Cluster cluster;
@@ -40,7 +43,7 @@ final class ReportBooker {
     private final AtomicLong duplicateCount = new AtomicLong();
     private final AtomicLong skippedCount = new AtomicLong();
     private final AtomicLong unbookedCount = new AtomicLong();
-    private volatile ReportMapper mapper;
+    private ReportMapper mapper;
     private volatile boolean retriesEnabled = true;
 
     ReportBooker(GatewaySettings settings, Cluster cluster) {
@@ -62,42 +65,47 @@ final class ReportBooker {
         return new ReportCounts(appliedCount.get(), duplicateCount.get(), skippedCount.get(), unbookedCount.get());
     }
 
-    /** Submits a report without waiting for its result. Blocks while the queue is full. */
-    void submitReport(Report report) {
+    /** Queues a report for the next batch. Blocks while the queue is full. */
+    void addReport(Report report) {
+        addEntry(new Received(report));
+    }
+
+    void addUnbooked(String message, String reason) {
+        addEntry(new Unbookable(message, reason));
+    }
+
+    /** Submits all queued reports, then waits for their outcomes. Returns the unbooked messages with their reasons. */
+    Map<String, String> bookBatch() {
+        List<Entry> batch = new ArrayList<>();
+        entries.drainTo(batch);
+        Map<String, String> unbooked = new HashMap<>();
+        List<Submitted> inFlight = new ArrayList<>();
+        for (Entry entry : batch) {
+            if (entry instanceof Received received) {
+                submitReport(received.report(), inFlight, unbooked);
+            } else if (entry instanceof Unbookable unbookable) {
+                unbooked.put(unbookable.message(), unbookable.reason());
+            }
+        }
+        while (!inFlight.isEmpty()) {
+            inFlight.removeIf(submitted -> tryCountResult(submitted, unbooked));
+            resubmitReports(inFlight);
+        }
+        unbookedCount.addAndGet(unbooked.size());
+        return unbooked;
+    }
+
+    private void submitReport(Report report, List<Submitted> inFlight, Map<String, String> unbooked) {
         try {
             Command command = mapper.mapReport(report);
             if (command == null) {
                 skippedCount.incrementAndGet();
             } else {
-                addEntry(new Submitted(report.toRawString(), command, cluster.submit(command)));
+                inFlight.add(new Submitted(report.toRawString(), command, cluster.submit(command)));
             }
         } catch (UnbookableReportException e) {
-            addUnbooked(report.toRawString(), String.valueOf(e.getMessage()));
+            unbooked.put(report.toRawString(), String.valueOf(e.getMessage()));
         }
-    }
-
-    void addUnbooked(String message, String reason) {
-        addEntry(new Unmapped(message, reason));
-    }
-
-    /** Waits for a final outcome of every report submitted so far. Returns the unbooked messages with their reasons. */
-    Map<String, String> awaitResults() {
-        Deque<Entry> batch = new ArrayDeque<>();
-        entries.drainTo(batch);
-        Map<String, String> unbooked = new HashMap<>();
-        while (!batch.isEmpty()) {
-            List<Submitted> unknown = new ArrayList<>();
-            for (Entry entry = batch.poll(); entry != null; entry = batch.poll()) {
-                if (entry instanceof Unmapped unmapped) {
-                    unbooked.put(unmapped.message(), unmapped.reason());
-                } else if (entry instanceof Submitted submitted && !tryCountResult(submitted, unbooked)) {
-                    unknown.add(submitted);
-                }
-            }
-            resubmitReports(unknown, batch);
-        }
-        unbookedCount.addAndGet(unbooked.size());
-        return unbooked;
     }
 
     /** Returns false if a retry can still decide the outcome. */
@@ -115,7 +123,7 @@ final class ReportBooker {
         return true;
     }
 
-    private void resubmitReports(List<Submitted> unknown, Deque<Entry> batch) {
+    private void resubmitReports(List<Submitted> unknown) {
         if (unknown.isEmpty()) {
             return;
         }
@@ -126,9 +134,8 @@ final class ReportBooker {
         }
         LOG.warn("{}; retrying", problem);
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MS));
-        for (Submitted submitted : unknown) {
-            batch.add(new Submitted(submitted.message(), submitted.command(), cluster.submit(submitted.command())));
-        }
+        unknown.replaceAll(submitted ->
+                new Submitted(submitted.message(), submitted.command(), cluster.submit(submitted.command())));
     }
 
     private void addEntry(Entry entry) {

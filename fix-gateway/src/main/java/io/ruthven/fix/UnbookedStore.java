@@ -43,12 +43,12 @@ public final class UnbookedStore {
         for (Path file : listFiles()) {
             for (String message : readFile(file).keySet()) {
                 try {
-                    booker.submitReport(Report.parse(message));
+                    booker.addReport(Report.parse(message));
                 } catch (InvalidMessage e) {
                     booker.addUnbooked(message, "the message is not valid FIX");
                 }
             }
-            Map<String, String> remaining = booker.awaitResults();
+            Map<String, String> remaining = booker.bookBatch();
             if (remaining.isEmpty()) {
                 Files.deleteIfExists(file);
             } else {

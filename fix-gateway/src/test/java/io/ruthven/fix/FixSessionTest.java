@@ -41,10 +41,10 @@ class FixSessionTest {
         }
         Connection failing = new Connection(4);
         failing.sendMessage("8", 5, "17=E2|150=F|" + PURCHASE);
+        GatewayFixture.Submission unanswered = cluster.takeSubmission();
+        cluster.answerNextSubmission(Result.ofApplied(2));
         failing.sendMessage("8", 6, "17=E3|150=F|" + PURCHASE);
         failing.awaitDelivery(7);
-        GatewayFixture.Submission unanswered = cluster.takeSubmission();
-        cluster.takeSubmission().result().complete(Result.ofApplied(2));
         unanswered.result().complete(Result.ofUnknown(Reason.CLIENT_CLOSED));
         assertThatThrownBy(failing::close).hasMessageContaining("has not acknowledged");
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import quickfix.MessageUtils;
 
 /** Settings, messages and a cluster whose results the test supplies. */
@@ -22,6 +23,9 @@ final class GatewayFixture implements Cluster {
     record Submission(Command command, CompletableFuture<Result> result) {}
 
     private final BlockingQueue<Submission> submissions = new ArrayBlockingQueue<>(100);
+
+    private final AtomicReference<CompletableFuture<Result>> nextResult =
+            new AtomicReference<>(new CompletableFuture<>());
 
     static GatewaySettings loadSettings(Path directory, String... lines) throws IOException {
         String text = """
@@ -45,13 +49,17 @@ final class GatewayFixture implements Cluster {
         return text + "10=%03d\001".formatted(MessageUtils.checksum(text));
     }
 
+    void answerNextSubmission(Result result) {
+        nextResult.get().complete(result);
+    }
+
     Submission takeSubmission() throws InterruptedException {
         return submissions.take();
     }
 
     @Override
     public CompletableFuture<Result> submit(Command command) {
-        Submission submission = new Submission(command, new CompletableFuture<>());
+        Submission submission = new Submission(command, nextResult.getAndSet(new CompletableFuture<>()));
         submissions.add(submission);
         return submission.result();
     }
