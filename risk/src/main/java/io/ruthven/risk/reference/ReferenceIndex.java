@@ -47,10 +47,11 @@ public final class ReferenceIndex {
                 "account", () -> loader.get().stream().map(account -> new Entry(account.id(), account.name())));
     }
 
-    /** Like {@link #findId(CsvField)}, but an unknown name is an input error. */
+    /** Like {@link #findId(CsvField)}, but an unknown ID or name is an input error. */
     public int getId(CsvField field) {
+        loadEntries();
         int id = findId(field);
-        if (id == UNKNOWN) {
+        if (!ids.contains(id)) {
             throw field.createError("the " + kind + " is not defined");
         }
         return id;
