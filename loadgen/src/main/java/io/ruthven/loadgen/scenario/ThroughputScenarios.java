@@ -60,7 +60,7 @@ public final class ThroughputScenarios {
                 .put("steps", steps);
     }
 
-    /** Offers twice the closed-loop maximum, and then the configured rate again. */
+    /** Offers twice the closed-loop maximum, and then the configured rate, to which the reported latencies belong. */
     public static Figures runOverload(MainJob job) {
         job.warmUp();
         Consumer<Interval> probe = planned ->
@@ -73,11 +73,11 @@ public final class ThroughputScenarios {
         Figures limits = new Figures();
         Period overload = measureRate(job, 2 * maxRate, planned -> limits.putAll(monitorOverload(job, planned)));
         Period recovery = measureRate(job, job.getSettings().fillsPerSecond(), probe);
-        return job.finishRun(overload)
+        return job.finishRun(recovery)
                 .put("max_fills_per_second", maxRate)
                 .put("throughput_ratio", (double) getThroughput(job, overload) / maxRate)
-                .putAll(limits)
-                .put("recovered_ack_ms", Figures.ofLatency(job.getAckLatency(recovery)));
+                .put("overload_elections", overload.electionCount())
+                .putAll(limits);
     }
 
     private static Figures monitorOverload(MainJob job, Interval planned) {

@@ -1,0 +1,79 @@
+package io.ruthven.benchmarks.aeron;
+
+import io.ruthven.cli.bench.FiguresCommand;
+import io.ruthven.cli.bench.JobOptions;
+import io.ruthven.cli.bench.ReportOptions;
+import io.ruthven.cli.bench.TemporaryDirectory;
+import io.ruthven.cli.frame.Durations;
+import io.ruthven.cli.frame.UsageException;
+import io.ruthven.client.ClientSettings;
+import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.run.JobSettings;
+import io.ruthven.loadgen.run.MainJob;
+import io.ruthven.loadgen.scenario.LatencyScenarios;
+import io.ruthven.loadgen.scenario.ThroughputScenarios;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** The equivalent of {@code ruthven bench} for a temporary Aeron cluster. */
+@Command(name = "aeron-bench")
+public final class AeronBench extends FiguresCommand {
+    /** Aeron Cluster sequences and logs each ingress message on its own, so its gateways must batch. */
+    private static final Duration SEND_INTERVAL = Duration.ofNanos(100_000);
+
+    private static final Duration HIGH_RATE_SEND_INTERVAL = Duration.ofNanos(400_000);
+
+    @Mixin
+    private final JobOptions jobOptions = new JobOptions();
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new AeronBench())
+                .registerConverter(Duration.class, Durations::parseDuration)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
+    }
+
+    @Override
+    protected Figures runBenchmark() throws IOException {
+        Function<MainJob, Figures> scenario = chooseScenario();
+        JobSettings settings = jobOptions.createSettings(
+                0, jobOptions.isHighRate() ? HIGH_RATE_SEND_INTERVAL : SEND_INTERVAL, ClientSettings.DEFAULT.timeout());
+        try (TemporaryDirectory sharedMemory = new TemporaryDirectory(Path.of("/dev/shm"), "aeron-bench-");
+                TemporaryDirectory data = new TemporaryDirectory(jobOptions.getParentDirectory(), "aeron-bench-")) {
+            Figures machine = ReportOptions.measureMachine(data.getPath());
+            printMessage("Starting an Aeron cluster in " + data.getPath());
+            AeronProcesses processes = new AeronProcesses(data.getPath(), sharedMemory.getPath());
+            data.addStopAction(processes::killMembers);
+            sharedMemory.addStopAction(processes::killMembers);
+            processes.startMembers(chooseProfiles());
+            try (AeronTarget target = new AeronTarget(processes, settings.timeout());
+                    MainJob job = new MainJob(target, settings, this::printMessage)) {
+                job.loadBook();
+                return scenario.apply(job).put("machine", machine);
+            }
+        }
+    }
+
+    private Function<MainJob, Figures> chooseScenario() {
+        return switch (jobOptions.getScenario()) {
+            case MAIN -> job -> LatencyScenarios.runMainJob(job, jobOptions.getFault());
+            case MAX_RATE -> ThroughputScenarios::searchHighestRate;
+            case ONE_AT_A_TIME -> LatencyScenarios::runOneAtATime;
+            case AFTER_IDLE -> LatencyScenarios::runAfterIdle;
+            default -> throw new UsageException("the peer does not support --scenario " + jobOptions.getScenario());
+        };
+    }
+
+    private List<String> chooseProfiles() {
+        if (jobOptions.getFault().isPresent()) {
+            return List.of("common", "replica", "failover");
+        }
+        return jobOptions.isHighRate() ? List.of("common", "replica", "throughput") : List.of("common", "replica");
+    }
+}

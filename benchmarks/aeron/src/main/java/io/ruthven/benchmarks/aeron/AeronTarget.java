@@ -1,0 +1,134 @@
+package io.ruthven.benchmarks.aeron;
+
+import io.aeron.Aeron;
+import io.aeron.cluster.client.AeronCluster;
+import io.aeron.cluster.client.EgressListener;
+import io.aeron.driver.MediaDriver;
+import io.ruthven.benchmarks.aeron.CutWriter.CompletedCut;
+import io.ruthven.loadgen.measure.Resources;
+import io.ruthven.loadgen.run.Target;
+import io.ruthven.loadgen.traffic.FillSession;
+import io.ruthven.loadgen.verify.ReferenceModel;
+import io.ruthven.loadgen.verify.VerificationException;
+import io.ruthven.loadgen.workload.Book;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
+import io.ruthven.runtime.nio.NioPlatform;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.agrona.concurrent.YieldingIdleStrategy;
+
+/** Connects the load generator to an Aeron cluster through a media driver in this process. */
+final class AeronTarget implements Target, AutoCloseable {
+    private final AeronProcesses processes;
+    private final Duration timeout;
+    private final MediaDriver driver;
+    private final Aeron aeron;
+    private final ControlSession control;
+
+    AeronTarget(AeronProcesses processes, Duration timeout) {
+        this.processes = processes;
+        this.timeout = timeout;
+        String directory = processes.getClientDirectory().toString();
+        driver = MediaDriver.launch(new MediaDriver.Context().aeronDirectoryName(directory));
+        aeron = Aeron.connect(
+                new Aeron.Context().aeronDirectoryName(directory).awaitingIdleStrategy(YieldingIdleStrategy.INSTANCE));
+        control = new ControlSession(timeout, this::connectClient);
+    }
+
+    private AeronCluster connectClient(EgressListener listener) {
+        return AeronCluster.connect(new AeronCluster.Context()
+                .aeron(aeron)
+                .egressListener(listener)
+                .messageTimeoutNs(timeout.toNanos())
+                .newLeaderTimeoutNs(timeout.toNanos())
+                .ingressChannel(AeronReplica.INGRESS_CHANNEL)
+                .ingressEndpoints(AeronReplica.formatIngressEndpoints())
+                .egressChannel(AeronReplica.getEgressChannel())
+                .egressStreamId((int) aeron.nextCorrelationId()));
+    }
+
+    @Override
+    public Platform openPlatform(Consumer<Throwable> fatalErrorHandler) {
+        return new NioPlatform(null, fatalErrorHandler);
+    }
+
+    @Override
+    public FillSession openSession(Platform platform, EventLoop loop, FillSession.Listener listener) {
+        AeronSession session = new AeronSession(listener, this::connectClient);
+        loop.addAgent(session);
+        return session;
+    }
+
+    /** The peer has no reference data, so this only checks that {@code book} fits its table. */
+    @Override
+    public void loadReferenceData(Book book) {
+        Book.Size size = book.getSize();
+        if (book.getRowCapacity() > PositionTable.MAX_ROW_COUNT
+                || book.getAccountId(size.accountCount() - 1) >= (1 << PositionTable.ACCOUNT_BITS)
+                || book.getInstrumentId(size.instrumentCount() - 1) >= (1 << PositionTable.INSTRUMENT_BITS)) {
+            throw new IllegalArgumentException(size + " exceeds the peer's table, which is sized for the main job");
+        }
+    }
+
+    @Override
+    public DeliveredCut takeCut() {
+        CompletedCut cut = control.takeCut();
+        long byteCount = (long) cut.rowCount() * CutWriter.ROW_LENGTH;
+        return new DeliveredCut(
+                cut.position(),
+                cut.rowCount(),
+                byteCount,
+                Long.toHexString(cut.checksum()),
+                model -> checkCut(cut, model));
+    }
+
+    /** The peer delivers no rows, so this compares the checksum of its file with that of the model's rows. */
+    private static void checkCut(CompletedCut cut, ReferenceModel model) {
+        Book book = model.getBook();
+        CRC32C checksum = new CRC32C();
+        ByteBuffer buffer = ByteBuffer.allocate(CutWriter.ROW_LENGTH);
+
+        for (int row = 0; row < book.getRowCapacity(); row++) {
+            if (model.hasRow(row)) {
+                long key = PositionTable.packKey(
+                        book.getAccountId(book.getAccountIndex(row)),
+                        book.getInstrumentId(book.getInstrumentIndex(row)));
+                checksum.update(CutWriter.encodeRow(buffer.clear(), key, model.getQuantity(row), -model.getCost(row))
+                        .flip());
+            }
+        }
+        if (checksum.getValue() != cut.checksum()) {
+            throw new VerificationException(
+                    "expected checksum %x, found %x".formatted(checksum.getValue(), cut.checksum()));
+        }
+    }
+
+    /** Does nothing, in the peer's favour: an Aeron snapshot stops acknowledgements for its whole duration. */
+    @Override
+    public void requestCheckpoint() {}
+
+    @Override
+    public long getFillCapacity() {
+        return Resources.estimateFillCapacity(processes.getDataDirectory(), AeronReplica.MEMBER_COUNT);
+    }
+
+    @Override
+    public Leader getLeader() {
+        return control.getLeader();
+    }
+
+    @Override
+    public Map<Integer, ProcessHandle> getReplicaProcesses() {
+        return processes.getHandles();
+    }
+
+    @Override
+    public void close() {
+        aeron.close();
+        driver.close();
+    }
+}
