@@ -50,7 +50,7 @@ public final class CsvField {
         return input.getRow().getLength(index) == 0;
     }
 
-    /** Returns the trimmed text in Unicode normalization form C. Refuses control characters and invalid UTF-8. */
+    /** Returns the trimmed text in Unicode normalization form C, with no-break spaces as spaces. Refuses control characters and invalid UTF-8. */
     public String getText() {
         String text = getNonEmptyRow().getString(index);
         boolean ascii = true;
@@ -66,7 +66,7 @@ public final class CsvField {
                 ascii = false;
             }
         }
-        return ascii ? text : Normalizer.normalize(text, Normalizer.Form.NFC);
+        return ascii ? text : Normalizer.normalize(text.replace('\u00a0', ' '), Normalizer.Form.NFC);
     }
 
     public BigDecimal getDecimal() {

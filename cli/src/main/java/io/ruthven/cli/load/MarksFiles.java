@@ -48,8 +48,8 @@ final class MarksFiles {
             CsvField rate = input.getField(RATE);
             KeyedRows<List<String>, ExchangeRate> rates = new KeyedRows<>(fromCurrency);
             while (input.nextRow()) {
-                String from = Currencies.normalizeCode(fromCurrency.getText());
-                String to = Currencies.normalizeCode(toCurrency.getText());
+                String from = Currencies.parseCode(fromCurrency);
+                String to = Currencies.parseCode(toCurrency);
                 try {
                     rates.addRow(List.of(from, to), new ExchangeRate(from, to, rate.getDecimal()));
                 } catch (InvalidCommandException e) {

@@ -46,7 +46,7 @@ final class ReferenceDataCommands {
                 Instrument instrument = new Instrument(
                         id.getInt(1, Integer.MAX_VALUE),
                         symbol.getText(),
-                        currency.isEmpty() ? Instrument.DEFAULT_CURRENCY : Currencies.normalizeCode(currency.getText()),
+                        currency.isEmpty() ? Instrument.DEFAULT_CURRENCY : Currencies.parseCode(currency),
                         multiplier.getDecimal(),
                         getScale(priceScale, Instrument.DEFAULT_PRICE_SCALE),
                         getScale(quantityScale, Instrument.DEFAULT_QUANTITY_SCALE));
