@@ -18,6 +18,7 @@ import io.ruthven.state.cut.RenderedCut;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -46,7 +47,7 @@ final class SampleBook {
     }
 
     RowBatch generateDeltas(KeyPattern pattern, int count) {
-        FillCursor fill = new FillCursor(new FillSource(book, 1, pattern, IdFormat.COUNTER));
+        FillCursor fill = new FillCursor(new FillSource(book, LocalDate.EPOCH, 1, pattern, IdFormat.COUNTER));
         long priceFactor = Decimals.getPowerOfTen(Instrument.DEFAULT_PRICE_SCALE - Book.PRICE_SCALE);
         RowBatch deltas = new RowBatch(count);
         for (int sequence = 0; sequence < count; sequence++) {

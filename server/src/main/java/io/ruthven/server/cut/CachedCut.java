@@ -17,12 +17,27 @@ final class CachedCut {
 
     volatile long lastUsedNs;
     boolean renderStarted;
+    long renderEndMicros;
+    private long commandMicros;
+    private long renderStartMicros;
 
     @Nullable
     CutManifest localManifest;
 
     CachedCut(long position) {
         this.position = position;
+    }
+
+    void recordStart(long commandMicros, long nowMicros) {
+        this.commandMicros = commandMicros;
+        renderStartMicros = nowMicros;
+        renderStarted = true;
+    }
+
+    String describeStages(long confirmedMicros) {
+        return "cut " + position + ": commit " + (renderStartMicros - commandMicros) + " us, render "
+                + (renderEndMicros - renderStartMicros) + " us, confirmation " + (confirmedMicros - renderEndMicros)
+                + " us";
     }
 
     boolean isConfirmed() {

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletionStage;
 
 /** What a {@link CutService} needs from its replica. Called on the sequencer; the stages may complete on any thread. */
 public interface CutHost {
+    boolean isLeader();
+
     /**
      * Looks up the cut at {@code position} once this replica has applied that position. Fails within a bounded time
      * with a {@link RequestFailedException}: {@code CUT_NOT_FOUND}, {@code CUT_EXPIRED} or a retryable code.

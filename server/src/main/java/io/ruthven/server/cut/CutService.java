@@ -14,11 +14,14 @@ import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.state.cut.CutRenderer;
 import io.ruthven.state.cut.CutSource;
+import io.ruthven.state.cut.RenderedCut;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes each cut from its log command to a confirmed checksum, and provides it to readers.
@@ -27,10 +30,12 @@ import java.util.function.Consumer;
  * its manifest is withheld until the local checksum equals the one that two replicas have logged.
  */
 public final class CutService {
+    private static final Logger LOG = LoggerFactory.getLogger(CutService.class);
     private static final long SWEEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final int replicaId;
     private final CutSettings settings;
+    private final Clock clock;
     private final EventLoop sequencer;
     private final CutHost host;
     private final CutRenderer renderer;
@@ -41,6 +46,7 @@ public final class CutService {
             int replicaId, CutSettings settings, Clock clock, EventLoop sequencer, Executor renderPool, CutHost host) {
         this.replicaId = replicaId;
         this.settings = settings;
+        this.clock = clock;
         this.sequencer = sequencer;
         this.host = host;
         renderer = new CutRenderer(renderPool, settings.renderParallelism(), new PartPool(settings.maxCacheBytes()));
@@ -66,7 +72,9 @@ public final class CutService {
             return;
         }
         if (manifest.getChecksum().equals(checksum)) {
-            cut.confirmedManifest.complete(manifest);
+            if (cut.confirmedManifest.complete(manifest) && LOG.isDebugEnabled()) {
+                LOG.debug("{}", cut.describeStages(clock.getEpochMicros()));
+            }
         } else {
             cache.removeCut(
                     cut,
@@ -88,6 +96,7 @@ public final class CutService {
                         ErrorCode.NOT_FOUND, "cut " + request.position() + " has no part " + request.partIndex());
                 return;
             }
+            cut.expediteRender();
             awaitStage(cut.getPart(request.partIndex()), responder, part -> {
                 if (cut.tryRetain()) {
                     responder.respond(new Response.Data(part.bytes(), 0, part.length()), cut::release);
@@ -151,9 +160,12 @@ public final class CutService {
             source.discard(); // The replica reloaded a checkpoint and applied the command again.
             return;
         }
-        cut.renderStarted = true;
         cache.evictCuts();
-        renderer.renderCut(source).thenAccept(rendered -> {
+        cut.recordStart(source.info().timestampMicros(), clock.getEpochMicros());
+        // Two followers suffice to confirm and send a cut. The leader renders it only to check its own state.
+        CompletionStage<RenderedCut> render =
+                host.isLeader() ? renderer.renderCutInBackground(source) : renderer.renderCut(source);
+        render.thenAccept(rendered -> {
             if (cut.rendered.complete(rendered)) {
                 rendered.getManifest().thenAccept(manifest -> sequencer.execute(() -> onRendered(cut, manifest)));
             } else {
@@ -164,6 +176,7 @@ public final class CutService {
 
     private void onRendered(CachedCut cut, CutManifest manifest) {
         cut.localManifest = manifest;
+        cut.renderEndMicros = clock.getEpochMicros();
         host.reportChecksum(new ChecksumReport(
                 ChecksumReport.Subject.CUT, cut.position, replicaId, manifest.getRowCount(), manifest.getChecksum()));
         checkConfirmation(cut);

@@ -19,6 +19,11 @@ import java.util.concurrent.CompletionStage;
 record CutLookup(RaftNode raft, Applier applier, ReadBarriers barriers, StateStore store, ChecksumAudit audit)
         implements CutHost {
     @Override
+    public boolean isLeader() {
+        return raft.isLeader();
+    }
+
+    @Override
     public CompletionStage<CutInfo> findCut(long position) {
         CompletableFuture<CutInfo> cut = new CompletableFuture<>();
         barriers.runAfter(

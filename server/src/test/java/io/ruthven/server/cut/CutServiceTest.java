@@ -192,6 +192,11 @@ class CutServiceTest {
 
     private final class Host implements CutHost {
         @Override
+        public boolean isLeader() {
+            return true;
+        }
+
+        @Override
         public CompletionStage<CutInfo> findCut(long position) {
             return applyBarrier.thenApply(unused -> catalog.computeIfAbsent(position, absent -> {
                 throw new RequestFailedException(ErrorCode.CUT_EXPIRED, "released");

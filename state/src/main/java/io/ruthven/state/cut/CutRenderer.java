@@ -56,19 +56,29 @@ public final class CutRenderer {
      * The position snapshot is closed after the last part, whatever the readers do.
      */
     public CompletionStage<RenderedCut> renderCut(CutSource source) {
+        return startRender(source, parallelism);
+    }
+
+    /** Like {@link #renderCut}, but on one worker until {@link RenderedCut#expediteRender} is called. */
+    public CompletionStage<RenderedCut> renderCutInBackground(CutSource source) {
+        return startRender(source, 1);
+    }
+
+    private CompletionStage<RenderedCut> startRender(CutSource source, int workerCount) {
         CompletableFuture<RenderedCut> result = new CompletableFuture<>();
         source.positions()
                 .thenAccept(snapshot -> workers.execute(() -> {
                     RenderJob job = new RenderJob();
-                    RenderedCut cut = planCut(source, snapshot, job);
+                    RenderedCut cut =
+                            planCut(source, snapshot, job, () -> startWorkers(job, parallelism - workerCount));
                     cut.getManifest().thenRun(snapshot::close);
                     result.complete(cut);
-                    runJob(job, Math.min(parallelism, job.getTaskCount()));
+                    runJob(job, workerCount);
                 }));
         return result;
     }
 
-    private RenderedCut planCut(CutSource source, PositionSnapshot snapshot, RenderJob job) {
+    private RenderedCut planCut(CutSource source, PositionSnapshot snapshot, RenderJob job, Runnable expediter) {
         CutInfo info = source.info();
         MarksVersion version = Objects.requireNonNullElse(source.marks(), NO_MARKS);
         int markCount = version.getMarkCount();
@@ -101,7 +111,7 @@ public final class CutRenderer {
                 CutSection.ROWS,
                 rowCount,
                 (firstRow, count, scratch) -> encodeChunk(snapshot, firstRow, count, scratch)));
-        return new RenderedCut(header, parts, pool);
+        return new RenderedCut(header, parts, pool, expediter);
     }
 
     private CutPart encodeChunk(PositionSnapshot snapshot, int firstRow, int rowCount, Scratch scratch) {
@@ -111,11 +121,16 @@ public final class CutRenderer {
         return pool.copyPart(scratch.writer().getArray(), 0, scratch.writer().getLength());
     }
 
+    private void startWorkers(RenderJob job, int workerCount) {
+        if (workerCount > 0) {
+            workers.execute(() -> runJob(job, workerCount));
+        }
+    }
+
     /** Wakes the other workers as a binary tree, because each wake-up costs the waking thread a system call. */
     private void runJob(RenderJob job, int workerCount) {
-        for (int remaining = workerCount; remaining > 1; remaining -= remaining / 2) {
-            int delegatedCount = remaining / 2;
-            workers.execute(() -> runJob(job, delegatedCount));
+        for (int remaining = Math.min(workerCount, job.getTaskCount()); remaining > 1; remaining -= remaining / 2) {
+            startWorkers(job, remaining / 2);
         }
         Scratch scratch = idleScratch.poll();
         if (scratch == null) {

@@ -9,6 +9,7 @@ import io.ruthven.protocol.cut.PartPool;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -21,14 +22,24 @@ public final class RenderedCut {
     private final List<CompletableFuture<CutPart>> parts;
     private final PartPool pool;
     private final CompletionStage<CutManifest> manifest;
+    private final Runnable expediter;
+    private final AtomicBoolean expedited = new AtomicBoolean();
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-    RenderedCut(CutHeader header, List<CompletableFuture<CutPart>> parts, PartPool pool) {
+    RenderedCut(CutHeader header, List<CompletableFuture<CutPart>> parts, PartPool pool, Runnable expediter) {
+        this.expediter = expediter;
         this.header = header;
         this.parts = parts;
         this.pool = pool;
         manifest = CompletableFuture.allOf(parts.toArray(new CompletableFuture<?>[0]))
                 .thenApply(unused -> CutManifest.of(header, getCompletedParts(0)));
+    }
+
+    /** Puts all workers on a background render. */
+    public void expediteRender() {
+        if (expedited.compareAndSet(false, true)) {
+            expediter.run();
+        }
     }
 
     public int getPartCount() {

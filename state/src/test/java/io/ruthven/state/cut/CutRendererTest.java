@@ -31,6 +31,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,25 @@ class CutRendererTest {
 
         assertThat(toFile(renderCut(parallelRenderer, createSource(createStore(shardCount, 50_000)))))
                 .isEqualTo(toFile(renderCut(renderer, createSource(createStore(1, 50_000)))));
+    }
+
+    @Test
+    void backgroundRenderUsesOneWorkerUntilExpedited() {
+        List<Runnable> tasks = new ArrayList<>();
+        Executor workers = task -> {
+            tasks.add(task);
+            task.run();
+        };
+        RenderedCut cut = new CutRenderer(workers, 8, new PartPool(0))
+                .renderCutInBackground(createSource(createStore(2, 10)))
+                .toCompletableFuture()
+                .join();
+        assertThat(tasks).hasSize(1);
+
+        cut.expediteRender();
+        cut.expediteRender();
+
+        assertThat(tasks).hasSize(8);
     }
 
     @Test
