@@ -1,0 +1,31 @@
+# Loading CSV
+
+## Problem
+
+`load fills` should reach 1 million rows/s, yet a malformed row must leave nothing half applied, and a later row can
+show that `1.234` or `01/02/2024` in an earlier one meant something else. So no row is sent until all are checked.
+
+## Attempts
+
+5 million rows with UUIDs, three replicas, one run each, on a 32-core machine with a load average of 30 to 50.
+
+| Design | Checking, rows/s | Sending, rows/s |
+| --- | --- | --- |
+| Parse twice | 700,000 | 530,000 |
+| The same with a 64 MB young generation, which is reused instead of faulted in | 1,150,000 | 520,000 |
+| Parse and encode once, into a temporary file | 820,000 | 480,000 |
+
+The guess that the second parse limited sending was wrong. Without it the sending thread was 26% busy and the rate no
+higher: the load made about 6,000 log entries, each near the sequencer's quota of 32 KiB per connection. The temporary
+file stayed, because it sends exactly what was checked and lets segments be parsed in parallel.
+
+The two phases run in sequence, so each needs over 2 million rows/s. A file without quotation marks or a `group_id`
+column is therefore split at line feeds and parsed on up to 8 threads. `benchmarks/load/run` times the whole command;
+it had not been run with that change when this was written.
+
+## Files as people save them
+
+Eleven readers each ran on 42 to 72 respellings of a sample. That found two silent changes of contents, both fixed: a
+no-break space inside a reason was kept, and a currency code with an accent or a final period was accepted. Totals rows,
+currency signs and spreadsheet serial dates are refused with their line and value. A symbol in `--model` that names no
+instrument is ignored, since one model file may serve several books; the report lists the overrides that took effect.

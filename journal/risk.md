@@ -1,0 +1,54 @@
+# Value at risk
+
+## Problem
+
+A report on 2 million rows, 40,000 accounts and 250 scenarios should take at most half the time of SciPy's sparse by
+dense product and partition. Amounts must be exact, and the report identical for any thread count. The product is 500
+million multiply-adds that read 4 GB from a 24 MB matrix, so cache bandwidth is the likely limit.
+
+All figures are from a 32-core machine with a load average of about 16. Four runs of one build had medians from 426 to
+477 ms, so differences below about 12% are noise.
+
+## Design
+
+- The cut is decoded once into a compressed sparse row matrix. Working chunk by chunk would save 56 MB, but accounts
+  span chunks, and contributors need the rows again once the tail scenarios are known.
+- One thread sums an account, in row order. Desks and the firm use a tree that depends on the account count alone.
+- Exact amounts are 128-bit sums of 64 x 64-bit products, with `BigDecimal` for factors or sums that do not fit.
+- Daily changes are cached between reports; the mark enters as a factor of the row's weight.
+
+## Kernels
+
+Whole report on two cores, in ms: minimum and median of 21 runs. Variants of one round ran at the same time.
+
+| Round | Variant | Minimum | Median |
+| --- | --- | --- | --- |
+| 1 | Four rows per pass, vectorized by C2 | 409 | 477 |
+| 1 | The same with `-XX:-UseSuperWord` | 545 | 657 |
+| 1 | The same with `-XX:LoopUnrollLimit=250` | 368 | 499 |
+| 1 | Two rows per pass | 373 | 521 |
+| 2 | Four rows per pass | 303 | 490 |
+| 2 | Panels of eight scenarios that fit the L2 cache | 415 | 574 |
+| 2 | Panels, and a bound that skips contributors (`experiments/risk-kernel`) | 384 | 541 |
+| 3 | Four rows per pass | 328 | 448 |
+| 3 | With the bound | 275 | 501 |
+| 3 | With the bound and transparent huge pages (kept) | 279 | 428 |
+
+Two guesses were wrong: that the four-row loop was too large for C2 to vectorize, and that cache blocking with scalar
+sums would beat it. The profile gave about 17% to each account's largest contributor, which prompted the bound; its gain
+shows in the minimum only.
+
+## Against SciPy
+
+`benchmarks/risk/compare.py`, with the first variant, ten alternating runs. All 80,002 figures agree within 2e-7.
+
+| Cores | Ruthven | SciPy | Ratio |
+| --- | --- | --- | --- |
+| 32 | 169 (119 to 228) | 741 (583 to 1,122) | 0.23 |
+| 2 | 494 (435 to 732) | 731 (687 to 1,134) | 0.67 |
+
+The target is missed on two cores. A JVM's first report took about 2 s in both cases.
+
+`bench --scenario risk-watch --duration 24s` gave a median of 2.1 s and a maximum of 5.1 s from request to report, against
+a target of 1 s. The machine was overloaded (median acknowledgement 2.9 s), so that run settles nothing. Not yet tried:
+writing the cut file during the computation, and formatting the accounts' JSON in parallel.
