@@ -50,3 +50,8 @@ base a later batch truncates, which recovery would have called corruption.
 Jazzer, altering block headers under valid checksums, found a fourth in 1,480 runs: a block that carries a future sequence
 number becomes valid when its file is recycled under that number. Copying a running replica's directory can produce such a
 file. Segments that follow a corruption are now deleted instead of recycled.
+
+## Throughput
+
+`benchmarks/run-java benchmarks/log/LogThroughput.java`, one log on an idle machine, one run: 843 MB/s durable into new segments,
+905 and 952 MB/s once they are recycled.

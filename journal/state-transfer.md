@@ -24,3 +24,20 @@ The pushed snapshot was not built.
 - **Replaying the log is the slow way back.** On a heavily loaded machine at 250,000 fills/s, a replica that lost its whole log
   needed 9.6 s to receive it again. Compaction still leaves 256 MiB before a checkpoint,
   because installing a checkpoint reloads the whole fill ID index, which a briefly lagging follower must not pay.
+
+## First measurement at 104 million fill IDs
+
+Commit ff6950e, an idle 32-core machine, three replicas on one disk, 250,000 fills/s, one run each of
+`bench --scenario restart|rebuild --duration 8s --warm-up 4s`.
+
+| | Until ACTIVE | Acknowledgement p99 before | During |
+| --- | --- | --- | --- |
+| Restart | 7.1 s | 4.9 ms | 9.6 ms |
+| Empty disk | 59.2 s | 19.5 ms | 25.1 ms |
+
+Both times meet their targets, but neither has slack. The restart replayed 1.5 million commands, and may have to replay 8 million.
+The p99 ratios say little, because the baselines were far above 1 ms.
+
+The rebuild spent 42 s on the first download, 7 s loading it, 4 s on a second download because a checkpoint had compacted the log
+meanwhile, and 4.5 s loading that. Not yet tried: listing the peers again before the first load, which would skip those 7 s, and a
+`transfer_percent` above 40.
