@@ -18,7 +18,7 @@ final class DropCopyApplication extends ApplicationAdapter {
 
     @Override
     public void fromApp(Message message, SessionID sessionId) throws FieldNotFound {
-        booker.addReport((Report) message);
+        booker.addReport(message.toRawString());
         log.removeMessagesThrough(message.getHeader().getInt(MsgSeqNum.FIELD));
     }
 

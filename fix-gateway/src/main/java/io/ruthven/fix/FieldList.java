@@ -5,20 +5,56 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import quickfix.FieldConvertError;
-import quickfix.StringField;
 import quickfix.field.converter.UtcTimestampConverter;
 
-/** Fields in wire order. Getters read a tag's first occurrence and throw {@link UnbookableReportException}. */
-record FieldList(List<StringField> fields) {
+/**
+ * An index over the text of a message. Scanning the text again is cheaper than reading the session's parsed fields,
+ * which are many small objects in another core's cache. Getters read a tag's first occurrence. Every method throws
+ * {@link UnbookableReportException} for invalid input.
+ */
+final class FieldList {
+    private static final char DELIMITER = '\001';
+    private static final int TYPICAL_FIELD_COUNT = 40;
+    private static final int DATE_LENGTH = 8;
+
+    private record Field(int tag, int valueStart, int valueEnd) {}
+
+    private final String message;
+    private final List<Field> fields;
+
+    private FieldList(String message, List<Field> fields) {
+        this.message = message;
+        this.fields = fields;
+    }
+
+    static FieldList parse(String message) {
+        List<Field> fields = new ArrayList<>(TYPICAL_FIELD_COUNT);
+        int offset = 0;
+        try {
+            for (int dataLength = 0; offset < message.length(); ) {
+                int valueStart = message.indexOf('=', offset) + 1;
+                int tag = Integer.parseInt(message, offset, valueStart - 1, 10);
+                int valueEnd = message.indexOf(DELIMITER, valueStart + dataLength);
+                Objects.checkFromToIndex(valueStart, valueEnd, message.length());
+                fields.add(new Field(tag, valueStart, valueEnd));
+                dataLength = isDataLength(tag) ? Integer.parseInt(message, valueStart, valueEnd, 10) : 0;
+                offset = valueEnd + 1;
+            }
+        } catch (NumberFormatException | IndexOutOfBoundsException e) {
+            throw new UnbookableReportException("the field at offset " + offset + " is not valid FIX");
+        }
+        return new FieldList(message, fields);
+    }
+
     /** Returns the value of {@code tag}, or an empty string if it is absent. */
     String findText(int tag) {
-        for (StringField field : fields) {
-            if (field.getTag() == tag) {
-                return field.getValue();
+        for (Field field : fields) {
+            if (field.tag() == tag) {
+                return message.substring(field.valueStart(), field.valueEnd());
             }
         }
         return "";
@@ -45,9 +81,11 @@ record FieldList(List<StringField> fields) {
     }
 
     LocalDate getDate(int tag) {
+        String text = getText(tag);
         try {
-            return LocalDate.parse(getText(tag), DateTimeFormatter.BASIC_ISO_DATE);
-        } catch (DateTimeException e) {
+            int digits = text.length() == DATE_LENGTH ? Integer.parseInt(text) : 0;
+            return LocalDate.of(digits / 10_000, digits / 100 % 100, digits % 100);
+        } catch (NumberFormatException | DateTimeException e) {
             throw createError(tag, "is not a date in the form YYYYMMDD");
         }
     }
@@ -63,12 +101,12 @@ record FieldList(List<StringField> fields) {
     /** Returns the entries of a repeating group, each of which starts with {@code delimiterTag}. */
     List<FieldList> getGroup(int countTag, int delimiterTag) {
         List<FieldList> entries = new ArrayList<>();
-        for (StringField field : fields) {
-            if (field.getTag() == delimiterTag) {
-                entries.add(new FieldList(new ArrayList<>()));
+        for (Field field : fields) {
+            if (field.tag() == delimiterTag) {
+                entries.add(new FieldList(message, new ArrayList<>()));
             }
             if (!entries.isEmpty()) {
-                entries.get(entries.size() - 1).fields().add(field);
+                entries.get(entries.size() - 1).fields.add(field);
             }
         }
         if (getDecimal(countTag).compareTo(BigDecimal.valueOf(entries.size())) != 0) {
@@ -79,5 +117,13 @@ record FieldList(List<StringField> fields) {
 
     UnbookableReportException createError(int tag, String problem) {
         return new UnbookableReportException("tag " + tag + " value \"" + findText(tag) + "\" " + problem);
+    }
+
+    /** Returns whether {@code tag} gives the length of the next field, whose value may contain the delimiter. */
+    private static boolean isDataLength(int tag) {
+        return switch (tag) {
+            case 90, 93, 95, 212, 348, 350, 352, 354, 356, 358, 360, 362, 364, 445, 618, 621 -> true;
+            default -> false;
+        };
     }
 }

@@ -30,7 +30,7 @@ final class ReportBooker {
 
     private sealed interface Entry {}
 
-    private record Received(Report report) implements Entry {}
+    private record Received(String message) implements Entry {}
 
     private record Unbookable(String message, String reason) implements Entry {}
 
@@ -66,8 +66,8 @@ final class ReportBooker {
     }
 
     /** Queues a report for the next batch. Blocks while the queue is full. */
-    void addReport(Report report) {
-        addEntry(new Received(report));
+    void addReport(String message) {
+        addEntry(new Received(message));
     }
 
     void addUnbooked(String message, String reason) {
@@ -82,7 +82,7 @@ final class ReportBooker {
         List<Submitted> inFlight = new ArrayList<>();
         for (Entry entry : batch) {
             if (entry instanceof Received received) {
-                submitReport(received.report(), inFlight, unbooked);
+                submitReport(received.message(), inFlight, unbooked);
             } else if (entry instanceof Unbookable unbookable) {
                 unbooked.put(unbookable.message(), unbookable.reason());
             }
@@ -95,16 +95,16 @@ final class ReportBooker {
         return unbooked;
     }
 
-    private void submitReport(Report report, List<Submitted> inFlight, Map<String, String> unbooked) {
+    private void submitReport(String message, List<Submitted> inFlight, Map<String, String> unbooked) {
         try {
-            Command command = mapper.mapReport(report);
+            Command command = mapper.mapReport(message);
             if (command == null) {
                 skippedCount.incrementAndGet();
             } else {
-                inFlight.add(new Submitted(report.toRawString(), command, cluster.submit(command)));
+                inFlight.add(new Submitted(message, command, cluster.submit(command)));
             }
         } catch (UnbookableReportException e) {
-            unbooked.put(report.toRawString(), String.valueOf(e.getMessage()));
+            unbooked.put(message, String.valueOf(e.getMessage()));
         }
     }
 

@@ -1,17 +1,30 @@
 package io.ruthven.fix;
 
 import org.jspecify.annotations.Nullable;
+import quickfix.Field;
 import quickfix.Group;
 import quickfix.Message;
 import quickfix.MessageFactory;
-import quickfix.MessageUtils;
 import quickfix.field.MsgType;
 
-/** Makes QuickFIX/J parse every application message into a {@link Report}. */
+/**
+ * Creates messages that accept repeated tags, so that repeating groups, a venue's own included, need no data dictionary.
+ * QuickFIX/J would otherwise reject the whole report.
+ */
 final class ReportFactory implements MessageFactory {
+    private static final class RepeatedTagMessage extends Message {
+        private static final long serialVersionUID = 1;
+
+        /** The parser calls this overload to refuse a repeated tag. */
+        @Override
+        public boolean isSetField(Field<?> field) {
+            return false;
+        }
+    }
+
     @Override
     public Message create(String beginString, String messageType) {
-        Message message = MessageUtils.isAdminMessage(messageType) ? new Message() : new Report();
+        Message message = new RepeatedTagMessage();
         message.getHeader().setString(MsgType.FIELD, messageType);
         return message;
     }

@@ -51,8 +51,9 @@ final class ReportMapper {
 
     /** Returns null if the report changes no position. Throws {@link UnbookableReportException} if it cannot be mapped. */
     @Nullable
-    Command mapReport(Report report) {
-        String messageType = report.getMessageType();
+    Command mapReport(String message) {
+        FieldList body = FieldList.parse(message);
+        String messageType = body.getText(Tags.MSG_TYPE);
         if (INFORMATIONAL_TYPES.contains(messageType)) {
             return null;
         }
@@ -60,7 +61,7 @@ final class ReportMapper {
             throw new UnbookableReportException("message type \"" + messageType + "\" is not supported");
         }
         try {
-            return mapExecutionReport(report.getBody());
+            return mapExecutionReport(body);
         } catch (InvalidCommandException e) {
             throw new UnbookableReportException(String.valueOf(e.getMessage()));
         }

@@ -8,6 +8,7 @@ final class Tags {
     static final int EXEC_TRANS_TYPE = 20;
     static final int LAST_PX = 31;
     static final int LAST_QTY = 32;
+    static final int MSG_TYPE = 35;
     static final int SIDE = 54;
     static final int SYMBOL = 55;
     static final int TRANSACT_TIME = 60;

@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import quickfix.InvalidMessage;
 
 /**
  * Durably keeps the reports that could not be booked. Each batch is one properties file that maps messages to reasons.
@@ -41,13 +40,7 @@ public final class UnbookedStore {
         ReportBooker booker = new ReportBooker(settings, cluster);
         booker.disableRetries();
         for (Path file : listFiles()) {
-            for (String message : readFile(file).keySet()) {
-                try {
-                    booker.addReport(Report.parse(message));
-                } catch (InvalidMessage e) {
-                    booker.addUnbooked(message, "the message is not valid FIX");
-                }
-            }
+            readFile(file).keySet().forEach(booker::addReport);
             Map<String, String> remaining = booker.bookBatch();
             if (remaining.isEmpty()) {
                 Files.deleteIfExists(file);

@@ -29,7 +29,8 @@ class ReportMapperTest {
 
     @Test
     void mapsFillsAndAmendmentsOfBothVersions() throws Exception {
-        for (String type : List.of("20=0|150=1|14=300|", "20=0|150=2|", "150=F|453=2|448=A|448=B|")) {
+        for (String type :
+                List.of("20=0|150=1|14=300|", "20=0|150=2|", "150=F|453=2|448=A|448=B|", "150=F|354=6|355=x|32=9|")) {
             assertThat(mapReport("17=E1|" + type + PURCHASE)).isEqualTo(new Fill(createId("E1:1"), EXECUTION));
         }
         for (String type : List.of("20=1|150=2|", "150=H|")) {
@@ -110,7 +111,7 @@ class ReportMapperTest {
         Cluster cluster = new GatewayFixture();
         return new ReportMapper(
                         settings, NameDirectory.load(settings, cluster.fetchAccounts(), cluster.fetchInstruments()))
-                .mapReport(Report.parse(GatewayFixture.frameMessage("35=8|" + body)));
+                .mapReport(GatewayFixture.frameMessage("35=8|" + body));
     }
 
     private static FillId createId(String text) {
