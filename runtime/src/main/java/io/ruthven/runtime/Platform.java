@@ -13,7 +13,7 @@ public interface Platform extends AutoCloseable {
     /** Returns a thread-safe generator, which is cryptographically strong in production. */
     RandomGenerator getRandom();
 
-    /** Starts a loop that polls for {@code spinNs} after its last event before it blocks. */
+    /** Starts a loop that, under sustained load, polls for {@code spinNs} after its last event before it blocks. */
     EventLoop startEventLoop(String name, long spinNs);
 
     /** Starts threads for file I/O or computation. A pool with one thread runs its tasks in submission order. */

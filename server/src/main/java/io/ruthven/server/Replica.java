@@ -67,7 +67,7 @@ public final class Replica {
         SegmentedLog log = SegmentedLog.open(
                 directory,
                 settings.log(),
-                LogExecutors.start(platform, loop),
+                LogExecutors.start(platform, loop, settings.threads().logWriterSpinNs()),
                 IoPacer.withDutyCycle(platform.getClock(), LOG_ALLOCATION_DUTY_PERCENT));
         StoreEnvironment storeEnvironment = new StoreEnvironment(
                 platform,

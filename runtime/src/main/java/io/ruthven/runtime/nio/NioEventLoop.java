@@ -30,7 +30,7 @@ final class NioEventLoop implements EventLoop {
     private static final Runnable END_OF_BATCH = () -> {};
 
     private final NioPlatform platform;
-    private final long spinNs;
+    private final SpinPolicy spinPolicy;
     private final Selector selector;
     private final Consumer<SelectionKey> dispatcher = this::dispatchKey;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -51,7 +51,7 @@ final class NioEventLoop implements EventLoop {
 
     NioEventLoop(NioPlatform platform, long spinNs) {
         this.platform = platform;
-        this.spinNs = spinNs;
+        this.spinPolicy = new SpinPolicy(spinNs, System.nanoTime());
         try {
             this.selector = Selector.open();
         } catch (IOException e) {
@@ -118,7 +118,7 @@ final class NioEventLoop implements EventLoop {
 
     private void runUntilClosed() throws IOException {
         schedule(SHRINK_INTERVAL_NS, this::shrinkBuffers);
-        long lastEventNs = System.nanoTime();
+
         boolean mayBlock = false;
         while (!platform.isClosed()) {
             boolean hadEvent = (mayBlock ? selectBlocking() : selector.selectNow(dispatcher)) > 0;
@@ -127,11 +127,10 @@ final class NioEventLoop implements EventLoop {
             runTimers(nowNs);
             boolean hasWork = pollAgents();
             flushConnections();
-            // A timer does not start a spin: an idle replica has nothing but timers.
             if (hadEvent || hasWork) {
-                lastEventNs = nowNs;
+                spinPolicy.recordEvent(nowNs);
             }
-            mayBlock = !hasWork && connectionsToFlush.isEmpty() && nowNs - lastEventNs >= spinNs;
+            mayBlock = !hasWork && connectionsToFlush.isEmpty() && !spinPolicy.shouldSpin(nowNs);
         }
     }
 

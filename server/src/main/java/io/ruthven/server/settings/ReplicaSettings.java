@@ -55,7 +55,7 @@ public record ReplicaSettings(
         return new ReplicaSettings(
                 raft,
                 new SequencerSettings(MICROSECONDS.toNanos(500), checkpointCommandCount, 4 << 20, 256 << 10),
-                new ThreadSettings(1, 1, 0, 0),
+                new ThreadSettings(1, 1, 0, 0, 0),
                 LogSettings.TINY,
                 StoreSettings.TINY,
                 HistorySettings.TINY,
@@ -90,8 +90,9 @@ public record ReplicaSettings(
         return new ThreadSettings(
                 values.takeInt("session_threads", clamp(coreCount / 4, 0, 2), 0, 64),
                 values.takeInt("bulk_threads", clamp(coreCount / 8, 1, 4), 1, 64),
-                MICROSECONDS.toNanos(values.takeInt("sequencer_spin_us", maySpin ? 300 : 0, 0, 1_000_000)),
-                MICROSECONDS.toNanos(values.takeInt("session_spin_us", 0, 0, 1_000_000)));
+                MICROSECONDS.toNanos(values.takeInt("sequencer_spin_us", maySpin ? 1000 : 0, 0, 1_000_000)),
+                MICROSECONDS.toNanos(values.takeInt("session_spin_us", 0, 0, 1_000_000)),
+                MICROSECONDS.toNanos(values.takeInt("log_writer_spin_us", 0, 0, 1_000_000)));
     }
 
     private static int clamp(int value, int min, int max) {

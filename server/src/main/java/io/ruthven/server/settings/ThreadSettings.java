@@ -6,5 +6,7 @@ package io.ruthven.server.settings;
  * @param sessionLoopCount 0 serves the sessions on the sequencer's thread
  * @param sequencerSpinNs how long the sequencer polls after its last event before it blocks
  * @param sessionSpinNs the same for a session loop
+ * @param logWriterSpinNs the same for the log writer
  */
-public record ThreadSettings(int sessionLoopCount, int bulkLoopCount, long sequencerSpinNs, long sessionSpinNs) {}
+public record ThreadSettings(
+        int sessionLoopCount, int bulkLoopCount, long sequencerSpinNs, long sessionSpinNs, long logWriterSpinNs) {}

@@ -12,10 +12,12 @@ import java.util.concurrent.Executor;
  * @param allocator zero-fills, recycles and deletes segment files
  */
 public record LogExecutors(Executor sequencer, Executor writer, Executor reader, Executor allocator) {
-    public static LogExecutors start(Platform platform, Executor sequencer) {
+    public static LogExecutors start(Platform platform, Executor sequencer, long writerSpinNs) {
         return new LogExecutors(
                 sequencer,
-                platform.startWorkerPool("log-writer", 1),
+                writerSpinNs > 0
+                        ? platform.startEventLoop("log-writer", writerSpinNs)
+                        : platform.startWorkerPool("log-writer", 1),
                 platform.startWorkerPool("log-reader", 1),
                 platform.startWorkerPool("log-allocator", 1));
     }
