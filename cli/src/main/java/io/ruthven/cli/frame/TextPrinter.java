@@ -2,12 +2,12 @@ package io.ruthven.cli.frame;
 
 import java.io.PrintWriter;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Prints a result for a terminal: fields as {@code name: value} lines, and lists of objects as tables. */
@@ -25,39 +25,46 @@ public final class TextPrinter {
             if (value instanceof JsonObject nested) {
                 out.print(indent + name + ":\n");
                 printFields(out, nested, indent + INDENT);
-            } else if (value instanceof List<?> rows && !rows.isEmpty() && rows.get(0) instanceof JsonObject) {
+            } else if (value instanceof Iterable<?> rows && isTable(rows.iterator())) {
                 out.print(indent + name + ":\n");
-                printTable(out, rows.stream().map(JsonObject.class::cast).toList(), indent + INDENT);
+                printTable(out, rows, indent + INDENT);
             } else {
                 out.print(indent + name + ": " + formatValue(value) + "\n");
             }
         });
     }
 
-    private static void printTable(PrintWriter out, List<JsonObject> rows, String indent) {
-        Set<String> columnNames = new LinkedHashSet<>();
-        rows.forEach(row -> columnNames.addAll(row.getFields().keySet()));
-        List<List<String>> lines = new ArrayList<>();
-        lines.add(List.copyOf(columnNames));
-        for (JsonObject row : rows) {
-            lines.add(columnNames.stream()
-                    .map(name -> formatValue(row.getFields().get(name)))
-                    .toList());
+    private static boolean isTable(Iterator<?> rows) {
+        return rows.hasNext() && rows.next() instanceof JsonObject;
+    }
+
+    /** Iterates twice instead of storing the cells, because {@code rows} may compute millions of them lazily. */
+    private static void printTable(PrintWriter out, Iterable<?> rows, String indent) {
+        Map<String, Integer> widths = new LinkedHashMap<>();
+        for (Object row : rows) {
+            ((JsonObject) row)
+                    .getFields()
+                    .forEach((name, value) -> widths.merge(
+                            name, Math.max(name.length(), formatValue(value).length()), Math::max));
         }
-        int[] widths = new int[columnNames.size()];
-        for (List<String> cells : lines) {
-            for (int i = 0; i < widths.length; i++) {
-                widths[i] = Math.max(widths[i], cells.get(i).length());
-            }
+        printRow(out, indent, widths, name -> name);
+        for (Object row : rows) {
+            printRow(
+                    out,
+                    indent,
+                    widths,
+                    name -> formatValue(((JsonObject) row).getFields().get(name)));
         }
-        for (List<String> cells : lines) {
-            StringBuilder line = new StringBuilder(indent);
-            for (int i = 0; i < widths.length; i++) {
-                line.append(cells.get(i))
-                        .append(" ".repeat(widths[i] - cells.get(i).length() + 2));
-            }
-            out.print(line.toString().stripTrailing() + "\n");
-        }
+    }
+
+    private static void printRow(
+            PrintWriter out, String indent, Map<String, Integer> widths, UnaryOperator<String> cellsByColumn) {
+        StringBuilder line = new StringBuilder(indent);
+        widths.forEach((name, width) -> {
+            String cell = cellsByColumn.apply(name);
+            line.append(cell).append(" ".repeat(width - cell.length() + 2));
+        });
+        out.print(line.toString().stripTrailing() + "\n");
     }
 
     private static String formatValue(@Nullable Object value) {
