@@ -35,7 +35,7 @@ public final class LatencyScenarios {
     public static Period measureFailover(MainJob job, Fault fault) {
         Target target = job.getTarget();
         return job.measurePeriod("the main job with a leader failure", planned -> {
-            job.getSupervisor().sleepUntil(planned.interpolateNs(0.45));
+            job.getSupervisor().sleepUntil(planned.interpolateNs(0.5) - Timeline.BUCKET_NS);
             ProcessHandle leader = requireNonNull(
                     target.getReplicaProcesses().get(target.getLeader().replicaId()),
                     "the leader is not a local process");

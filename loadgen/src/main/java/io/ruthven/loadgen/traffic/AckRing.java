@@ -1,5 +1,6 @@
 package io.ruthven.loadgen.traffic;
 
+import io.ruthven.loadgen.workload.FillCursor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,12 @@ public final class AckRing {
     private static final int SCHEDULED_NS = 0;
     private static final int ACKNOWLEDGED_NS = 1;
     private static final int RESULT = 2;
-    private static final int FIELD_COUNT = 3;
+    private static final int QUANTITY_AND_PRICE = 3;
+
+    /** The row of a new fill, or the complement of a retry's original sequence number. */
+    private static final int ROW = 4;
+
+    private static final int FIELD_COUNT = 5;
 
     private static final int HAS_RESULT_FLAG = 1;
     private static final int DUPLICATE_FLAG = 2;
@@ -40,9 +46,12 @@ public final class AckRing {
     }
 
     /** Publishes a fill before it is sent, so that the verifier never overlooks a fill that may be in the log. */
-    public void beginSubmission(long sequence, long scheduledNs) {
-        slots[getOffset(sequence) + SCHEDULED_NS] = scheduledNs;
-        slots[getOffset(sequence) + RESULT] = 0;
+    void beginSubmission(long sequence, long scheduledNs, FillCursor fill) {
+        int offset = getOffset(sequence);
+        slots[offset + SCHEDULED_NS] = scheduledNs;
+        slots[offset + RESULT] = 0;
+        slots[offset + QUANTITY_AND_PRICE] = (fill.getQuantity() << Integer.SIZE) | Math.toIntExact(fill.getPrice());
+        slots[offset + ROW] = fill.getOriginalSequence() == sequence ? fill.getRow() : ~fill.getOriginalSequence();
         submittedCount.setRelease(sequence + 1);
     }
 
@@ -50,7 +59,7 @@ public final class AckRing {
         submittedCount.setRelease(sequence);
     }
 
-    public void setResult(long sequence, boolean isDuplicate, long position) {
+    void setResult(long sequence, boolean isDuplicate, long position) {
         int offset = getOffset(sequence) + RESULT;
         if (slots[offset] != 0) {
             setFailure(sequence, "it was acknowledged twice");
@@ -65,7 +74,7 @@ public final class AckRing {
     }
 
     /** Timestamps and publishes results in sequence order. A result that overtook another is timed with the later. */
-    public void publishResults(long nowNs) {
+    void publishResults(long nowNs) {
         long first = acknowledgedCount;
         long end = first;
         while (end < submittedCount.getPlain() && slots[getOffset(end) + RESULT] != 0) {
@@ -94,6 +103,24 @@ public final class AckRing {
 
     public @Nullable String getFailure() {
         return failure;
+    }
+
+    /** Returns {@code sequence} itself unless the fill is a retry. */
+    public long getOriginalSequence(long sequence) {
+        long row = slots[getOffset(sequence) + ROW];
+        return row < 0 ? ~row : sequence;
+    }
+
+    public int getRow(long sequence) {
+        return (int) slots[getOffset(sequence) + ROW];
+    }
+
+    public int getQuantity(long sequence) {
+        return (int) (slots[getOffset(sequence) + QUANTITY_AND_PRICE] >> Integer.SIZE);
+    }
+
+    public int getPrice(long sequence) {
+        return (int) slots[getOffset(sequence) + QUANTITY_AND_PRICE];
     }
 
     public long getScheduledNs(long sequence) {

@@ -125,7 +125,7 @@ public final class Gateway implements Agent, FillSession.Listener {
 
     private boolean sendFill(long scheduledNs) {
         cursor.moveTo(nextSequence);
-        ring.beginSubmission(nextSequence, scheduledNs);
+        ring.beginSubmission(nextSequence, scheduledNs, cursor);
         if (!session.offerFill(nextSequence, cursor)) {
             ring.cancelSubmission(nextSequence);
             return false;

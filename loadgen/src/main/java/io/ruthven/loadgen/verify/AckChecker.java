@@ -3,14 +3,12 @@ package io.ruthven.loadgen.verify;
 import io.ruthven.loadgen.measure.Timeline;
 import io.ruthven.loadgen.traffic.AckRing;
 import io.ruthven.loadgen.traffic.FillSession;
-import io.ruthven.loadgen.workload.FillCursor;
-import io.ruthven.loadgen.workload.FillSource;
 
 /** Checks and times the acknowledgements of one gateway. */
 final class AckChecker {
     private static final int MAX_BATCH_SIZE = 4096;
 
-    private final FillCursor cursor;
+    private final int sourceId;
     private final AckRing ring;
     private final Timeline timeline;
     private final PositionLog positions;
@@ -19,25 +17,24 @@ final class AckChecker {
     private long fenceSequence;
 
     /** If {@code isReplay}, another gateway has sent the same fills before and has recorded {@code positions}. */
-    AckChecker(FillSource source, AckRing ring, Timeline timeline, PositionLog positions, boolean isReplay) {
+    AckChecker(int sourceId, AckRing ring, Timeline timeline, PositionLog positions, boolean isReplay) {
+        this.sourceId = sourceId;
         this.ring = ring;
         this.timeline = timeline;
         this.positions = positions;
         this.isReplay = isReplay;
-        cursor = new FillCursor(source);
     }
 
     /** Checks a batch of new acknowledgements, adds their fills to {@code buffer} and returns their number. */
     int checkBatch(ReorderBuffer buffer) {
         String failure = ring.getFailure();
         if (failure != null) {
-            throw new VerificationException("source " + cursor.getSource().id() + ", " + failure);
+            throw new VerificationException("source " + sourceId + ", " + failure);
         }
         long first = ring.getVerifiedCount();
         int count = (int) Math.min(ring.getAcknowledgedCount() - first, MAX_BATCH_SIZE);
         for (long sequence = first; sequence < first + count; sequence++) {
-            cursor.moveTo(sequence);
-            if (isReplay || cursor.getOriginalSequence() != sequence) {
+            if (isReplay || ring.getOriginalSequence(sequence) != sequence) {
                 checkRetry(sequence);
             } else {
                 checkNewFill(sequence, buffer);
@@ -56,7 +53,7 @@ final class AckChecker {
     /** A new fill may be a duplicate of its own first attempt after a failover, so only its position is decisive. */
     private void checkNewFill(long sequence, ReorderBuffer buffer) {
         long position = ring.getPosition(sequence);
-        if (!buffer.addFill(position, cursor.getRow(), cursor.getQuantity(), cursor.getPrice())) {
+        if (!buffer.addFill(position, ring.getRow(sequence), ring.getQuantity(sequence), ring.getPrice(sequence))) {
             throw createMismatch(sequence, "an unused position above " + buffer.getAppliedPosition());
         }
         positions.appendPosition(position);
@@ -64,7 +61,7 @@ final class AckChecker {
 
     private void checkRetry(long sequence) {
         long position = ring.getPosition(sequence);
-        long expectedPosition = positions.getPosition(cursor.getOriginalSequence());
+        long expectedPosition = positions.getPosition(ring.getOriginalSequence(sequence));
         boolean isPositionValid = position == expectedPosition || position == FillSession.Listener.UNKNOWN_POSITION;
         if (!ring.isDuplicate(sequence) || !isPositionValid) {
             throw createMismatch(sequence, "duplicate at position " + expectedPosition);
@@ -77,7 +74,7 @@ final class AckChecker {
     private VerificationException createMismatch(long sequence, String expected) {
         String status = ring.isDuplicate(sequence) ? "duplicate" : "applied";
         return new VerificationException("source %d, fill %d: expected %s, found %s at position %d"
-                .formatted(cursor.getSource().id(), sequence, expected, status, ring.getPosition(sequence)));
+                .formatted(sourceId, sequence, expected, status, ring.getPosition(sequence)));
     }
 
     void setFence() {

@@ -14,9 +14,16 @@ public final class ReferenceModel {
     private final Book book;
     private final long[] sums;
 
+    /** Prevents dead-code elimination of the load in {@link #prefetchRow}. */
+    long prefetchSink;
+
     public ReferenceModel(Book book) {
         this.book = book;
         sums = new long[book.getRowCapacity() * FIELD_COUNT];
+    }
+
+    void prefetchRow(int row) {
+        prefetchSink += sums[row * FIELD_COUNT] + sums[row * FIELD_COUNT + FIELD_COUNT - 1];
     }
 
     void applyFill(int row, long quantity, long price) {

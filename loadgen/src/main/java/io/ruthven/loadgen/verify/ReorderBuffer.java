@@ -4,6 +4,7 @@ package io.ruthven.loadgen.verify;
 final class ReorderBuffer {
     private static final int INITIAL_CAPACITY = 1 << 16;
     private static final int MAX_CAPACITY = 1 << 28;
+    private static final int BATCH_SIZE = 256;
     private static final int ROW = 0;
     private static final int QUANTITY = 1;
     private static final int PRICE = 2;
@@ -36,7 +37,7 @@ final class ReorderBuffer {
     }
 
     /** Returns false, and adds nothing, if another fill has {@code position} or the model has passed it. */
-    boolean addFill(long position, int row, long quantity, long price) {
+    boolean addFill(long position, int row, int quantity, int price) {
         while (position - appliedPosition > capacity) {
             doubleCapacity(position);
         }
@@ -45,22 +46,33 @@ final class ReorderBuffer {
             return false;
         }
         slots[offset + ROW] = row;
-        slots[offset + QUANTITY] = Math.toIntExact(quantity);
-        slots[offset + PRICE] = Math.toIntExact(price);
+        slots[offset + QUANTITY] = quantity;
+        slots[offset + PRICE] = price;
         highestPosition = Math.max(highestPosition, position);
         fillCount++;
         return true;
     }
 
     void applyThrough(long position) {
-        while (appliedPosition < Math.min(position, highestPosition)) {
+        long lastFillPosition = Math.min(position, highestPosition);
+        while (appliedPosition < lastFillPosition) {
+            applyBatch(Math.min(lastFillPosition, appliedPosition + BATCH_SIZE));
+        }
+        appliedPosition = Math.max(appliedPosition, position);
+    }
+
+    /** Loads all rows of the batch first, in a branch-free loop, so that their cache misses overlap. */
+    private void applyBatch(long lastPosition) {
+        for (long position = appliedPosition + 1; position <= lastPosition; position++) {
+            model.prefetchRow(slots[getOffset(position, capacity) + ROW]);
+        }
+        while (appliedPosition < lastPosition) {
             int offset = getOffset(++appliedPosition, capacity);
             if (slots[offset + QUANTITY] != 0) {
                 model.applyFill(slots[offset + ROW], slots[offset + QUANTITY], slots[offset + PRICE]);
                 slots[offset + QUANTITY] = 0;
             }
         }
-        appliedPosition = Math.max(appliedPosition, position);
     }
 
     private void doubleCapacity(long newPosition) {

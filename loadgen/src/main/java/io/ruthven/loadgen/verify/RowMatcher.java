@@ -27,8 +27,8 @@ public final class RowMatcher {
         }
     }
 
-    /** Checks the next row and returns its index in the model. {@code cash} has {@link Book#PRICE_SCALE} decimals. */
-    public int matchRow(int accountId, int instrumentId, long quantity, long cash) {
+    /** Checks the next row. {@code cash} has {@link Book#PRICE_SCALE} decimals. */
+    public void matchRow(int accountId, int instrumentId, long quantity, long cash) {
         if (!advanceToExpectedRow()
                 || accountId != getExpectedAccountId()
                 || instrumentId != getExpectedInstrumentId()
@@ -36,7 +36,7 @@ public final class RowMatcher {
                 || cash != model.getCash(row)) {
             throw createMismatch(describeRow(accountId, instrumentId, quantity, cash));
         }
-        return row++;
+        row++;
     }
 
     public void matchEnd() {

@@ -67,7 +67,7 @@ public final class Verifier implements Agent {
     public synchronized void addGateway(FillSource source, AckRing ring, Timeline timeline) {
         boolean isReplay = positionLogsBySource.containsKey(source.id());
         PositionLog positions = positionLogsBySource.computeIfAbsent(source.id(), id -> new PositionLog());
-        checkers.add(new AckChecker(source, ring, timeline, positions, isReplay));
+        checkers.add(new AckChecker(source.id(), ring, timeline, positions, isReplay));
     }
 
     /** Stops the model. Call this before sending a request, and close the result after {@link #addObservation}. */
