@@ -1,0 +1,77 @@
+package io.ruthven.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.cli.testing.ClusterFixture;
+import io.ruthven.cli.testing.CommandResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+class BenchCommandTest {
+    private static final String SMALL_RUN =
+            "bench --json --seed 1 --rate 2000 --rows 5000 --gateways 3 --warm-up 1s --duration 2s --cut-interval 500ms";
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void verifiesTheMainJobThroughAFailoverAndRemovesItsCluster() {
+        Path parent = directory.resolve("clusters");
+        Path report = directory.resolve("report.html");
+
+        CommandResult result = CommandResult.runCommand(
+                createArguments("--fault", "kill", "--directory", parent.toString(), "--html", report.toString()));
+
+        assertThat(result.exitStatus()).as(result.err()).isZero();
+        JsonNode json = result.getJson();
+        assertThat(json.get("verified").asBoolean()).isTrue();
+        assertThat(json.get("elections").asInt()).isPositive();
+        assertThat(json.get("cut_rows").asInt()).isGreaterThanOrEqualTo(5000);
+        assertThat(json.propertyNames()).contains("fills_per_second", "replica_cores", "longest_ack_gap_ms");
+        assertThat(json.get("ack_ms").propertyNames()).containsExactly("p50", "p99", "p999", "max");
+        assertThat(json.get("cut_ack_ms").propertyNames()).containsExactly("p50", "p99", "p999", "max");
+        assertThat(json.get("cut_ms").propertyNames()).containsExactly("count", "p50", "max");
+        assertThat(report).content().contains("<svg", "leader killed");
+        assertThat(parent).isEmptyDirectory();
+    }
+
+    @Test
+    void verifiesReadsOnAConfiguredClusterAndThenRefusesItBecauseItHoldsData() throws IOException {
+        try (ClusterFixture cluster = ClusterFixture.start(directory)) {
+            CommandResult first = cluster.runCommand(createArguments("--scenario", "reads"));
+            CommandResult second = cluster.runCommand(createArguments());
+
+            assertThat(first.exitStatus()).as(first.err()).isZero();
+            assertThat(first.getJson().get("reads_verified").asInt()).isGreaterThan(1000);
+            assertThat(second.exitStatus()).isOne();
+            assertThat(second.err()).contains("already holds data");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--rate 0, rate is 0",
+        "--rows 0, rows=0",
+        "--gateways 5000, gateways is 5000",
+        "--duration 0, duration in ms is 0",
+        "--partitions 2, requires --config",
+        "--scenario hot-row --fault kill, not to --scenario hot-row"
+    })
+    void refusesInvalidOptions(String options, String expectedMessage) {
+        CommandResult result = CommandResult.runCommand((Object[]) ("bench " + options).split(" "));
+
+        assertThat(result.exitStatus()).isEqualTo(2);
+        assertThat(result.err()).contains(expectedMessage);
+    }
+
+    private static Object[] createArguments(String... options) {
+        return Stream.concat(Stream.of(SMALL_RUN.split(" ")), Stream.of(options))
+                .toArray();
+    }
+}
