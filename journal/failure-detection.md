@@ -30,4 +30,13 @@ In virtual time, with 1 ms per message and per write, the first commit after a k
 term, in 20 seeds each of 3 and 5 voters (`ElectionTest`). A 60 s stall of all voters causes no election. Gaps measured on
 real processes are in docs/performance.md.
 
-What remains by design: a leader whose sequencer alone stalls for over 140 ms is replaced.
+The first runs on real processes, at 50,000 fills/s on a 32-core machine with a load average of 30 to 45, are only rough.
+From the closed connection to the new leader took 8 and 30 ms in the replicas' logs. The longest acknowledgement gaps of
+whole runs were 93, 169 and 456 ms with a kill and 260 and 421 ms with a pause; the 456 ms run also had a 153 ms silence
+of the leader before the kill. Two of the three logs that I read show elections without a fault, so 140 ms does not cover
+the stalls of an overloaded machine: a leader whose sequencer alone stalls that long is replaced, by design. There,
+`server.election_timeout_ms` must be raised.
+
+Wrong guess: that linking the `invokedynamic` string concatenations of the election's log messages delays the first
+failover. The first failover of three bare nodes in a fresh JVM took 2.5, 2.6 and 2.9 ms of CPU, and 1.9, 2.3 and 2.4 ms
+when compiled with `-XDstringConcat=inline`. That does not justify an undocumented compiler flag.

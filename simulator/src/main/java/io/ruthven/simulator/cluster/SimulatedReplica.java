@@ -44,6 +44,9 @@ public final class SimulatedReplica {
 
     private boolean damageDetected;
 
+    /** Whether the current process may have read a flipped bit, after which it may reload an earlier state. */
+    private boolean exposedToCorruption;
+
     SimulatedReplica(SimulatedCluster cluster, int id) {
         this.cluster = cluster;
         this.trace = cluster.getTrace();
@@ -126,6 +129,7 @@ public final class SimulatedReplica {
     public void flipBit(String fileName, long bitIndex) {
         trace.printEvent(() -> "flipping bit " + bitIndex + " of " + fileName + " on " + getHost());
         flippedBits.add(FlippedBit.flipBit(disk, fileName, bitIndex));
+        exposedToCorruption = true;
         if (pendingRecovery == null) {
             pendingRecovery = fileName.startsWith("log/")
                     ? Counter.LOG_CORRUPTION_REPAIRED
@@ -142,6 +146,7 @@ public final class SimulatedReplica {
     private void startProcess() {
         trace.printEvent(() -> "starting " + getHost() + " with " + disk.listAllFiles());
         status = null;
+        exposedToCorruption = !flippedBits.isEmpty();
         process = new SimulatedProcess(cluster.getNetwork(), getHost(), this::onFatalError);
         try {
             Replica unused = new Replica(
@@ -215,7 +220,7 @@ public final class SimulatedReplica {
 
         @Override
         public void onCheckpointLoaded(CheckpointMetadata checkpoint) {
-            if (checkpoint.index() < appliedIndex && pendingRecovery == null) {
+            if (checkpoint.index() < appliedIndex && !exposedToCorruption) {
                 throw new AssertionError(getHost() + " went back from index " + appliedIndex + " to " + checkpoint);
             }
             if (checkpoint.index() > 0) {
