@@ -43,7 +43,7 @@ public final class CutClient implements AutoCloseable {
     private final List<CutDownload.Replica> replicas = new ArrayList<>();
     private final List<BulkStream> streams = new ArrayList<>();
     private final List<CutDownload> downloads = new CopyOnWriteArrayList<>();
-    private final PartPool pool = new PartPool(1L << 30);
+    private final PartPool pool = new PartPool(PartPool.DEFAULT_MAX_FREE_BYTES);
     private volatile boolean isClosed;
 
     public CutClient(RuthvenClient client) {

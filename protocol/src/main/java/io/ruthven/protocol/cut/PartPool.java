@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Recycles the arrays of large parts, so that a cut causes neither garbage nor page faults. Thread-safe. */
 public final class PartPool {
+    /** Holds a whole cut of 40 million rows. A pool never exceeds what was once in use. */
+    public static final long DEFAULT_MAX_FREE_BYTES = 512 << 20;
+
     private static final int SIZE_CLASS_BYTES = 32 << 10;
 
     private final NavigableMap<Integer, ArrayDeque<byte[]>> freeArrays = new TreeMap<>();

@@ -49,7 +49,8 @@ public final class CutService {
         this.clock = clock;
         this.sequencer = sequencer;
         this.host = host;
-        renderer = new CutRenderer(renderPool, settings.renderParallelism(), new PartPool(settings.maxCacheBytes()));
+        renderer = new CutRenderer(
+                renderPool, settings.renderParallelism(), new PartPool(PartPool.DEFAULT_MAX_FREE_BYTES));
         cache = new CutCache(settings, clock);
         sequencer.execute(() -> sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts));
     }
