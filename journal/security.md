@@ -29,3 +29,18 @@ start` stays one command. The alternatives below were rejected on paper.
 An RSA root and intermediate from `openssl`, three replica processes, and 500,000 fills at 20,000 a second. Meanwhile
 replica 3 was killed, given a new host name, port, certificate and empty disk, and made leader. The running client
 followed it, and all 500,000 fills were `applied`. curl and Python's `ssl` module accepted the same PEM files.
+
+## Cost of TLS
+
+`bench --duration 10s --cut-interval 1s`, alternately without and with `--tls`, at commit 3b7293d on an otherwise idle
+32-core machine, before the replica's heap was tuned. Milliseconds:
+
+| | Plaintext | TLS |
+| --- | --- | --- |
+| Acknowledgement p50 | 1.33, 1.08, 1.20 | 1.99, 1.52, 1.35 |
+| Acknowledgement p99 | 225, 6.8, 6.7 | 281, 11.1, 7.7 |
+| Cut p50 | 39, 28, 29 | 47, 30, 29 |
+| Slowest cut | 204, 40, 45 | 81, 48, 38 |
+
+The first run of each had two elections without a fault. Bulk encryption is nearly free, but small frames are not: p99
+rose by 15 to 64%, against a limit of 20%. That was not profiled.

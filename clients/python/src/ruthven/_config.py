@@ -1,0 +1,74 @@
+"""The part of cluster.properties that an HTTP client needs."""
+
+import os
+import re
+import ssl
+from dataclasses import dataclass, field
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from ruthven.errors import ConfigError
+
+_KNOWN_SETTING = re.compile(r"replica\.\d+\.(http_)?address|tls|cluster_id|credentials_directory|principal|server\..+")
+_LOOPBACK_HOST = re.compile(r"localhost|127(\.\d{1,3}){3}|::1|(0:){7}1")
+
+
+@dataclass(frozen=True)
+class Config:
+    addresses: list[str]
+    cluster_id: str | None
+    tls_context: ssl.SSLContext | None
+    headers: dict[str, str] = field(repr=False)
+
+
+def find_config_file(config_file: str | os.PathLike[str] | None) -> Path:
+    if path := config_file or os.environ.get("RUTHVEN_CONFIG"):
+        return Path(path).absolute()
+    raise ConfigError("no cluster configuration: pass config_file or set RUTHVEN_CONFIG")
+
+
+def load_config(path: Path) -> Config:
+    try:
+        return _create_config(_parse_settings(path.read_text("utf-8")), path.parent)
+    except (OSError, ValueError) as error:
+        raise ConfigError(f"{path}: {error}") from error
+
+
+def _parse_settings(text: str) -> dict[str, str]:
+    settings = {}
+    for line_number, line in enumerate(map(str.strip, text.splitlines()), start=1):
+        if not line or line.startswith(("#", "!")):
+            continue
+        name, separator, value = map(str.strip, line.partition("="))
+        if not separator:
+            raise ValueError(f"line {line_number} is not of the form name=value")
+        if not _KNOWN_SETTING.fullmatch(name):
+            raise ValueError(f"line {line_number}: unknown setting {name}")
+        if value:
+            settings[name] = value
+    return settings
+
+
+def _create_config(settings: dict[str, str], directory: Path) -> Config:
+    addresses = [value for name, value in sorted(settings.items()) if name.endswith(".http_address")]
+    if not addresses:
+        raise ValueError("no replica has an http_address")
+    credentials = directory / settings.get("credentials_directory", "credentials")
+    principal = settings.get("principal", "admin")
+    if not _requires_tls(settings):
+        token = (credentials / f"{principal}.token").read_text("utf-8").strip()
+        return Config(addresses, settings.get("cluster_id"), None, {"Authorization": f"Bearer {token}"})
+    # The errors of the ssl module omit the name of a missing file; those of resolve include it.
+    context = ssl.create_default_context(cafile=(credentials / "ca.crt").resolve(strict=True))
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.load_cert_chain((credentials / f"{principal}.pem").resolve(strict=True))
+    return Config(addresses, settings.get("cluster_id"), context, {})
+
+
+def _requires_tls(settings: dict[str, str]) -> bool:
+    hosts = [urlsplit(f"//{value}").hostname or "" for name, value in settings.items() if name.startswith("replica.")]
+    is_loopback = all(map(_LOOPBACK_HOST.fullmatch, hosts))
+    value = settings.get("tls", str(not is_loopback)).lower()
+    if value != "true" and not (value == "false" and is_loopback):
+        raise ValueError(f"setting tls is {value!r}; expected true, or false if every address is a loopback address")
+    return value == "true"

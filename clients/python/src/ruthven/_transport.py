@@ -1,0 +1,97 @@
+"""HTTP requests with failover."""
+
+import json
+import time
+from collections.abc import Callable
+from http import HTTPStatus
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from pathlib import Path
+from typing import TypeVar
+
+from ruthven._config import load_config
+from ruthven.errors import CorruptCutError, RequestError, UnavailableError
+
+_FIRST_ATTEMPT_TIMEOUT_S = 1.0
+_ROUND_DELAY_S = 0.05
+_Result = TypeVar("_Result")
+
+
+class Transport:
+    """Sends idempotent requests to one replica and moves to the next when that fails or redirects.
+
+    It ignores the target of a redirect, so the credential reaches only the configured addresses.
+    """
+
+    def __init__(self, config_file: Path, timeout_s: float) -> None:
+        self._config_file = config_file
+        self._timeout_s = timeout_s
+        self._connection: HTTPConnection | None = None
+        self.replica_index = 0
+        self.config = load_config(config_file)
+
+    def send_request(
+        self, url: str, body: dict[str, str] | None, parse_response: Callable[[bytes], _Result]
+    ) -> _Result:
+        """Sends a POST if there is a ``body``, else a GET. A response that does not parse counts as a failure."""
+        deadline = time.monotonic() + self._timeout_s
+        attempt_timeout_s = _FIRST_ATTEMPT_TIMEOUT_S
+        failures: dict[str, Exception] = {}
+        while (remaining_s := deadline - time.monotonic()) > 0:
+            try:
+                return parse_response(self._send_attempt(url, body, min(attempt_timeout_s, remaining_s)))
+            except (OSError, HTTPException, json.JSONDecodeError, UnavailableError, CorruptCutError) as error:
+                failures[self.config.addresses[self.replica_index]] = error
+                if isinstance(error, TimeoutError):
+                    # Doubling lets a request that is slow on every replica finish.
+                    attempt_timeout_s *= 2
+            except BaseException:
+                self.close()
+                raise
+            self.select_next_replica()
+            if len(failures) >= len(self.config.addresses):
+                time.sleep(_ROUND_DELAY_S)
+        causes = "; ".join(f"{address}: {error}" for address, error in failures.items())
+        raise UnavailableError(f"no replica answered within {self._timeout_s} s ({causes})")
+
+    def select_next_replica(self) -> None:
+        self.close()
+        self.replica_index = (self.replica_index + 1) % len(self.config.addresses)
+
+    def close(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
+
+    def _send_attempt(self, url: str, body: dict[str, str] | None, timeout_s: float) -> bytes:
+        is_reused = self._connection is not None
+        connection = self._open_connection(timeout_s)
+        if body is None:
+            connection.request("GET", url, headers=self.config.headers)
+        else:
+            connection.request(
+                "POST", url, json.dumps(body), {**self.config.headers, "Content-Type": "application/json"}
+            )
+        response = connection.getresponse()
+        contents = response.read()
+        if response.status == HTTPStatus.OK:
+            return contents
+        error = json.loads(contents)
+        # The credential of an open connection may have been rotated since.
+        may_be_rotated = response.status == HTTPStatus.UNAUTHORIZED and is_reused
+        if HTTPStatus.BAD_REQUEST <= response.status < HTTPStatus.INTERNAL_SERVER_ERROR and not may_be_rotated:
+            raise RequestError(error["error"], error["message"])
+        raise UnavailableError(error["message"])
+
+    def _open_connection(self, timeout_s: float) -> HTTPConnection:
+        """Reloads the configuration for each new connection, so that it follows new addresses and credentials."""
+        if self._connection is not None and self._connection.sock is not None:
+            self._connection.sock.settimeout(timeout_s)
+            return self._connection
+        self.config = load_config(self._config_file)
+        self.replica_index %= len(self.config.addresses)
+        address = self.config.addresses[self.replica_index]
+        if self.config.tls_context is None:
+            self._connection = HTTPConnection(address, timeout=timeout_s)
+        else:
+            self._connection = HTTPSConnection(address, timeout=timeout_s, context=self.config.tls_context)
+        return self._connection

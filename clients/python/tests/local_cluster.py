@@ -1,0 +1,47 @@
+"""Real replica processes, controlled through bin/ruthven."""
+
+import json
+import os
+import subprocess
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+_LAUNCHER = Path(__file__).parents[3] / "bin" / "ruthven"
+
+
+class LocalCluster:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.config_file = directory / "cluster.properties"
+
+    def run_command(self, *arguments: object) -> Any:
+        environment = {**os.environ, "RUTHVEN_CONFIG": str(self.config_file)}
+        command = [str(_LAUNCHER), *map(str, arguments), "--json"]
+        result = subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True, timeout=300)
+        assert result.returncode == 0, result.stdout
+        return json.loads(result.stdout)
+
+    def load_csv(self, kind: str, header: str, lines: Iterable[str], *options: str) -> None:
+        file = self.directory / f"{kind}.csv"
+        file.write_text("\n".join([header, *lines]), "utf-8")
+        self.run_command("load", kind, file, *options)
+
+    def load_fills(self, lines: Iterable[str]) -> None:
+        """Each line is ``fill_id,account_id,instrument_id,quantity,price``."""
+        header = "trade_date,source,fill_id,account_id,instrument_id,quantity,price"
+        self.load_csv("fills", header, (f"2027-01-08,1,{line}" for line in lines))
+
+    def send_signal(self, replica_id: int, signal_number: int) -> None:
+        os.kill(int((self.directory / f"replica-{replica_id}.pid").read_text()), signal_number)
+
+
+@contextmanager
+def start_cluster(directory: Path, *options: str) -> Iterator[LocalCluster]:
+    cluster = LocalCluster(directory)
+    try:
+        cluster.run_command("local", "start", "--directory", directory, *options)
+        yield cluster
+    finally:
+        cluster.run_command("local", "stop", "--directory", directory)

@@ -1,0 +1,85 @@
+"""Failover and security against three replica processes with mutual TLS."""
+
+import signal
+from collections.abc import Iterator
+from decimal import Decimal
+from pathlib import Path
+from uuid import uuid4
+
+import pytest
+from local_cluster import LocalCluster, start_cluster
+
+from ruthven import Client, ConfigError, PositionRow, RequestError, UnavailableError
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    with start_cluster(tmp_path_factory.mktemp("cluster"), "--tls") as started:
+        started.load_csv("accounts", "account_id,name", ["1,one", "2,two", "3,three"])
+        started.load_csv("instruments", "instrument_id,symbol,multiplier", ["1,A,1"])
+        yield started
+
+
+@pytest.mark.parametrize(("fault", "account_id"), [(signal.SIGKILL, 1), (signal.SIGSTOP, 2)])
+def test_continues_after_leader_fault(cluster: LocalCluster, fault: int, account_id: int) -> None:
+    cluster.load_fills([f"f{account_id},{account_id},1,10,1.5"])
+    with Client(cluster.config_file) as client:
+        before = client.create_cut(request_id=f"before-{account_id}")
+        leader_id = cluster.run_command("status")["leader"]
+        cluster.send_signal(leader_id, fault)
+        try:
+            read = client.read_positions(account_id)
+            assert read.position >= before.position
+            assert read.rows == [PositionRow(account_id, 1, Decimal(10), Decimal(-15))]
+            assert client.create_cut(request_id=f"before-{account_id}").checksum == before.checksum
+            assert client.create_cut().position > read.position
+        finally:
+            if fault == signal.SIGSTOP:
+                cluster.send_signal(leader_id, signal.SIGCONT)
+            cluster.run_command("local", "start", "--directory", cluster.directory)
+
+
+def test_fails_without_majority(cluster: LocalCluster) -> None:
+    for replica_id in (2, 3):
+        cluster.send_signal(replica_id, signal.SIGSTOP)
+    try:
+        with Client(cluster.config_file, timeout=2) as client, pytest.raises(UnavailableError, match="within 2 s"):
+            client.create_cut()
+    finally:
+        for replica_id in (2, 3):
+            cluster.send_signal(replica_id, signal.SIGCONT)
+
+
+def test_follows_rotation_and_reports_revocation(cluster: LocalCluster) -> None:
+    with Client(cluster.run_command("credential", "issue", "risk", "--role", "reader")["config"]) as client:
+        assert client.read_positions(3).rows == []
+        cluster.run_command("credential", "rotate", "risk")
+        cluster.run_command("credential", "revoke", "risk", "--keep-newest")
+        assert client.read_positions(3).rows == []
+        cluster.run_command("credential", "revoke", "risk")
+        with pytest.raises(RequestError, match="unauthenticated"):
+            client.read_positions(3)
+
+
+def test_reports_unknown_cut_and_wrong_cluster(cluster: LocalCluster) -> None:
+    with Client(cluster.config_file) as client, pytest.raises(RequestError, match="cut_not_found"):
+        client.get_cut(1)
+    pinned = cluster.directory / "pinned.properties"
+    pinned.write_text(f"{cluster.config_file.read_text()}\ncluster_id={uuid4()}")
+    with Client(pinned) as client, pytest.raises(RequestError, match="wrong_cluster"):
+        client.read_positions(1)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("tsl=true", "line 1: unknown setting tsl"),
+        ("0123abcd", "line 1 is not of the form name=value"),
+        ("replica.1.http_address=a.invalid:1\ntls=false", "setting tls is 'false'"),
+        ("replica.1.http_address=localhost:1", "admin.token"),
+    ],
+)
+def test_names_invalid_configuration(tmp_path: Path, text: str, expected: str) -> None:
+    (tmp_path / "config").write_text(text)
+    with pytest.raises(ConfigError, match=expected):
+        Client(tmp_path / "config")

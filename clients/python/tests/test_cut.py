@@ -1,0 +1,142 @@
+"""Cuts from a real replica, compared with the Java exporter and with Python's integers."""
+
+import csv
+import random
+from collections.abc import Iterator
+from decimal import Decimal
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+from threading import Thread
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from local_cluster import LocalCluster, start_cluster
+
+from ruthven import Account, Client, CorruptCutError, Cut
+from ruthven._int128 import FactorTable, Int128Array, Product, sum_products
+
+DECIMAL_COLUMNS = ("quantity", "cash", "mark", "profit")
+INSTRUMENT_HEADER = "instrument_id,symbol,multiplier,price_scale,quantity_scale"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    with start_cluster(tmp_path_factory.mktemp("cluster")) as started:
+        yield started
+
+
+@pytest.fixture(scope="module")
+def cuts(cluster: LocalCluster) -> dict[str, Cut]:
+    """An empty cut, one of several chunks, and one that also has values beyond 38 digits."""
+    draw = random.Random(1).randint
+    with Client(cluster.config_file) as client:
+        empty = client.create_cut()
+        cluster.load_csv("accounts", "account_id,name,desk", (f"{n**4},Société {n},rates" for n in range(1, 201)))
+        cluster.load_csv(
+            "instruments", INSTRUMENT_HEADER, (f"{n**4},S{n},{n}.5,{2 + n % 8},{n % 3}" for n in range(1, 201))
+        )
+        marks = (f"{n**4},{draw(-9, 900)}.{draw(0, 10**12)}" for n in range(3, 201))
+        cluster.load_csv("marks", "instrument_id,mark", marks, "--marks-version", "close")
+        fills = [
+            f"f{n},{draw(2, 200) ** 4},{draw(1, 200) ** 4},"
+            f"{draw(1, 10 ** draw(0, 12)) * (-1) ** n},{draw(-9, 900)}.{draw(0, 99)}"
+            for n in range(30_000)
+        ]
+        cluster.load_fills([*fills, "open,1,1,5,10", "flat,1,1,-5,11"])
+        ordinary = client.create_cut()
+        cluster.load_csv("instruments", INSTRUMENT_HEADER, ["2,LARGE,1,0,0"])
+        cluster.load_fills([f"large,1,2,{2**63 - 1},{2**62 + 1}"])
+        return {"empty": empty, "ordinary": ordinary, "extreme": client.create_cut()}
+
+
+@pytest.mark.parametrize(("name", "precision"), [("empty", 38), ("ordinary", 38), ("extreme", 76)])
+def test_table_equals_java_export(
+    cluster: LocalCluster, cuts: dict[str, Cut], tmp_path: Path, name: str, precision: int
+) -> None:
+    cuts[name].write_file(tmp_path / "book.cut")
+    cluster.run_command("cut", "export", tmp_path / "book.cut", "--format", "csv", "--output", tmp_path / "book.csv")
+    exported = list(csv.DictReader((tmp_path / "book.csv").read_text("utf-8").splitlines()))
+
+    table = Cut.from_file(tmp_path / "book.cut").to_table()
+    table.validate(full=True)
+    assert table.num_rows == cuts[name].row_count
+    assert table["cash"].type.precision == precision
+    for column in table.column_names:
+        texts = [row[column] for row in exported]
+        if column in DECIMAL_COLUMNS:
+            assert table[column].to_pylist() == [Decimal(text) if text else None for text in texts]
+        else:
+            assert table[column].cast(pa.string()).to_pylist() == texts
+
+
+def test_decodes_header_and_reference_data(cluster: LocalCluster, cuts: dict[str, Cut]) -> None:
+    cut = cuts["ordinary"]
+    assert cut.row_count > 16_384
+    assert str(cut.cluster_id) == cluster.run_command("status")["cluster_id"]
+    assert cut.marks_version == "close"
+    assert cut.accounts[1] == Account(16, "Société 2", "rates")
+    assert [(str(source.trade_date), source.fill_count) for source in cut.sources] == [("2027-01-08", 30_002)]
+    assert cuts["extreme"].sources[0].quantity_total - cut.sources[0].quantity_total == 2**63 - 1
+
+
+def test_refuses_altered_truncated_and_extended_file(cuts: dict[str, Cut], tmp_path: Path) -> None:
+    data = serialize_cut(cuts["ordinary"], tmp_path)
+    for offset in [*range(500), *range(500, len(data), 1009), len(data) - 1]:
+        for damaged in (data[:offset], data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :]):
+            with pytest.raises(CorruptCutError):
+                Cut(damaged)
+    with pytest.raises(CorruptCutError):
+        Cut(data + b"\0")
+
+
+def test_repeats_truncated_corrupt_and_misdirected_download(cuts: dict[str, Cut], tmp_path: Path) -> None:
+    data, other = serialize_cut(cuts["ordinary"], tmp_path), serialize_cut(cuts["empty"], tmp_path)
+    responses = [
+        (len(data), data[:-1]),
+        (len(data), data[:-1] + bytes([data[-1] ^ 1])),
+        (len(other), other),
+        (len(data), data),
+    ]
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            length, body = responses.pop(0)
+            self.send_response(200)
+            self.send_header("Content-Length", str(length))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        Thread(target=server.serve_forever, daemon=True).start()
+        (tmp_path / "admin.token").write_text("token")
+        (tmp_path / "config").write_text(
+            f"replica.1.http_address=127.0.0.1:{server.server_port}\ncredentials_directory=."
+        )
+        with Client(tmp_path / "config") as client:
+            assert client.get_cut(cuts["ordinary"].position).checksum == cuts["ordinary"].checksum
+        server.shutdown()
+    assert not responses
+
+
+def test_sum_of_products_equals_python_integers() -> None:
+    generator = random.Random(1)
+
+    def draw_integer() -> int:
+        return generator.getrandbits(generator.randint(0, 127)) * generator.choice((-1, 1))
+
+    def create_product(value: int, factor: int) -> Product:
+        high, low = divmod(2 * value if value >= 0 else -2 * value - 1, 2**64)
+        values = Int128Array.from_zigzag(np.array([low], np.uint64), np.array([high], np.uint64))
+        return Product(values, FactorTable([factor]), np.zeros(1, np.int64))
+
+    for _ in range(5000):
+        pairs = [(draw_integer(), draw_integer() >> 8) for _ in range(2)]
+        total = sum_products([create_product(*pair) for pair in pairs], 0)
+        total.validate(full=True)
+        assert total.to_pylist() == [sum(value * factor for value, factor in pairs)]
+
+
+def serialize_cut(cut: Cut, directory: Path) -> bytes:
+    cut.write_file(directory / "book.cut")
+    return (directory / "book.cut").read_bytes()
