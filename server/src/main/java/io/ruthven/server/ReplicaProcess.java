@@ -32,6 +32,7 @@ public final class ReplicaProcess {
         ReplicaSettings settings = ReplicaSettings.parse(
                 config.getServerSettings(), Runtime.getRuntime().availableProcessors());
         directory = DiskDirectory.open(dataDirectory);
+        HeapPretouch.touchPages(settings.pretouchBytes());
         platform = config.openPlatform(this::onFatalError);
         try {
             replica = new Replica(
@@ -40,7 +41,8 @@ public final class ReplicaProcess {
             closeResources();
             throw e;
         }
-        HeapMonitor.start(platform, replica::setMemoryLow);
+        HeapMonitor monitor = new HeapMonitor(platform.startEventLoop("heap-monitor", 0), replica::setMemoryLow);
+        monitor.loop().execute(monitor::samplePeriodically);
         LOG.info(
                 "Replica {} listens on {} with data directory {}",
                 replicaId,

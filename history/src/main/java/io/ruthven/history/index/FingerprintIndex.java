@@ -49,6 +49,8 @@ public final class FingerprintIndex {
         this.merger = new Merger(chunkBytes);
         this.active = new Memtable(memtableSlotCount);
         spares.add(new Memtable(memtableSlotCount));
+        // A checkpoint can freeze a memtable directly after a full one was frozen.
+        spares.add(new Memtable(memtableSlotCount));
     }
 
     /** Fills an empty index, on the calling thread, from files in block order. A failure leaves it empty. */

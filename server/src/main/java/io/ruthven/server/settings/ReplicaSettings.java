@@ -23,7 +23,8 @@ public record ReplicaSettings(
         HistorySettings history,
         PositionSettings positions,
         CutSettings cuts,
-        int maxConnections) {
+        int maxConnections,
+        long pretouchBytes) {
 
     /** Below this many cores, a thread that polls takes its core from the thread that it waits for. */
     private static final int MIN_CORES_TO_SPIN = 8;
@@ -45,7 +46,8 @@ public record ReplicaSettings(
                 PositionSettings.createDefault(
                         values.takeInt("shards", clamp(coreCount / 4, 1, 4), 1, PositionSettings.MAX_SHARD_COUNT)),
                 CutSettings.createDefault(values.takeInt("render_threads", clamp(coreCount / 4, 1, 8), 1, 64)),
-                values.takeInt("max_connections", 4096, 1, 1_000_000));
+                values.takeInt("max_connections", 4096, 1, 1_000_000),
+                values.takeMebibytes("pretouch_mb", coreCount >= MIN_CORES_TO_SPIN ? 1280 : 0, 0));
         values.refuseRemaining();
         return settings;
     }
@@ -61,7 +63,8 @@ public record ReplicaSettings(
                 HistorySettings.TINY,
                 PositionSettings.createSmall(shardCount),
                 CutSettings.createSmall(),
-                256);
+                256,
+                0);
     }
 
     private static RaftSettings parseRaft(SettingValues values) {

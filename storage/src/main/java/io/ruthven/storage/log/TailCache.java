@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A ring of the newest entries, ending at the log's last index. */
 final class TailCache {
-    /** Small entries are charged this size, which bounds the ring and the time to grow it. */
-    private static final int MIN_ENTRY_BYTES = 1024;
+    /** Half a second of entries under load. Each young collection copies them, so more would lengthen its pause. */
+    private static final int MAX_ENTRY_COUNT = 1024;
 
     private @Nullable LogEntry[] ring = new LogEntry[16];
     private long firstIndex;
@@ -36,12 +36,12 @@ final class TailCache {
         }
         ring[getSlot(entry.index(), ring.length)] = entry;
         entryCount++;
-        byteCount += getChargedBytes(entry);
+        byteCount += entry.payload().length;
     }
 
     /** Evicts the oldest entries down to {@code maxBytes}, but none above {@code durableIndex}. */
     void evictEntries(long maxBytes, long durableIndex) {
-        while (byteCount > maxBytes && firstIndex <= durableIndex) {
+        while ((byteCount > maxBytes || entryCount > MAX_ENTRY_COUNT) && firstIndex <= durableIndex) {
             removeEntry(firstIndex++);
         }
     }
@@ -54,13 +54,9 @@ final class TailCache {
     }
 
     private void removeEntry(long index) {
-        byteCount -= getChargedBytes(getEntry(index));
+        byteCount -= getEntry(index).payload().length;
         entryCount--;
         ring[getSlot(index, ring.length)] = null;
-    }
-
-    private static int getChargedBytes(LogEntry entry) {
-        return Math.max(MIN_ENTRY_BYTES, entry.payload().length);
     }
 
     private static int getSlot(long index, int capacity) {

@@ -1,0 +1,50 @@
+package io.ruthven.server;
+
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
+import java.util.Arrays;
+
+/**
+ * Touches the heap pages that a replica uses first. In a virtual machine the first touch of a huge page can take over
+ * 10 ms, and a collection that copies into untouched pages outlasts the election timeout. {@code -XX:+AlwaysPreTouch}
+ * would touch the whole heap, which is sized for a billion fill IDs.
+ */
+final class HeapPretouch {
+    private static final int REGION_BYTES = 4 << 20;
+    private static final int ARRAY_HEADER_BYTES = 64;
+    private static final int SMALL_ARRAY_BYTES = 64 << 10;
+    private static final int SURVIVOR_BYTES = 64 << 20;
+    private static final int MAX_YOUNG_ROUNDS = 32;
+
+    private HeapPretouch() {}
+
+    /** Touches {@code oldBytes} of the old generation and the whole young generation; nothing if that is 0. */
+    static void touchPages(long oldBytes) {
+        if (oldBytes == 0) {
+            return;
+        }
+        long limitedBytes = Math.min(oldBytes, Runtime.getRuntime().maxMemory() / 8);
+        Reference.reachabilityFence(allocateArrays(limitedBytes, REGION_BYTES - ARRAY_HEADER_BYTES));
+        long collectionCount = countCollections();
+        // The arrays that are live at the collection make it touch the survivor space.
+        byte[][] survivors = {};
+        for (int round = 0; round < MAX_YOUNG_ROUNDS && countCollections() == collectionCount; round++) {
+            byte[][] next = allocateArrays(SURVIVOR_BYTES, SMALL_ARRAY_BYTES);
+            Reference.reachabilityFence(survivors);
+            survivors = next;
+        }
+    }
+
+    private static byte[][] allocateArrays(long totalBytes, int arrayBytes) {
+        byte[][] arrays = new byte[(int) (totalBytes / arrayBytes)][];
+        Arrays.parallelSetAll(arrays, index -> new byte[arrayBytes]);
+        return arrays;
+    }
+
+    private static long countCollections() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+                .sum();
+    }
+}
