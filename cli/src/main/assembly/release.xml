@@ -10,6 +10,7 @@
       <outputDirectory/>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>bin/jvm/*</include>
         <include>deploy/**</include>

@@ -3,6 +3,7 @@ package io.ruthven.cli.cluster;
 import io.ruthven.cli.frame.ClientCommand;
 import io.ruthven.cli.frame.ExitStatus;
 import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.cli.frame.Polling;
 import io.ruthven.client.RuthvenClient;
 import picocli.CommandLine.Command;
 
@@ -13,6 +14,9 @@ import picocli.CommandLine.Command;
 public final class BootstrapCommand extends ClientCommand {
     @Override
     protected ExitStatus runWithClient(RuthvenClient client) {
+        // The replicas may still be starting.
+        Polling.waitUntil(
+                getTimeout(), () -> client.getStatus().join().unreachable().isEmpty());
         printResult(new JsonObject()
                 .put("cluster_id", client.bootstrap().join())
                 .put("leader", client.awaitLeader().join()));

@@ -2,6 +2,7 @@ package io.ruthven.cli.frame;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Result;
+import java.time.Duration;
 import picocli.CommandLine.Mixin;
 
 /** A command that uses one client of the cluster. */
@@ -16,6 +17,10 @@ public abstract class ClientCommand extends BaseCommand {
         try (RuthvenClient client = clientOptions.openClient()) {
             return runWithClient(client);
         }
+    }
+
+    protected final Duration getTimeout() {
+        return clientOptions.getTimeout();
     }
 
     /** Prints {@code details} and the result of one log command, and returns the matching exit status. */

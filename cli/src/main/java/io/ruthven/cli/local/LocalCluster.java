@@ -1,6 +1,7 @@
 package io.ruthven.cli.local;
 
 import io.ruthven.cli.frame.CommandFailedException;
+import io.ruthven.cli.frame.Polling;
 import io.ruthven.cli.frame.UsageException;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.ClusterStatus;

@@ -3,6 +3,7 @@ package io.ruthven.cli.local;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.ruthven.cli.frame.CommandFailedException;
+import io.ruthven.cli.frame.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;

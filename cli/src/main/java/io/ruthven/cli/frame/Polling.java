@@ -1,24 +1,23 @@
-package io.ruthven.cli.local;
+package io.ruthven.cli.frame;
 
-import io.ruthven.cli.frame.CommandFailedException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Waits for the state of another process. */
-final class Polling {
+public final class Polling {
     private static final long INTERVAL_MS = 20;
 
     private Polling() {}
 
     /** Returns false if {@code condition} is still false after {@code timeout}. */
-    static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
+    public static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
         return pollUntil(timeout, Boolean::booleanValue, condition::getAsBoolean);
     }
 
     /** Returns the first value of {@code probe} that satisfies {@code condition}, or the last one at the timeout. */
-    static <T> T pollUntil(Duration timeout, Predicate<T> condition, Supplier<T> probe) {
+    public static <T> T pollUntil(Duration timeout, Predicate<T> condition, Supplier<T> probe) {
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         while (true) {
             T value = probe.get();
