@@ -2,7 +2,7 @@ package io.ruthven.cli.frame;
 
 import java.io.PrintWriter;
 import java.math.BigDecimal;
-import java.util.Collection;
+import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -77,7 +77,7 @@ public final class TextPrinter {
         StringJoiner joiner = new StringJoiner(", ").setEmptyValue("none");
         if (value instanceof JsonObject object) {
             object.getFields().forEach((name, field) -> joiner.add(name + "=" + formatValue(field)));
-        } else if (value instanceof Collection<?> elements) {
+        } else if (value instanceof Iterable<?> elements && !(value instanceof Path)) {
             elements.forEach(element -> joiner.add(formatValue(element)));
         } else {
             joiner.add(JsonObject.formatScalar(value));
