@@ -61,3 +61,8 @@ The Aeron Cluster prototype had its own generator, with evenly spaced arrivals, 
 now implements the same `Target` interface as Ruthven, so it gets identical fills and its cuts are checked against the
 same model. For that it assigns log positions and remembers those of each source's last 256 batches. Where a choice
 remained, it favours the peer: 32-byte fills without an ID, no snapshot, and a cut file that is overwritten in place.
+
+On an idle machine the adapted peer matched the prototype in steady state (one run of 15 s: p50 1.2 ms, p99 2.9 ms,
+5.2 cores, median cut 535 ms). Its failover did not: the gap was 6.2 s against the prototype's 0.6 to 0.8 s. That run
+used a send interval of 100 µs, whereas the prototype's failover settings were tuned at 400 µs, so `--fault` now uses
+400 µs. The cause is not proven: on a busy machine both intervals gave gaps of 10 to 13 s and repeated elections.

@@ -27,7 +27,8 @@ public final class AeronBench extends FiguresCommand {
     /** Aeron Cluster sequences and logs each ingress message on its own, so its gateways must batch. */
     private static final Duration SEND_INTERVAL = Duration.ofNanos(100_000);
 
-    private static final Duration HIGH_RATE_SEND_INTERVAL = Duration.ofNanos(400_000);
+    /** For high rates, and for the short log terms and timeouts of the failover settings. */
+    private static final Duration LONG_SEND_INTERVAL = Duration.ofNanos(400_000);
 
     @Mixin
     private final JobOptions jobOptions = new JobOptions();
@@ -42,8 +43,10 @@ public final class AeronBench extends FiguresCommand {
     @Override
     protected Figures runBenchmark() throws IOException {
         Function<MainJob, Figures> scenario = chooseScenario();
+        boolean needsLargeBatches =
+                jobOptions.isHighRate() || jobOptions.getFault().isPresent();
         JobSettings settings = jobOptions.createSettings(
-                0, jobOptions.isHighRate() ? HIGH_RATE_SEND_INTERVAL : SEND_INTERVAL, ClientSettings.DEFAULT.timeout());
+                0, needsLargeBatches ? LONG_SEND_INTERVAL : SEND_INTERVAL, ClientSettings.DEFAULT.timeout());
         try (TemporaryDirectory sharedMemory = new TemporaryDirectory(Path.of("/dev/shm"), "aeron-bench-");
                 TemporaryDirectory data = new TemporaryDirectory(jobOptions.getParentDirectory(), "aeron-bench-")) {
             Figures machine = ReportOptions.measureMachine(data.getPath());
