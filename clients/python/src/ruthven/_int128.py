@@ -17,6 +17,7 @@ WIDE_PRECISION = 76
 
 # The margin covers the rounding error of the floating-point bound.
 _NARROW_LIMIT = 0.999 * 10.0**NARROW_PRECISION
+_WORD_LIMIT = 0.999 * 2.0**63
 _HALF_BITS = np.uint64(32)
 _HALF_MASK = np.uint64(2**32 - 1)
 _ONE = np.uint64(1)
@@ -62,25 +63,34 @@ class Product(NamedTuple):
 
 def sum_products(products: Sequence[Product], scale: int) -> pa.Array:
     """Returns the elementwise sum divided by 10^``scale``: as decimal128 if that is certain to fit, else decimal256."""
-    row_count = len(products[0].indices)
-    low, high, magnitude = np.zeros(row_count, np.uint64), np.zeros(row_count, np.uint64), np.zeros(row_count)
-    for values, table, indices in products:
-        term = _multiply_arrays(values, table.select_factors(indices))
-        low += term.low
-        high += term.high + (low < term.low)
-        magnitude += term.magnitude
-    if scale <= NARROW_PRECISION and magnitude.max(initial=0) < _NARROW_LIMIT:
-        buffer = pa.py_buffer(np.column_stack((low, high)))
-        return pa.Array.from_buffers(pa.decimal128(NARROW_PRECISION, scale), row_count, [None, buffer])
+    pairs = [(values, table.select_factors(indices)) for values, table, indices in products]
+    bound = np.sum([left.magnitude * right.magnitude for left, right in pairs], axis=0).max(initial=0)
+    if scale <= NARROW_PRECISION and bound < _NARROW_LIMIT:
+        words = np.column_stack(_sum_in_one_word(pairs) if bound < _WORD_LIMIT else _sum_in_two_words(pairs))
+        return pa.Array.from_buffers(pa.decimal128(NARROW_PRECISION, scale), len(words), [None, pa.py_buffer(words)])
     totals = np.sum([values.to_objects() * table.exact[indices] for values, table, indices in products], axis=0)
     return pa.array([EXACT.scaleb(total, -scale) for total in totals], pa.decimal256(WIDE_PRECISION, scale))
 
 
-def _multiply_arrays(left: Int128Array, right: Int128Array) -> Int128Array:
+def _sum_in_one_word(pairs: Sequence[tuple[Int128Array, Int128Array]]) -> tuple[Words, Words]:
+    low = np.sum([left.low * right.low for left, right in pairs], axis=0)
+    return low, np.negative(low >> np.uint64(63))
+
+
+def _sum_in_two_words(pairs: Sequence[tuple[Int128Array, Int128Array]]) -> tuple[Words, Words]:
+    low, high = _multiply_arrays(*pairs[0])
+    for left, right in pairs[1:]:
+        term_low, term_high = _multiply_arrays(left, right)
+        low += term_low
+        high += term_high + (low < term_low)
+    return low, high
+
+
+def _multiply_arrays(left: Int128Array, right: Int128Array) -> tuple[Words, Words]:
     left_lower, left_upper = left.low & _HALF_MASK, left.low >> _HALF_BITS
     right_lower, right_upper = right.low & _HALF_MASK, right.low >> _HALF_BITS
     first = left_upper * right_lower + ((left_lower * right_lower) >> _HALF_BITS)
     second = left_lower * right_upper + (first & _HALF_MASK)
     carry = left_upper * right_upper + (first >> _HALF_BITS) + (second >> _HALF_BITS)
     high = carry + left.low * right.high + left.high * right.low
-    return Int128Array(left.low * right.low, high, left.magnitude * right.magnitude)
+    return left.low * right.low, high

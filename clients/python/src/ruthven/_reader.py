@@ -8,6 +8,7 @@ from ruthven.errors import CorruptCutError
 EXACT = Context(prec=200, traps=[Inexact])
 """The default context would round to 28 digits."""
 
+_MAX_VARINT_BYTES = 10
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 
@@ -37,13 +38,13 @@ class Reader:
 
     def read_varint(self) -> int:
         value = shift = 0
-        while shift < 64:
-            byte = self.read_bytes(1)[0]
+        for byte in self._data[self.offset : self.offset + _MAX_VARINT_BYTES]:
+            self.offset += 1
             value |= (byte & 0x7F) << shift
             if byte < 0x80:
                 return value
             shift += 7
-        raise CorruptCutError("varint exceeds 64 bits")
+        raise CorruptCutError("varint is truncated or exceeds 64 bits")
 
     def read_signed_varint(self) -> int:
         value = self.read_varint()

@@ -33,6 +33,8 @@ class TableBuilder:
         self._profit_scale = int(value_scales.max(initial=self._cash_scale))
 
         self._ids = np.array([instrument.instrument_id for instrument in instruments], np.int64)
+        self._index_hints = np.zeros(1 << (16 * len(instruments)).bit_length(), np.int32)
+        self._index_hints[self._ids & (len(self._index_hints) - 1)] = np.arange(len(instruments))
         self._symbols = pa.array([instrument.symbol for instrument in instruments], pa.string())
         self._currencies = pa.array([instrument.currency for instrument in instruments], pa.string())
         self._marks = pa.array(marks, pa.decimal128(NARROW_PRECISION, int(mark_scales.max(initial=0))))
@@ -79,8 +81,11 @@ class TableBuilder:
         )
 
     def _find_instruments(self, instrument_ids: Indices) -> Indices:
-        indices = np.searchsorted(self._ids, instrument_ids)
-        if np.any(indices == len(self._ids)) or np.any(self._ids[indices] != instrument_ids):
+        """Looks in a direct-mapped table first, because a binary search per row would dominate the conversion."""
+        indices: Indices = self._index_hints[instrument_ids & (len(self._index_hints) - 1)].astype(np.int64)
+        misses = np.flatnonzero(self._ids[indices] != instrument_ids)
+        indices[misses] = np.searchsorted(self._ids, instrument_ids[misses])
+        if np.any(self._ids.take(indices[misses], mode="clip") != instrument_ids[misses]):
             raise CorruptCutError("a row refers to an instrument that the cut does not define")
         return indices
 
