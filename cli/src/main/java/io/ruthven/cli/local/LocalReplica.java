@@ -91,7 +91,7 @@ public final class LocalReplica {
     }
 
     /** The file that replaces the cluster's configuration for this replica, if it exists. */
-    Path getOwnConfigFile() {
+    public Path getOwnConfigFile() {
         return resolveFile(".properties");
     }
 

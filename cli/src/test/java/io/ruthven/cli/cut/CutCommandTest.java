@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -151,6 +152,30 @@ class CutCommandTest {
         result.assertExitStatus(0);
         assertThat(directory.resolve("proxied.cut")).hasSameBinaryContentAs(cutFile);
         assertThat(chunkCount).hasValueGreaterThanOrEqualTo(5);
+    }
+
+    @Test
+    void reorderedChunksGiveTheSameFile() throws IOException {
+        List<byte[]> frames = new CopyOnWriteArrayList<>();
+
+        CommandResult result = downloadThroughProxy(frame -> {
+            frames.add(frame);
+            return switch (frames.size()) {
+                case 1 -> List.of();
+                case 2 -> List.of(frame, frames.get(0));
+                default -> List.of(frame);
+            };
+        });
+
+        result.assertExitStatus(0);
+        assertThat(directory.resolve("proxied.cut")).hasSameBinaryContentAs(cutFile);
+        assertThat(frames).hasSizeGreaterThanOrEqualTo(2);
+    }
+
+    @Test
+    void downloadThatLosesEveryChunkLeavesNoFile() throws IOException {
+        downloadThroughProxy(frame -> List.of()).assertExitStatus(1);
+        assertThat(directory).isEmptyDirectory();
     }
 
     @Test

@@ -1,0 +1,158 @@
+package io.ruthven.faults;
+
+import io.ruthven.cli.frame.Durations;
+import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.faults.check.History;
+import io.ruthven.faults.check.HistoryChecker;
+import io.ruthven.faults.check.Script;
+import io.ruthven.faults.check.Violations;
+import io.ruthven.faults.inject.Fault;
+import io.ruthven.faults.inject.FaultyCluster;
+import io.ruthven.faults.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code bin/check-faults}. */
+@Command(
+        name = "check-faults",
+        showDefaultValues = true,
+        sortOptions = false,
+        mixinStandardHelpOptions = true,
+        description = "Record what clients observe during faults, and check it. Exits 1 on a violation.")
+@SuppressWarnings("FieldCanBeFinal") // picocli assigns the options.
+public final class FaultCheck implements Callable<Integer> {
+    private static final int GATEWAY_COUNT = 30;
+    private static final int ACCOUNT_COUNT = 40_000;
+    private static final int INSTRUMENT_COUNT = 12_000;
+    private static final int MAX_FAULT_DURATION_MS = 2500;
+
+    @Option(names = "--faults", description = "The number of faults.")
+    private int faultCount = 100;
+
+    @Option(names = "--faults-per-cluster", description = "Start a new cluster after this many, to bound disk use.")
+    private int faultsPerCluster = 20;
+
+    @Option(names = "--kinds", split = ",", description = "The faults to inject, in shuffled rounds.")
+    private List<Fault> kinds = List.of(Fault.values());
+
+    @Option(names = "--replicas", description = "3 or 5.")
+    private int replicaCount = 3;
+
+    @Option(names = "--rate", description = "Operations per second; 98%% are single fills.")
+    private int rate = 250_000;
+
+    @Option(names = "--cut-interval", description = "The time between cuts.")
+    private Duration cutInterval = Duration.ofSeconds(2);
+
+    @Option(names = "--seed", description = "Selects the operations and faults. A cluster accepts each seed once.")
+    private long seed = Instant.now().getEpochSecond();
+
+    @Option(
+            names = "--config",
+            description = "Inject nothing, and load this running test cluster while something else injects faults.")
+    private @Nullable Path configFile;
+
+    @Option(names = "--duration", description = "With --config, the duration of the load.")
+    private Duration duration = Duration.ofMinutes(1);
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new FaultCheck())
+                .registerConverter(Duration.class, Durations::parseDuration)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (configFile != null) {
+            return checkHistory(recordRemoteCluster(ClusterConfig.load(configFile))) ? 0 : 1;
+        }
+        for (int firstIndex = 0; firstIndex < faultCount; firstIndex += faultsPerCluster) {
+            Path directory = Files.createTempDirectory("ruthven-faults");
+            printEvent("cluster in " + directory + ", which is kept if the check fails");
+            if (!checkHistory(recordLocalCluster(directory, firstIndex))) {
+                return 1;
+            }
+            FaultyCluster.deleteRecursively(directory);
+        }
+        return 0;
+    }
+
+    private History recordRemoteCluster(ClusterConfig config) throws InterruptedException {
+        try (Workload workload = new Workload(config, createScript(seed))) {
+            workload.startLoad(rate, cutInterval);
+            printEvent("load started with seed " + seed);
+            for (long second = 0; second < duration.toSeconds(); second++) {
+                Thread.sleep(1000);
+                printEvent(workload.getEventCounts().toString());
+            }
+            return finishHistory(workload);
+        }
+    }
+
+    private History recordLocalCluster(Path directory, int firstIndex) throws IOException, InterruptedException {
+        Script script = createScript(seed + firstIndex);
+        Random random = new Random(script.seed());
+        try (FaultyCluster cluster =
+                        new FaultyCluster(directory, LocalClusterSettings.DEFAULT.withReplicaCount(replicaCount));
+                Workload workload = new Workload(cluster.startReplicas(), script)) {
+            workload.startLoad(rate, cutInterval);
+            printEvent("load started with seed " + script.seed());
+            List<Fault> round = new ArrayList<>();
+            for (int index = firstIndex; index < Math.min(faultCount, firstIndex + faultsPerCluster); index++) {
+                if (round.isEmpty()) {
+                    round.addAll(kinds);
+                    Collections.shuffle(round, random);
+                }
+                Fault fault = round.remove(0);
+                int leaderOffset = random.nextBoolean() ? 0 : random.nextInt(1, replicaCount);
+                int durationMs = random.nextInt(MAX_FAULT_DURATION_MS);
+                workload.waitForProgress();
+                printEvent("fault %d: %s at %s for %d ms; %d applied"
+                        .formatted(
+                                index + 1,
+                                fault,
+                                leaderOffset == 0 ? "the leader" : "a follower",
+                                durationMs,
+                                workload.getEventCounts().get("applied")));
+                cluster.injectFault(fault, leaderOffset, Duration.ofMillis(durationMs), workload::probeMinority);
+            }
+            return finishHistory(workload);
+        }
+    }
+
+    private static Script createScript(long scriptSeed) {
+        return new Script(scriptSeed, GATEWAY_COUNT, ACCOUNT_COUNT, INSTRUMENT_COUNT);
+    }
+
+    private static History finishHistory(Workload workload) {
+        printEvent("load stopped");
+        History history = workload.finishHistory();
+        printEvent("checking " + history.operationCount() + " operations: " + workload.getEventCounts());
+        return history;
+    }
+
+    private static boolean checkHistory(History history) {
+        Violations violations = HistoryChecker.checkHistory(history);
+        printEvent(violations.toString());
+        return violations.getKinds().isEmpty();
+    }
+
+    private static void printEvent(String text) {
+        System.out.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + text);
+    }
+}

@@ -1,0 +1,45 @@
+package io.ruthven.faults.check;
+
+import java.util.List;
+
+/**
+ * Everything that the clients of one run observed.
+ *
+ * @param operationCount the operations of {@code script} below this ID were sent
+ * @param reads in order of completion
+ * @param cuts the first precedes every operation and is the initial state; the last follows every operation
+ */
+public record History(
+        Script script,
+        int operationCount,
+        Iterable<Outcome> outcomes,
+        List<Frontier> frontiers,
+        List<Read> reads,
+        List<Cut> cuts,
+        List<Refetch> refetches,
+        List<MinorityRequest> minorityRequests) {
+
+    /** Some client had seen {@code position} before any operation from {@code nextOperationId} on was sent. */
+    public record Frontier(long position, int nextOperationId) {}
+
+    /**
+     * A read of one account.
+     *
+     * @param acknowledgedPosition the highest position acknowledged to this client before it sent the read
+     * @param rows the answer, from {@link Row#formatRows}
+     */
+    public record Read(String clientName, long acknowledgedPosition, int accountId, long position, String rows) {}
+
+    /**
+     * The first download of a cut.
+     *
+     * @param observedPosition the highest position that any client had seen before the request
+     */
+    public record Cut(long observedPosition, long position, byte[] bytes) {}
+
+    /** A later download of a cut from one replica, with the {@link CutDecoder#computeDigest} of its bytes. */
+    public record Refetch(int replicaId, long position, String digest) {}
+
+    /** A new command whose result arrived while the replica that received it had no majority. */
+    public record MinorityRequest(int replicaId, String commandName, boolean isAcknowledged) {}
+}

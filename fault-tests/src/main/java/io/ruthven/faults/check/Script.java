@@ -1,0 +1,112 @@
+package io.ruthven.faults.check;
+
+import io.ruthven.faults.check.Operation.Fill;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+
+/**
+ * An endless sequence of operations, each a pure function of the seed and its ID, so a history stores only IDs.
+ * Operation {@code id} belongs to gateway {@code id % gatewayCount}, and so does the original that it amends.
+ */
+public record Script(long seed, int gatewayCount, int accountCount, int instrumentCount) {
+    public static final int PRICE_SCALE = 4;
+
+    private static final int INSTRUMENTS_PER_ACCOUNT = 50;
+    private static final List<BigDecimal> MULTIPLIERS =
+            List.of(BigDecimal.ONE, new BigDecimal("100"), new BigDecimal("0.01"), new BigDecimal("12.5"));
+
+    // Each gateway repeats a cycle of operations. Those at the following offsets are not plain fills, or are amended.
+    private static final int CYCLE_LENGTH = 500;
+    private static final int EARLY_CORRECTION = 10;
+    private static final int LATE_FILL = 20;
+    private static final int AMENDED_FILL = 30;
+    private static final int CORRECTION = 100;
+    private static final int CHAINED_CORRECTION = 200;
+    private static final int CANCEL = 300;
+    private static final int TRANSFER = 400;
+    private static final int ADJUSTMENT = 450;
+
+    private static final int FILLS_PER_GROUP = 100;
+
+    public static BigDecimal getMultiplier(int instrumentId) {
+        return MULTIPLIERS.get(instrumentId % MULTIPLIERS.size());
+    }
+
+    public static int getQuantityScale(int instrumentId) {
+        return instrumentId % 7 == 0 ? 2 : 0;
+    }
+
+    public int getGatewayIndex(int id) {
+        return id % gatewayCount;
+    }
+
+    /** Returns the fill ID of an operation, or of one leg of a group. Odd gateways use counters, the others UUIDs. */
+    public String formatFillId(int id, int legIndex) {
+        return getGatewayIndex(id) % 2 == 1
+                ? Long.toString(seed, Character.MAX_RADIX) + "." + id + "." + legIndex
+                : new UUID(createRandom(id).nextLong(), (long) id << 8 | legIndex).toString();
+    }
+
+    public Operation getOperation(int id) {
+        SplittableRandom random = createRandom(id);
+        Fill fill = drawFill(random);
+        return switch (id / gatewayCount % CYCLE_LENGTH) {
+            case EARLY_CORRECTION -> new Operation.Correction(findId(id, 0, LATE_FILL), fill);
+            case LATE_FILL, AMENDED_FILL -> fill;
+            case CORRECTION -> new Operation.Correction(drawOriginal(id, random, LATE_FILL, AMENDED_FILL), fill);
+            case CHAINED_CORRECTION ->
+                new Operation.Correction(drawOriginal(id, random, EARLY_CORRECTION, CORRECTION), fill);
+            case CANCEL -> new Operation.Cancel(drawOriginal(id, random, AMENDED_FILL, CHAINED_CORRECTION));
+            case TRANSFER -> new Operation.Transfer(fill.accountId() % accountCount + 1, fill);
+            case ADJUSTMENT ->
+                // The cash exceeds 64 bits at most instruments' scales.
+                new Operation.Adjustment(new Row(
+                        fill.accountId(),
+                        fill.instrumentId(),
+                        fill.quantity(),
+                        BigDecimal.valueOf(random.nextLong() / 2, 2)));
+            default ->
+                random.nextInt(FILLS_PER_GROUP) == 0
+                        ? new Operation.Group(List.of(fill, drawFill(random), drawFill(random)))
+                        : fill;
+        };
+    }
+
+    /** Draws an account. Half of the draws are log-uniform, which makes the lowest IDs far busier than the rest. */
+    public int drawAccountId(SplittableRandom random) {
+        return 1 + (random.nextBoolean() ? random.nextInt(accountCount) : drawLogUniform(random, accountCount));
+    }
+
+    private Fill drawFill(SplittableRandom random) {
+        int accountId = drawAccountId(random);
+        int instrumentId = 1 + (accountId * 31 + random.nextInt(INSTRUMENTS_PER_ACCOUNT) * 13) % instrumentCount;
+        long quantity = random.nextLong(1, 1000) * (random.nextBoolean() ? 1 : -1);
+        return new Fill(
+                accountId,
+                instrumentId,
+                BigDecimal.valueOf(quantity, getQuantityScale(instrumentId)),
+                BigDecimal.valueOf(random.nextLong(-10_000, 5_000_000), PRICE_SCALE));
+    }
+
+    /** Draws mostly recent originals, and some so old that a replica must read them from disk. */
+    private int drawOriginal(int id, SplittableRandom random, int... offsets) {
+        int cycleCount = id / gatewayCount / CYCLE_LENGTH + 1;
+        return findId(id, drawLogUniform(random, cycleCount), offsets[random.nextInt(offsets.length)]);
+    }
+
+    private int findId(int id, int cyclesBack, int offset) {
+        int cycle = id / gatewayCount / CYCLE_LENGTH - cyclesBack;
+        return (cycle * CYCLE_LENGTH + offset) * gatewayCount + getGatewayIndex(id);
+    }
+
+    private SplittableRandom createRandom(int id) {
+        return new SplittableRandom(new SplittableRandom(seed).nextLong() + id);
+    }
+
+    /** Returns a value from 0 to {@code bound - 1}. */
+    private static int drawLogUniform(SplittableRandom random, int bound) {
+        return Math.min(bound, (int) StrictMath.exp(random.nextDouble() * StrictMath.log(bound + 1.0))) - 1;
+    }
+}

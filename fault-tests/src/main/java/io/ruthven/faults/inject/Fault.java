@@ -1,0 +1,28 @@
+package io.ruthven.faults.inject;
+
+/** A fault around one target replica. Each stays within the failure model of docs/guarantees.md. */
+public enum Fault {
+    /** SIGKILL, then a restart. */
+    KILL,
+    /** SIGTERM, then a restart. */
+    TERMINATE,
+    /** SIGSTOP, then SIGCONT. */
+    PAUSE,
+    /** The largest minority that includes the target loses contact with the others. Clients still reach all. */
+    PARTITION,
+    /** The target's messages reach no other replica, but it receives theirs. */
+    ONE_WAY_PARTITION,
+    /** SIGKILL, then a restart without a data directory. */
+    EMPTY_DISK,
+    /** SIGKILL, then a restart from a copy of the data directory that lacks acknowledged operations. */
+    OLD_DISK,
+    /** SIGKILL of all replicas at once, then a restart. */
+    KILL_ALL,
+    /** SIGKILL of all replicas but the target, then a restart. */
+    KILL_OTHERS,
+    /**
+     * A bare majority commits operations. The target then loses its disk and the rest of that majority is paused, which
+     * leaves a majority that has never seen those operations.
+     */
+    STALE_MAJORITY
+}

@@ -1,0 +1,181 @@
+package io.ruthven.faults.inject;
+
+import io.ruthven.cli.local.LocalCluster;
+import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.cli.local.LocalReplica;
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ClusterProperties;
+import io.ruthven.client.config.ReplicaAddress;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Local replica processes that reach each other through proxies. Replica K runs K position shards. */
+public final class FaultyCluster implements AutoCloseable {
+    private final LocalCluster cluster;
+    private final ProxyNetwork network = new ProxyNetwork();
+    private final int replicaCount;
+
+    public FaultyCluster(Path directory, LocalClusterSettings settings) throws IOException {
+        cluster = LocalCluster.create(directory, settings);
+        replicaCount = settings.replicaCount();
+    }
+
+    /** Starts the replicas and returns an administrator's configuration, which bypasses the proxies. */
+    public ClusterConfig startReplicas() throws IOException {
+        for (int replicaId : cluster.getReplicaIds()) {
+            writeReplicaConfig(replicaId);
+        }
+        cluster.start();
+        return ClusterConfig.load(cluster.getConfigFile());
+    }
+
+    /**
+     * Injects {@code fault}, ends it, and waits until every replica is active. Throws if one has exited by itself.
+     *
+     * @param leaderOffset 0 to target the leader, or the distance from its ID to that of a follower
+     * @param minorityProbe called with the ID of a replica while that replica must not acknowledge anything
+     */
+    public void injectFault(Fault fault, int leaderOffset, Duration duration, IntConsumer minorityProbe)
+            throws IOException, InterruptedException {
+        int targetIndex = cluster.waitForLeader() - 1 + leaderOffset;
+        List<LocalReplica> replicas = IntStream.range(targetIndex, targetIndex + replicaCount)
+                .mapToObj(index -> cluster.getReplica(index % replicaCount + 1))
+                .toList();
+        LocalReplica target = replicas.get(0);
+        List<LocalReplica> others = replicas.subList(1, replicaCount);
+        requireAllRunning();
+        switch (fault) {
+            case KILL -> target.kill();
+            case TERMINATE -> target.stop();
+            case PAUSE -> target.pause();
+            case KILL_ALL -> cluster.kill();
+            case EMPTY_DISK -> eraseDisk(target);
+            case OLD_DISK -> revertDisk(target, duration);
+            case STALE_MAJORITY -> formStaleMajority(target, others, duration, minorityProbe);
+            case KILL_OTHERS -> {
+                others.forEach(LocalReplica::kill);
+                minorityProbe.accept(target.getId());
+            }
+            case ONE_WAY_PARTITION -> {
+                blockTraffic(List.of(target), others);
+                minorityProbe.accept(target.getId());
+            }
+            case PARTITION -> {
+                List<LocalReplica> minority = replicas.subList(0, replicaCount / 2);
+                List<LocalReplica> majority = replicas.subList(replicaCount / 2, replicaCount);
+                blockTraffic(minority, majority);
+                blockTraffic(majority, minority);
+                minorityProbe.accept(target.getId());
+            }
+        }
+        Thread.sleep(duration.toMillis());
+        network.unblockAll();
+        List<LocalReplica> stopped = switch (fault) {
+            case PAUSE, PARTITION, ONE_WAY_PARTITION -> List.of();
+            case KILL, TERMINATE, EMPTY_DISK, OLD_DISK, STALE_MAJORITY -> List.of(target);
+            case KILL_OTHERS -> others;
+            case KILL_ALL -> replicas;
+        };
+        stopped.parallelStream().forEach(LocalReplica::start);
+        requireAllRunning();
+        replicas.forEach(LocalReplica::resume);
+        cluster.waitUntilActive();
+    }
+
+    public static void deleteRecursively(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (network) {
+            cluster.close();
+        }
+    }
+
+    private void formStaleMajority(LocalReplica target, List<LocalReplica> others, Duration duration, IntConsumer probe)
+            throws IOException, InterruptedException {
+        List<LocalReplica> stale = others.subList(0, replicaCount / 2);
+        stale.forEach(LocalReplica::pause);
+        Thread.sleep(duration.toMillis());
+        others.subList(replicaCount / 2, others.size()).forEach(LocalReplica::pause);
+        eraseDisk(target);
+        stale.forEach(LocalReplica::resume);
+        target.start();
+        probe.accept(stale.get(0).getId());
+        probe.accept(target.getId());
+        requireAllRunning();
+    }
+
+    private static void eraseDisk(LocalReplica replica) throws IOException {
+        replica.kill();
+        deleteRecursively(replica.getDataDirectory());
+    }
+
+    /** Leaves {@code replica} stopped, with the disk that it had before it last voted for {@code duration}. */
+    private void revertDisk(LocalReplica replica, Duration duration) throws IOException, InterruptedException {
+        Path directory = replica.getDataDirectory();
+        Path copy = directory.resolveSibling("old-disk");
+        replica.kill();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, copy.resolve(directory.relativize(path)));
+            }
+        }
+        replica.start();
+        cluster.waitUntilActive();
+        Thread.sleep(duration.toMillis());
+        eraseDisk(replica);
+        Files.move(copy, directory);
+    }
+
+    private void blockTraffic(List<LocalReplica> senders, List<LocalReplica> receivers) {
+        senders.forEach(from -> receivers.forEach(to -> network.blockDirection(from.getId(), to.getId())));
+    }
+
+    private void requireAllRunning() {
+        for (int replicaId : cluster.getReplicaIds()) {
+            LocalReplica replica = cluster.getReplica(replicaId);
+            if (!replica.isRunning()) {
+                throw new IllegalStateException(replica + " has exited by itself; see " + replica.getLogFile());
+            }
+        }
+    }
+
+    private void writeReplicaConfig(int replicaId) throws IOException {
+        ClusterProperties shared = cluster.getProperties();
+        List<ReplicaAddress> addresses = new ArrayList<>();
+        for (ReplicaAddress peer : shared.replicas()) {
+            int port = peer.address().getPort();
+            InetSocketAddress address = InetSocketAddress.createUnresolved(
+                    peer.address().getHostString(),
+                    peer.id() == replicaId ? port : network.startProxy(replicaId, peer.id(), port));
+            addresses.add(new ReplicaAddress(peer.id(), address, peer.httpAddress()));
+        }
+        Map<String, String> settings = new TreeMap<>(shared.serverSettings());
+        settings.put("shards", Integer.toString(replicaId));
+        ClusterProperties own = new ClusterProperties(
+                addresses,
+                shared.tls(),
+                shared.clusterId(),
+                shared.credentialsDirectory(),
+                shared.principal(),
+                settings);
+        Files.writeString(cluster.getReplica(replicaId).getOwnConfigFile(), own.formatText());
+    }
+}

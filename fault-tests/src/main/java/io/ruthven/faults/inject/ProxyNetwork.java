@@ -1,0 +1,112 @@
+package io.ruthven.faults.inject;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * TCP proxies between the replicas on loopback. A blocked direction is silent, as in a real partition: connections stay
+ * open, and the bytes in transit arrive after the partition ends.
+ */
+final class ProxyNetwork implements AutoCloseable {
+    // Below the ports of local clusters, which are unbound while a replica restarts.
+    private static final int MIN_PORT = 2000;
+    private static final int MAX_PORT = 5000;
+    private static final int MAX_BIND_ATTEMPTS = 100;
+    private static final int BUFFER_BYTES = 256 << 10;
+    private static final long POLL_INTERVAL_NS = 5_000_000;
+
+    private record Direction(int fromId, int toId) {}
+
+    private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
+    private final List<ServerSocket> listeners = new ArrayList<>();
+
+    /** Returns the port at which replica {@code fromId} reaches replica {@code toId}, which listens on {@code port}. */
+    int startProxy(int fromId, int toId, int port) throws IOException {
+        ServerSocket listener = bindFreePort();
+        listeners.add(listener);
+        startThread(() -> {
+            while (!listener.isClosed()) {
+                Socket accepted = listener.accept();
+                startThread(() -> forwardConnection(accepted, fromId, toId, port));
+            }
+        });
+        return listener.getLocalPort();
+    }
+
+    void blockDirection(int fromId, int toId) {
+        blockedDirections.add(new Direction(fromId, toId));
+    }
+
+    void unblockAll() {
+        blockedDirections.clear();
+    }
+
+    @Override
+    public void close() throws IOException {
+        unblockAll();
+        for (ServerSocket listener : listeners) {
+            listener.close();
+        }
+    }
+
+    private void forwardConnection(Socket accepted, int fromId, int toId, int port) throws IOException {
+        try (accepted;
+                Socket target = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            startThread(() -> forwardBytes(target, accepted, new Direction(toId, fromId)));
+            forwardBytes(accepted, target, new Direction(fromId, toId));
+        }
+    }
+
+    private void forwardBytes(Socket source, Socket target, Direction direction) throws IOException {
+        try (source;
+                target) {
+            target.setTcpNoDelay(true);
+            byte[] buffer = new byte[BUFFER_BYTES];
+            for (int length = 0; length >= 0; ) {
+                target.getOutputStream().write(buffer, 0, length);
+                length = source.getInputStream().read(buffer);
+                while (blockedDirections.contains(direction)) {
+                    LockSupport.parkNanos(POLL_INTERVAL_NS);
+                }
+            }
+        }
+    }
+
+    private static ServerSocket bindFreePort() throws IOException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return new ServerSocket(
+                        ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT), 0, InetAddress.getLoopbackAddress());
+            } catch (BindException e) {
+                if (attemptCount == MAX_BIND_ATTEMPTS) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private interface SocketTask {
+        void run() throws IOException;
+    }
+
+    private static void startThread(SocketTask task) {
+        Thread thread = new Thread(() -> {
+            try {
+                task.run();
+            } catch (IOException expected) {
+                // A replica has exited or the proxy was closed. The task has closed its sockets, which tells the peer.
+            }
+        });
+        thread.setDaemon(true);
+        thread.start();
+    }
+}

@@ -1,0 +1,56 @@
+package io.ruthven.faults.workload;
+
+import io.ruthven.client.cut.CutClient;
+import io.ruthven.faults.check.CutDecoder;
+import io.ruthven.faults.check.History;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
+
+/** Takes or downloads cuts through one client and records their bytes. Calls block, and return false on failure. */
+record CutRequester(int replicaId, CutClient client, Recorder recorder) {
+    boolean takeCut() {
+        long observedPosition = recorder.observedPosition.get();
+        try (Cut cut = client.createCut(UUID.randomUUID().toString(), "").join()) {
+            recorder.cuts.add(new History.Cut(observedPosition, cut.getPosition(), copyBytes(cut)));
+            recorder.observedPosition.accumulate(cut.getPosition());
+            recorder.countEvent("cut");
+            return true;
+        } catch (CompletionException e) {
+            recorder.countEvent(
+                    "cut_failed:" + RequestFailedException.fromCause(e).getCode());
+            return false;
+        }
+    }
+
+    boolean refetchCut(long position) {
+        try (Cut cut = client.getCut(position).join()) {
+            recorder.refetches.add(new History.Refetch(replicaId, position, CutDecoder.computeDigest(copyBytes(cut))));
+            recorder.countEvent("refetch");
+            return true;
+        } catch (CompletionException e) {
+            ErrorCode code = RequestFailedException.fromCause(e).getCode();
+            recorder.countEvent("refetch_failed:" + code);
+            if (!code.isRetryable()) {
+                // A replica may be unavailable, but it may not deny a cut that was delivered.
+                recorder.refetches.add(new History.Refetch(replicaId, position, code + ": " + e.getMessage()));
+            }
+            return !code.isRetryable();
+        }
+    }
+
+    private static byte[] copyBytes(Cut cut) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try {
+            cut.writeTo(bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+}

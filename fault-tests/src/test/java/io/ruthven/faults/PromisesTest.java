@@ -1,0 +1,62 @@
+package io.ruthven.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.faults.check.History;
+import io.ruthven.faults.check.HistoryChecker;
+import io.ruthven.faults.check.Outcome;
+import io.ruthven.faults.check.Violations;
+import io.ruthven.faults.inject.Fault;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every test checks all promises of docs/guarantees.md, on processes that run different shard counts. */
+class PromisesTest {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void leaderFailuresLoseAndRepeatNothing() throws Exception {
+        checkPromises(3, Fault.KILL, Fault.PAUSE, Fault.TERMINATE);
+    }
+
+    @Test
+    void restartOfAllReplicasLosesNothing() throws Exception {
+        checkPromises(3, Fault.KILL_ALL, Fault.KILL_ALL);
+    }
+
+    @Test
+    void minorityRefusesFillsAndCuts() throws Exception {
+        History history = checkPromises(3, Fault.PARTITION, Fault.ONE_WAY_PARTITION, Fault.KILL_OTHERS);
+
+        assertThat(history.minorityRequests()).hasSize(6);
+    }
+
+    @Test
+    void emptyAndOldDisksLoseNothing() throws Exception {
+        checkPromises(3, Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.STALE_MAJORITY);
+    }
+
+    @Test
+    void fiveReplicasSurviveTheLossOfTwo() throws Exception {
+        checkPromises(5, Fault.PARTITION, Fault.KILL);
+    }
+
+    private History checkPromises(int replicaCount, Fault... faults) throws Exception {
+        History history = SmallCluster.recordHistory(directory, replicaCount, faults);
+
+        Violations violations = HistoryChecker.checkHistory(history);
+
+        assertThat(violations.getKinds()).as("%s", violations).isEmpty();
+        assertThat(history.outcomes())
+                .extracting(Outcome::status)
+                .contains(Outcome.Status.APPLIED, Outcome.Status.DUPLICATE, Outcome.Status.CONFLICT);
+        assertThat(history.reads().stream().map(History.Read::clientName).distinct())
+                .hasSize(history.script().gatewayCount() + replicaCount);
+        assertThat(history.refetches().stream().map(History.Refetch::replicaId).distinct())
+                .hasSize(replicaCount);
+        return history;
+    }
+}

@@ -1,0 +1,40 @@
+package io.ruthven.faults;
+
+import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.faults.check.History;
+import io.ruthven.faults.check.Script;
+import io.ruthven.faults.inject.Fault;
+import io.ruthven.faults.inject.FaultyCluster;
+import io.ruthven.faults.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** Records histories at a size that suits two cores. Cuts still have several chunks, and checkpoints are frequent. */
+public final class SmallCluster {
+    private static final Script SCRIPT = new Script(1, 6, 1000, 300);
+    private static final int OPERATIONS_PER_SECOND = 10_000;
+
+    private SmallCluster() {}
+
+    /** Injects each of {@code faults} at the current leader, under load. */
+    public static History recordHistory(Path directory, int replicaCount, Fault... faults)
+            throws IOException, InterruptedException {
+        LocalClusterSettings settings = LocalClusterSettings.DEFAULT
+                .withReplicaCount(replicaCount)
+                .withServerSetting("checkpoint_commands", "30000")
+                .withServerSetting("history_cache_mb", "16")
+                .withJvmOptions("-Xms128m", "-Xmx768m", "-XX:TieredStopAtLevel=1");
+        try (FaultyCluster cluster = new FaultyCluster(directory, settings);
+                Workload workload = new Workload(cluster.startReplicas(), SCRIPT)) {
+            workload.startLoad(OPERATIONS_PER_SECOND, Duration.ofMillis(400));
+            workload.waitForProgress();
+            workload.waitForProgress();
+            for (Fault fault : faults) {
+                cluster.injectFault(fault, 0, Duration.ofSeconds(1), workload::probeMinority);
+                workload.waitForProgress();
+            }
+            return workload.finishHistory();
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package io.ruthven.faults.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.faults.SmallCluster;
+import io.ruthven.faults.check.History.Cut;
+import io.ruthven.faults.check.History.Read;
+import io.ruthven.faults.check.Outcome.Status;
+import io.ruthven.faults.check.Violations.Kind;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Alters one real history in each way that a broken cluster could, and expects the matching violation. */
+class HistoryCheckerTest {
+    /** A fill that nothing amends, and the next one of its gateway. */
+    private static final int FILL_ID = 1;
+
+    private static final int NEXT_FILL_ID = 7;
+
+    private static History recorded;
+
+    private final List<Outcome> outcomes = new ArrayList<>();
+    private final List<History.Frontier> frontiers = new ArrayList<>(recorded.frontiers());
+    private final List<Read> reads = new ArrayList<>(recorded.reads());
+    private final List<Cut> cuts = new ArrayList<>(recorded.cuts());
+    private final List<History.Refetch> refetches = new ArrayList<>(recorded.refetches());
+    private final List<History.MinorityRequest> minorityRequests = new ArrayList<>();
+    private final Cut cut = cuts.get(1);
+    private final Read read = reads.stream()
+            .filter(candidate -> !candidate.rows().isEmpty())
+            .findFirst()
+            .orElseThrow();
+
+    @BeforeAll
+    static void recordHistory(@TempDir Path directory) throws Exception {
+        recorded = SmallCluster.recordHistory(directory, 3);
+    }
+
+    @BeforeEach
+    void copyOutcomes() {
+        recorded.outcomes().forEach(outcomes::add);
+    }
+
+    @Test
+    void acceptsTheUnalteredHistory() {
+        assertThat(findViolations()).isEmpty();
+    }
+
+    @Test
+    void detectsARetryAtAnotherPosition() {
+        outcomes.add(new Outcome(FILL_ID, false, Status.DUPLICATE, findPosition(FILL_ID) + 1));
+        assertThat(findViolations()).containsExactly(Kind.APPLIED_TWICE);
+    }
+
+    @Test
+    void detectsTwoAppliedResults() {
+        outcomes.add(new Outcome(FILL_ID, false, Status.APPLIED, findPosition(FILL_ID)));
+        assertThat(findViolations()).containsExactly(Kind.APPLIED_TWICE);
+    }
+
+    @Test
+    void detectsTwoFillsAtOnePosition() {
+        replaceOutcomes(FILL_ID, Status.APPLIED, findPosition(FILL_ID + 1));
+        assertThat(findViolations()).contains(Kind.POSITION_REUSED);
+    }
+
+    @Test
+    void detectsAnAcknowledgedFillThatACutLacks() {
+        int laterId = outcomes.stream()
+                .filter(outcome -> outcome.position() > cut.position())
+                .map(Outcome::operationId)
+                .filter(id -> recorded.script().getOperation(id) instanceof Operation.Group)
+                .findFirst()
+                .orElseThrow();
+        replaceOutcomes(laterId, Status.APPLIED, cut.position());
+        assertThat(findViolations()).contains(Kind.WRONG_CUT);
+    }
+
+    @Test
+    void detectsARefusedFillThatTookEffect() {
+        replaceOutcomes(FILL_ID, Status.REFUSED, 0);
+        assertThat(findViolations()).contains(Kind.WRONG_CUT);
+    }
+
+    @Test
+    void detectsAResultThatStaysUnknown() {
+        replaceOutcomes(FILL_ID, Status.UNKNOWN, 0);
+        assertThat(findViolations()).contains(Kind.UNRESOLVED);
+    }
+
+    @Test
+    void detectsAlteredContentsAcceptedAsADuplicate() {
+        outcomes.add(new Outcome(FILL_ID, true, Status.DUPLICATE, findPosition(FILL_ID)));
+        assertThat(findViolations()).containsExactly(Kind.WRONG_RESULT);
+    }
+
+    @Test
+    void detectsARetryReportedAsAConflict() {
+        outcomes.add(new Outcome(FILL_ID, false, Status.CONFLICT, findPosition(FILL_ID)));
+        assertThat(findViolations()).containsExactly(Kind.WRONG_RESULT);
+    }
+
+    @Test
+    void detectsReorderedFillsOfOneGateway() {
+        long firstPosition = findPosition(FILL_ID);
+        replaceOutcomes(FILL_ID, Status.APPLIED, findPosition(NEXT_FILL_ID));
+        replaceOutcomes(NEXT_FILL_ID, Status.APPLIED, firstPosition);
+        assertThat(findViolations()).contains(Kind.OUT_OF_ORDER);
+    }
+
+    @Test
+    void detectsAFillBelowAPositionSeenBeforeItWasSent() {
+        frontiers.clear();
+        frontiers.add(new History.Frontier(findPosition(FILL_ID), FILL_ID));
+        assertThat(findViolations()).containsExactly(Kind.OUT_OF_ORDER);
+    }
+
+    @Test
+    void detectsATruncatedCut() {
+        cuts.set(1, new Cut(0, cut.position(), Arrays.copyOf(cut.bytes(), cut.bytes().length - 1)));
+        assertThat(findViolations()).contains(Kind.MALFORMED_CUT);
+    }
+
+    @Test
+    void detectsAFlippedBitInACut() {
+        byte[] bytes = cut.bytes().clone();
+        bytes[bytes.length - 1] ^= 1;
+        cuts.set(1, new Cut(0, cut.position(), bytes));
+        assertThat(findViolations()).contains(Kind.MALFORMED_CUT);
+    }
+
+    @Test
+    void detectsACutWithTheRowsOfAnotherPosition() {
+        cuts.set(1, new Cut(0, cut.position(), cuts.get(0).bytes()));
+        assertThat(findViolations()).contains(Kind.WRONG_CUT, Kind.MALFORMED_CUT);
+    }
+
+    @Test
+    void detectsACutThatPrecedesItsRequest() {
+        cuts.set(1, new Cut(cut.position() + 1, cut.position(), cut.bytes()));
+        assertThat(findViolations()).containsExactly(Kind.STALE_CUT);
+    }
+
+    @Test
+    void detectsOtherBytesFromOneReplica() {
+        refetches.add(new History.Refetch(
+                2, cut.position(), CutDecoder.computeDigest(cuts.get(2).bytes())));
+        assertThat(findViolations()).containsExactly(Kind.CUT_BYTES_DIFFER);
+    }
+
+    @Test
+    void detectsAReadBelowTheClientsAcknowledgement() {
+        reads.add(new Read("other", read.position() + 1, read.accountId(), read.position(), read.rows()));
+        assertThat(findViolations()).containsExactly(Kind.STALE_READ);
+    }
+
+    @Test
+    void detectsADecreasingReadPosition() {
+        reads.add(new Read(read.clientName(), 0, read.accountId(), cuts.get(0).position(), ""));
+        assertThat(findViolations()).containsExactly(Kind.NON_MONOTONIC_READ);
+    }
+
+    @Test
+    void detectsAReadOfAnEmptyPortfolio() {
+        reads.add(new Read("other", 0, read.accountId(), read.position(), ""));
+        assertThat(findViolations()).containsExactly(Kind.WRONG_READ);
+    }
+
+    @Test
+    void detectsAnAcknowledgementFromAMinority() {
+        minorityRequests.add(new History.MinorityRequest(1, "cut", true));
+        assertThat(findViolations()).containsExactly(Kind.MINORITY_ACKNOWLEDGED);
+    }
+
+    private long findPosition(int id) {
+        return outcomes.stream()
+                .filter(outcome -> outcome.operationId() == id && outcome.isAcknowledged())
+                .findFirst()
+                .orElseThrow()
+                .position();
+    }
+
+    private void replaceOutcomes(int id, Status status, long position) {
+        outcomes.removeIf(outcome -> outcome.operationId() == id);
+        outcomes.add(new Outcome(id, false, status, position));
+    }
+
+    private Set<Kind> findViolations() {
+        History history = new History(
+                recorded.script(),
+                recorded.operationCount(),
+                outcomes,
+                frontiers,
+                reads,
+                cuts,
+                refetches,
+                minorityRequests);
+        return HistoryChecker.checkHistory(history).getKinds();
+    }
+}
