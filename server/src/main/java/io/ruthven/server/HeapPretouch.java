@@ -10,6 +10,7 @@ import java.util.Arrays;
  * 10 ms, and a collection that copies into untouched pages outlasts the election timeout. {@code -XX:+AlwaysPreTouch}
  * would touch the whole heap, which is sized for a billion fill IDs.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // The fences keep arrays alive; they guard no clean-up.
 final class HeapPretouch {
     private static final int REGION_BYTES = 4 << 20;
     private static final int ARRAY_HEADER_BYTES = 64;
@@ -19,13 +20,12 @@ final class HeapPretouch {
 
     private HeapPretouch() {}
 
-    /** Touches {@code oldBytes} of the old generation and the whole young generation; nothing if that is 0. */
-    static void touchPages(long oldBytes) {
-        if (oldBytes == 0) {
-            return;
-        }
-        long limitedBytes = Math.min(oldBytes, Runtime.getRuntime().maxMemory() / 8);
+    static void touchOldGeneration(long byteCount) {
+        long limitedBytes = Math.min(byteCount, Runtime.getRuntime().maxMemory() / 8);
         Reference.reachabilityFence(allocateArrays(limitedBytes, REGION_BYTES - ARRAY_HEADER_BYTES));
+    }
+
+    static void touchYoungGeneration() {
         long collectionCount = countCollections();
         // The arrays that are live at the collection make it touch the survivor space.
         byte[][] survivors = {};

@@ -32,8 +32,13 @@ public final class ReplicaProcess {
         ReplicaSettings settings = ReplicaSettings.parse(
                 config.getServerSettings(), Runtime.getRuntime().availableProcessors());
         directory = DiskDirectory.open(dataDirectory);
-        HeapPretouch.touchPages(settings.pretouchBytes());
+
         platform = config.openPlatform(this::onFatalError);
+        if (settings.pretouchBytes() > 0) {
+            HeapPretouch.touchYoungGeneration();
+            platform.startWorkerPool("pretouch", 1)
+                    .execute(() -> HeapPretouch.touchOldGeneration(settings.pretouchBytes()));
+        }
         try {
             replica = new Replica(
                     replicaId, config, settings, platform, directory, PrincipalFile.watch(config), listener);
