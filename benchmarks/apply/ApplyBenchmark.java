@@ -89,7 +89,7 @@ public final class ApplyBenchmark {
             generateRun(asGroups);
             allocatedBytes -= threads.getCurrentThreadAllocatedBytes();
             long startNs = System.nanoTime();
-            machine.findRepeats(run.getArray(), 0, run.getLength(), (index, offset, length, result) -> {});
+            machine.findRepeats(run.getArray(), 0, run.getLength(), (index, result) -> {});
             long admittedNs = System.nanoTime();
             machine.apply(run.getArray(), 0, run.getLength(), "gateway", REQUIRE_APPLIED);
             applyNs += System.nanoTime() - admittedNs;

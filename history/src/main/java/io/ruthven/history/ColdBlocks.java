@@ -37,10 +37,15 @@ final class ColdBlocks {
         this.slots = new Slot[Math.min(MAX_SLOT_COUNT, environment.settings().bufferBytes() / BLOCK_BYTES)];
     }
 
+    boolean containsBlock(long block) {
+        Slot slot = slots[getSlotIndex(block)];
+        return slot != null && slot.block == block && slot.loaded.isDone() && !slot.loaded.isCompletedExceptionally();
+    }
+
     /** Returns the block's bytes, which are valid until the next call. Blocks for the read on a cache miss. */
     byte[] readBlock(long block) {
         Slot slot = slots[getSlotIndex(block)];
-        if (slot == null || slot.block != block || !slot.loaded.isDone() || slot.loaded.isCompletedExceptionally()) {
+        if (!containsBlock(block)) {
             slot = replaceSlot(block);
             readInto(slot);
             completeSlot(slot);

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * io.ruthven.storage.file.CorruptFileException}.
  */
 public final class DiskFillHistory implements FillHistory, AutoCloseable {
+    private static final CompletableFuture<Void> NO_READ = CompletableFuture.allOf();
+
     private final HistoryEnvironment hostEnvironment;
 
     /** Drops the tasks that are still queued when the history is closed. */
@@ -36,7 +38,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     private final RecordLog log;
     private final FingerprintIndex index;
     private final Candidates candidates = new Candidates();
-    private final BlockParser parser = new BlockParser();
+    private final BlockSearcher searcher = new BlockSearcher();
     private IndexFileWriter indexFileWriter;
     private volatile Hasher64 hasher = createHasher(0);
     private long minNextPosition;
@@ -120,6 +122,24 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     public CompletableFuture<Optional<HistoryRecord>> findAsync(long hash, byte[] key, int offset, int length) {
         index.findCandidates(hash, candidates);
         return searchBlocksAsync(candidates.toArray(), 0, Arrays.copyOfRange(key, offset, offset + length));
+    }
+
+    @Override
+    public @Nullable HistoryRecord findCached(long hash, byte[] key, int offset, int length) {
+        if (!mayContain(hash)) {
+            return null;
+        }
+        long block = candidates.getBlock(0);
+        return recentBlocks.containsBlock(block) || coldBlocks.containsBlock(block)
+                ? searchBlock(block, key, offset, length)
+                : null;
+    }
+
+    @Override
+    public CompletableFuture<?> loadIntoCache(long hash) {
+        return mayContain(hash) && !recentBlocks.containsBlock(candidates.getBlock(0))
+                ? coldBlocks.readBlockAsync(candidates.getBlock(0))
+                : NO_READ;
     }
 
     @Override
@@ -231,12 +251,11 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     }
 
     private @Nullable HistoryRecord searchBlock(long block, byte[] key, int offset, int length) {
-        if (recentBlocks.containsBlock(block)) {
-            parser.wrap(recentBlocks.getBuffer(block), recentBlocks.getOffset(block));
-        } else {
-            parser.wrap(coldBlocks.readBlock(block), 0);
-        }
-        return dropIfClosed(parser.findKey(key, offset, length));
+        HistoryRecord record = recentBlocks.containsBlock(block)
+                ? searcher.findKey(
+                        block, recentBlocks.getBuffer(block), recentBlocks.getOffset(block), key, offset, length)
+                : searcher.findKey(block, coldBlocks.readBlock(block), 0, key, offset, length);
+        return dropIfClosed(record);
     }
 
     private CompletableFuture<Optional<HistoryRecord>> searchBlocksAsync(long[] blocks, int blockIndex, byte[] key) {
@@ -249,7 +268,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
                 : coldBlocks
                         .readBlockAsync(block)
                         .thenApply(bytes ->
-                                copyRecord(dropIfClosed(parser.wrap(bytes, 0).findKey(key, 0, key.length))));
+                                copyRecord(dropIfClosed(searcher.findKey(block, bytes, 0, key, 0, key.length))));
         return searched.thenCompose(
                 record -> record.isPresent() ? searched : searchBlocksAsync(blocks, blockIndex + 1, key));
     }

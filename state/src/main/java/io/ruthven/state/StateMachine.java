@@ -32,6 +32,7 @@ import java.time.LocalDate;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +117,7 @@ public final class StateMachine {
     }
 
     /** Does {@link RepeatFinder#findRepeats} for commands that are not yet logged. Changes no state. */
-    public int findRepeats(byte[] buffer, int offset, int length, RepeatHandler handler) {
+    public CompletableFuture<Void> findRepeats(byte[] buffer, int offset, int length, RepeatHandler handler) {
         return repeatFinder.findRepeats(buffer, offset, length, handler);
     }
 

@@ -90,11 +90,8 @@ final class StateFixture implements StateListener {
     Optional<Result> admitCommand(Command command) {
         byte[] bytes = command.toBytes();
         List<Result> answers = new ArrayList<>();
-        machine.findRepeats(
-                bytes,
-                0,
-                bytes.length,
-                (index, offset, length, result) -> result.join().ifPresent(answers::add));
+        machine.findRepeats(bytes, 0, bytes.length, (index, result) -> answers.add(result))
+                .join();
         return answers.stream().findFirst();
     }
 

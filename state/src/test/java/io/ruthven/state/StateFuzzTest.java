@@ -7,6 +7,7 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.state.booking.CommandBatch;
 import io.ruthven.state.history.InMemoryFillHistory;
 import java.util.Arrays;
 import java.util.List;
@@ -39,10 +40,9 @@ class StateFuzzTest {
             return;
         }
         StateFixture state = new StateFixture();
-        int commandCount =
-                state.machine.findRepeats(bytes, 0, bytes.length, (index, offset, length, result) -> result.join());
+        state.machine.findRepeats(bytes, 0, bytes.length, (index, result) -> {}).join();
         try {
-            assertThat(state.applyBytes(bytes)).hasSize(commandCount);
+            assertThat(state.applyBytes(bytes)).hasSize(countCommands(bytes));
         } catch (UnsupportedOperationException e) {
             assertThat(e).hasMessageContaining("state machine version");
             return;
@@ -95,5 +95,13 @@ class StateFuzzTest {
         StateFixture state = new StateFixture();
         state.applyBytes(encodeRun(seed, 100));
         return state.checkpoints.get(state.requireApplied(new Checkpoint()));
+    }
+
+    private static int countCommands(byte[] bytes) {
+        CommandBatch batch = new CommandBatch(new InMemoryFillHistory());
+        batch.beginRun(bytes, 0, bytes.length);
+        return IntStream.generate(() -> batch.parseNext(true))
+                .takeWhile(count -> count > 0)
+                .sum();
     }
 }

@@ -1,14 +1,11 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.RaftNode;
-import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
 import java.util.ArrayDeque;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +19,13 @@ final class Admission {
     /** The share of one connection in one entry, which bounds how long it delays the others. */
     private static final int QUOTA_BYTES = 32 << 10;
 
+    /** After this many consecutive bytes from one connection, its quota is lifted until another one submits. */
+    private static final int MIN_EXCLUSIVE_BYTES = 256 << 10;
+
+    /** How far a connection's lookups may run ahead of its first run, which bounds its share of the disk readers. */
+    private static final int LOOKAHEAD_BYTES = 8 << 10;
+
+    private static final int EXCLUSIVE_LOOKAHEAD_BYTES = 128 << 10;
     private static final int TURN_BYTES = 4 << 10;
     private static final int MAX_BYTES_PER_POLL = 64 << 10;
 
@@ -31,6 +35,9 @@ final class Admission {
     private final Proposals proposals;
     private final Function<CommandRun, @Nullable Failure> resourceCheck;
     private final ArrayDeque<SubmissionQueue> activeQueues = new ArrayDeque<>();
+    private @Nullable SubmissionQueue lastSubmitter;
+    private long lastSubmitterBytes;
+    private boolean hasStartedCheck;
 
     Admission(
             RaftNode raft,
@@ -47,32 +54,33 @@ final class Admission {
 
     void addSubmission(Submission submission) {
         SubmissionQueue queue = submission.queue;
-        if (queue.runs.isEmpty()) {
+        if (queue.isEmpty()) {
             activeQueues.add(queue);
         }
         for (int index = 0; index < submission.runs.size(); index++) {
-            queue.runs.add(submission.runs.get(index));
+            queue.addRun(submission.runs.get(index));
         }
     }
 
-    /** Gives each connection one turn. Returns whether any run left its queue. */
+    /** Gives each connection one turn. Returns whether any run left its queue or started its lookups. */
     boolean admitRuns() {
+        hasStartedCheck = false;
         int byteCount = 0;
         for (int turn = activeQueues.size(); turn > 0 && byteCount < MAX_BYTES_PER_POLL; turn--) {
             SubmissionQueue queue = activeQueues.remove();
             byteCount += takeTurn(queue);
-            if (!queue.runs.isEmpty()) {
+            if (!queue.isEmpty()) {
                 activeQueues.add(queue);
             }
         }
-        return byteCount > 0;
+        return byteCount > 0 || hasStartedCheck;
     }
 
     /** Returns the bytes that left {@code queue}. */
     private int takeTurn(SubmissionQueue queue) {
         int byteCount = 0;
-        while (byteCount < TURN_BYTES && queue.pendingCheckCount == 0 && !queue.runs.isEmpty()) {
-            CommandRun run = queue.runs.element();
+        while (byteCount < TURN_BYTES && !queue.isAwaitingWatermark && !queue.isEmpty()) {
+            CommandRun run = queue.getFirstRun();
             if (!tryRefuseRun(run) && !tryAdmitRun(queue, run)) {
                 break;
             }
@@ -102,12 +110,14 @@ final class Admission {
     private boolean tryAdmitRun(SubmissionQueue queue, CommandRun run) {
         if (!applier.isReadyToLead()
                 || !proposals.hasCapacity()
-                || queue.getUsedBytes(proposals.getOpenEntryNumber()) >= QUOTA_BYTES
+                || (queue.getUsedBytes(proposals.getOpenEntryNumber()) >= QUOTA_BYTES && !isExclusive(queue))
                 || !checkWatermark(queue, run.submission)
                 || !checkRepeats(queue, run)) {
             return false;
         }
         queue.addUsedBytes(proposals.getOpenEntryNumber(), run.length);
+        lastSubmitterBytes = run.length + (queue == lastSubmitter ? lastSubmitterBytes : 0);
+        lastSubmitter = queue;
         proposals.addRun(run);
         return true;
     }
@@ -119,38 +129,35 @@ final class Admission {
             return true;
         }
         queue.watermarkChecked = true;
-        queue.pendingCheckCount++;
+        queue.isAwaitingWatermark = true;
         barriers.runAfter(
-                new ReadBarrier(watermark, false), ErrorCode.UNAVAILABLE, () -> queue.pendingCheckCount--, failure -> {
-                    queue.pendingCheckCount--;
+                new ReadBarrier(watermark, false),
+                ErrorCode.UNAVAILABLE,
+                () -> queue.isAwaitingWatermark = false,
+                failure -> {
+                    queue.isAwaitingWatermark = false;
                     submission.fail(failure);
                 });
         return false;
     }
 
-    /** Returns true once every repeat in {@code run} has its early result. */
-    private boolean checkRepeats(SubmissionQueue queue, CommandRun run) {
-        if (!queue.repeatsChecked) {
-            queue.repeatsChecked = true;
-            applier.getState()
-                    .findRepeats(
-                            run.buffer,
-                            run.offset,
-                            run.length,
-                            (commandIndex, offset, length, lookup) -> awaitLookup(run, commandIndex, lookup));
+    /**
+     * Returns true once every repeat in the first run has its early result. While that run waits for the disk, the
+     * following ones start their lookups too, one per turn, so that the reads overlap.
+     */
+    private boolean checkRepeats(SubmissionQueue queue, CommandRun first) {
+        if (!first.hasCheckedRepeats()) {
+            CommandRun next = queue.pollUncheckedRun(isExclusive(queue) ? EXCLUSIVE_LOOKAHEAD_BYTES : LOOKAHEAD_BYTES);
+            if (next != null) {
+                next.checkRepeats(applier.getState());
+                hasStartedCheck = true;
+            }
         }
-        return queue.pendingCheckCount == 0;
+        return first.hasCheckedRepeats();
     }
 
-    /** A lookup that fails leaves the command to apply, which looks it up again. */
-    private static void awaitLookup(CommandRun run, int commandIndex, CompletableFuture<Optional<Result>> lookup) {
-        SubmissionQueue queue = run.submission.queue;
-        queue.pendingCheckCount++;
-        var unused = lookup.whenComplete((result, failure) -> {
-            if (failure == null && result.isPresent()) {
-                run.setEarlyResult(commandIndex, result.get());
-            }
-            queue.pendingCheckCount--;
-        });
+    /** Returns whether no other connection has submitted recently, so that {@code queue} has nobody to delay. */
+    private boolean isExclusive(SubmissionQueue queue) {
+        return queue == lastSubmitter && lastSubmitterBytes >= MIN_EXCLUSIVE_BYTES && activeQueues.isEmpty();
     }
 }

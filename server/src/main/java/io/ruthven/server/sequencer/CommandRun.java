@@ -7,6 +7,8 @@ import io.ruthven.protocol.command.CommandValidator;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.state.StateMachine;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ final class CommandRun {
     private boolean needsPrincipal;
     private boolean endsEntry;
     private @Nullable Result @Nullable [] earlyResults;
+    private @Nullable CompletableFuture<Void> repeatCheck;
 
     /** Takes the next run from {@code commands}. */
     CommandRun(Submission submission, ByteReader commands, CommandValidator validator) {
@@ -74,7 +77,17 @@ final class CommandRun {
         return needsPrincipal ? submission.queue.principal : "";
     }
 
-    void setEarlyResult(int commandIndex, Result result) {
+    /** Starts to give each repeat its early result. */
+    void checkRepeats(StateMachine state) {
+        repeatCheck = state.findRepeats(buffer, offset, length, this::setEarlyResult);
+    }
+
+    /** A failed check counts too: it leaves the command to apply, which looks it up again. */
+    boolean hasCheckedRepeats() {
+        return repeatCheck != null && repeatCheck.isDone();
+    }
+
+    private void setEarlyResult(int commandIndex, Result result) {
         if (earlyResults == null) {
             earlyResults = new Result[MAX_COMMAND_COUNT];
         }

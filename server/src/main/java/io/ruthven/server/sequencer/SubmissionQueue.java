@@ -7,14 +7,17 @@ import org.jspecify.annotations.Nullable;
 /** One connection's commands that wait for {@link Admission}, in order. Only the sequencer uses it. */
 public final class SubmissionQueue {
     final String principal;
-    final ArrayDeque<CommandRun> runs = new ArrayDeque<>();
 
-    /** The checks that the first run has started, and the number of them that have not completed. */
+    /** Whether the first run has started the check of its watermark, and whether that check is incomplete. */
     boolean watermarkChecked;
 
-    boolean repeatsChecked;
-    int pendingCheckCount;
+    boolean isAwaitingWatermark;
 
+    /** The runs that have started to look for repeats. They precede {@link #uncheckedRuns}. */
+    private final ArrayDeque<CommandRun> startedRuns = new ArrayDeque<>();
+
+    private final ArrayDeque<CommandRun> uncheckedRuns = new ArrayDeque<>();
+    private int startedBytes;
     private long quotaEntryNumber;
     private int quotaUsedBytes;
     private long refusedAttempt = -1;
@@ -45,9 +48,35 @@ public final class SubmissionQueue {
         quotaEntryNumber = entryNumber;
     }
 
+    boolean isEmpty() {
+        return startedRuns.isEmpty() && uncheckedRuns.isEmpty();
+    }
+
+    void addRun(CommandRun run) {
+        uncheckedRuns.add(run);
+    }
+
+    CommandRun getFirstRun() {
+        return (startedRuns.isEmpty() ? uncheckedRuns : startedRuns).element();
+    }
+
+    /** Returns the next run to check for repeats, or null if none starts within the first {@code lookaheadBytes}. */
+    @Nullable
+    CommandRun pollUncheckedRun(int lookaheadBytes) {
+        CommandRun run = startedBytes < lookaheadBytes ? uncheckedRuns.poll() : null;
+        if (run != null) {
+            startedRuns.add(run);
+            startedBytes += run.length;
+        }
+        return run;
+    }
+
     void removeFirstRun() {
-        runs.remove();
+        if (startedRuns.isEmpty()) {
+            uncheckedRuns.remove();
+        } else {
+            startedBytes -= startedRuns.remove().length;
+        }
         watermarkChecked = false;
-        repeatsChecked = false;
     }
 }

@@ -22,6 +22,7 @@ public final class CommandBatch {
     private final int[] endOffsets = new int[CAPACITY];
     private final int[] fillIndexes = new int[CAPACITY];
     private final FillView[] fills = new FillView[CAPACITY];
+    private final FillView scratchFill = new FillView();
     private final long[] hashes = new long[CAPACITY];
     private final ByteReader commands = new ByteReader(new byte[0]);
     private final ByteReader body = new ByteReader(new byte[0]);
@@ -63,12 +64,19 @@ public final class CommandBatch {
 
     /** Decodes the command at {@code index}, or returns null if it is malformed. */
     public @Nullable Command decodeCommand(int index) {
+        return decodeCommand(commands.getArray(), bodyOffsets[index], endOffsets[index]);
+    }
+
+    static @Nullable Command decodeCommand(byte[] buffer, int typeOffset, int endOffset) {
         try {
-            return Command.decodeUnframed(
-                    commands.getArray(), bodyOffsets[index], endOffsets[index] - bodyOffsets[index]);
+            return Command.decodeUnframed(buffer, typeOffset, endOffset - typeOffset);
         } catch (MalformedDataException e) {
             return null;
         }
+    }
+
+    boolean isWellFormedFill(byte[] buffer, int typeOffset, int endOffset) {
+        return tryParseFill(buffer, typeOffset, endOffset, scratchFill, false);
     }
 
     byte[] getBuffer() {

@@ -4,6 +4,7 @@ import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.FillView;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.history.HistoryEntry;
@@ -11,15 +12,19 @@ import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers retries of applied bookings before they enter the log, without blocking for the disk. Applied state is
  * committed, so these answers are final. Every other command is logged, and apply checks its identity again.
  */
 public final class RepeatFinder {
+    private static final CompletableFuture<Void> COMPLETED = CompletableFuture.allOf();
+
     private final FillHistory history;
     private final Catalogs catalogs;
     private final CommandBatch batch;
@@ -30,25 +35,126 @@ public final class RepeatFinder {
         this.batch = new CommandBatch(history);
     }
 
-    /** Calls {@code handler} for each command that needs a lookup, and returns the run's command count. */
-    public int findRepeats(byte[] buffer, int offset, int length, RepeatHandler handler) {
+    /**
+     * Passes the result of each repeat to {@code handler}. The future completes on the sequencer, perhaps at once, after
+     * the last. It fails if a lookup did, which leaves that command to apply. {@code buffer} must not change until then.
+     */
+    public CompletableFuture<Void> findRepeats(byte[] buffer, int offset, int length, RepeatHandler handler) {
         batch.beginRun(buffer, offset, length);
+        Search search = null;
         int commandIndex = 0;
-        int commandOffset = offset;
         for (int count = batch.parseNext(true); count > 0; count = batch.parseNext(true)) {
             for (int index = 0; index < count; index++, commandIndex++) {
-                int endOffset = batch.getEndOffset(index);
                 if (!batch.isFill(index) || history.mayContain(batch.getHash(index))) {
-                    Command command = batch.decodeCommand(index);
-                    if (command instanceof Booking || command instanceof Group) {
-                        handler.onPossibleRepeat(
-                                commandIndex, commandOffset, endOffset - commandOffset, findResult(command));
-                    }
+                    search = search == null ? new Search(buffer, handler) : search;
+                    search.addCommand(commandIndex, index);
                 }
-                commandOffset = endOffset;
             }
         }
-        return commandIndex;
+        return search == null ? COMPLETED : search.joinLookups();
+    }
+
+    /** An encoded fill whose hash is in the index. Its body starts with its key. */
+    private record Candidate(int commandIndex, long hash, int keyOffset, int keyLength, int endOffset) {}
+
+    /** The lookups of one run. */
+    private final class Search {
+        private final byte[] buffer;
+        private final RepeatHandler handler;
+        private final List<CompletableFuture<Void>> lookups = new ArrayList<>();
+
+        /** Consecutive candidates that wait for the same read share one callback, which keeps them in order. */
+        private List<Candidate> lastReadCandidates = List.of();
+
+        private @Nullable CompletableFuture<?> lastRead;
+
+        Search(byte[] buffer, RepeatHandler handler) {
+            this.buffer = buffer;
+            this.handler = handler;
+        }
+
+        void addCommand(int commandIndex, int batchIndex) {
+            if (batch.isFill(batchIndex)) {
+                FillView fill = batch.getFill(batchIndex);
+                addCandidate(new Candidate(
+                        commandIndex,
+                        batch.getHash(batchIndex),
+                        fill.getKeyOffset(),
+                        fill.getKeyLength(),
+                        batch.getEndOffset(batchIndex)));
+            } else {
+                addLookup(resolveCommand(commandIndex, batch.decodeCommand(batchIndex)));
+            }
+        }
+
+        CompletableFuture<Void> joinLookups() {
+            return lookups.isEmpty()
+                    ? COMPLETED
+                    : CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new));
+        }
+
+        private void addCandidate(Candidate candidate) {
+            CompletableFuture<?> read = history.loadIntoCache(candidate.hash());
+            if (read.isDone()) {
+                addLookup(resolveCandidate(candidate));
+                return;
+            }
+            if (read != lastRead) {
+                List<Candidate> candidates = new ArrayList<>();
+                lastRead = read;
+                lastReadCandidates = candidates;
+                addLookup(read.thenCompose(unused -> resolveCandidates(candidates)));
+            }
+            lastReadCandidates.add(candidate);
+        }
+
+        private void addLookup(CompletableFuture<Void> lookup) {
+            if (lookup != COMPLETED) {
+                lookups.add(lookup);
+            }
+        }
+
+        private CompletableFuture<Void> resolveCandidates(List<Candidate> candidates) {
+            Search continuation = new Search(buffer, handler);
+            candidates.forEach(candidate -> continuation.addLookup(resolveCandidate(candidate)));
+            return continuation.joinLookups();
+        }
+
+        /** A retry normally has the bytes of its original, so neither is decoded. */
+        private CompletableFuture<Void> resolveCandidate(Candidate fill) {
+            HistoryRecord original = history.findCached(fill.hash(), buffer, fill.keyOffset(), fill.keyLength());
+            if (original != null && isOriginalOf(original, fill)) {
+                handler.onRepeat(fill.commandIndex(), Result.ofDuplicate(original.getPosition()));
+                return COMPLETED;
+            }
+            int typeOffset = fill.keyOffset() - 1;
+            return resolveCommand(
+                    fill.commandIndex(), CommandBatch.decodeCommand(buffer, typeOffset, fill.endOffset()));
+        }
+
+        private boolean isOriginalOf(HistoryRecord record, Candidate fill) {
+            int termsOffset = fill.keyOffset() + fill.keyLength();
+            int termsLength = fill.endOffset() - termsOffset;
+            int valueOffset = record.getValueOffset();
+            // The account ID of a well-formed fill does not start with the zero tag of other records.
+            return termsLength <= record.getValueLength()
+                    && Arrays.equals(
+                            buffer,
+                            termsOffset,
+                            fill.endOffset(),
+                            record.getBuffer(),
+                            valueOffset,
+                            valueOffset + termsLength)
+                    && batch.isWellFormedFill(buffer, fill.keyOffset() - 1, fill.endOffset());
+        }
+
+        private CompletableFuture<Void> resolveCommand(int commandIndex, @Nullable Command command) {
+            if (!(command instanceof Booking || command instanceof Group)) {
+                return COMPLETED;
+            }
+            return findResult(command)
+                    .thenAccept(found -> found.ifPresent(result -> handler.onRepeat(commandIndex, result)));
+        }
     }
 
     private CompletableFuture<Optional<Result>> findResult(Command command) {

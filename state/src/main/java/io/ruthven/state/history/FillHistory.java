@@ -45,6 +45,16 @@ public interface FillHistory {
      */
     CompletableFuture<Optional<HistoryRecord>> findAsync(long hash, byte[] key, int offset, int length);
 
+    /** Does {@link #find} in memory only, so null does not imply that the key is absent. */
+    @Nullable
+    HistoryRecord findCached(long hash, byte[] key, int offset, int length);
+
+    /**
+     * Starts the read after which {@link #findCached} most likely succeeds. Calls that wait for the same read get the
+     * same future, which is already complete if no read is needed.
+     */
+    CompletableFuture<?> loadIntoCache(long hash);
+
     /**
      * Appends a record. Positions never decrease and exceed the last sealed one. A key is unique among all records; a
      * record with {@code keyLength} 0 is not indexed, and its {@code hash} is ignored.

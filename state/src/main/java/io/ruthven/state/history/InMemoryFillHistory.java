@@ -61,6 +61,16 @@ public final class InMemoryFillHistory implements FillHistory {
     }
 
     @Override
+    public @Nullable HistoryRecord findCached(long hash, byte[] key, int offset, int length) {
+        return find(hash, key, offset, length);
+    }
+
+    @Override
+    public CompletableFuture<?> loadIntoCache(long hash) {
+        return CompletableFuture.allOf();
+    }
+
+    @Override
     public synchronized void append(
             long position,
             int tradeDate,

@@ -1,0 +1,21 @@
+package io.ruthven.history;
+
+import io.ruthven.state.history.HistoryRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Finds keys in blocks. Replayed fills arrive in their original order, so a search resumes after the last match. */
+final class BlockSearcher {
+    private final BlockParser parser = new BlockParser();
+    private long lastBlock = -1;
+    private byte[] lastBuffer = {};
+
+    /** Searches block number {@code block}, at {@code blockOffset}. The record is valid until the next call. */
+    @Nullable
+    HistoryRecord findKey(long block, byte[] buffer, int blockOffset, byte[] key, int keyOffset, int keyLength) {
+        boolean canResume = block == lastBlock && buffer == lastBuffer;
+        lastBlock = block;
+        lastBuffer = buffer;
+        HistoryRecord record = canResume ? parser.findKey(key, keyOffset, keyLength) : null;
+        return record != null ? record : parser.wrap(buffer, blockOffset).findKey(key, keyOffset, keyLength);
+    }
+}
