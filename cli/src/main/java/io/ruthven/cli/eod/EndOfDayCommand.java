@@ -8,7 +8,6 @@ import io.ruthven.cli.query.PendingCommand;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.protocol.command.Checkpoint;
-import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.EndOfDay;
@@ -21,9 +20,7 @@ import io.ruthven.protocol.cut.Cut;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,8 +31,6 @@ import picocli.CommandLine.Option;
         name = "eod",
         description = "Pin the end-of-day cut, write its extract, then archive and close the earlier trade dates.")
 public final class EndOfDayCommand extends ClientCommand {
-    private static final int MAX_ARCHIVE_ATTEMPTS = 5;
-
     @Option(
             names = "--trade-date",
             required = true,
@@ -95,29 +90,16 @@ public final class EndOfDayCommand extends ClientCommand {
                 .orElseThrow(() -> new CommandFailedException("the pinned cut " + position + " was released"));
     }
 
-    /** Returns the dates that it closed. The cluster refuses to close a date with a booking that the archive lacks. */
+    /** Returns the dates that it closed. */
     private List<LocalDate> archiveAndCloseDates(RuthvenClient client) throws IOException {
-        Set<OpenDate> archived = new HashSet<>();
-        for (int attempt = 1; ; attempt++) {
-            LedgerSummary summary = client.getSummary().join().value();
-            List<OpenDate> earlierDates = OpenDate.groupSources(summary.sources(), tradeDate::isAfter);
-            for (OpenDate date : earlierDates) {
-                if (archived.add(date)) {
-                    new FillArchive(outputDirectory, date).writeAndVerify(client, this::startProgress);
-                }
-            }
-            String checksum = FillArchive.computeJointChecksum(outputDirectory, earlierDates);
-            Result closed = client.submit(new CloseDates(tradeDate, summary.position(), checksum, confirmed))
-                    .join();
-            if (closed.reason() != Reason.ARCHIVE_INCOMPLETE || attempt == MAX_ARCHIVE_ATTEMPTS) {
-                requireSuccess(client, closed, "close the dates before " + tradeDate);
-                if (!earlierDates.isEmpty()) {
-                    releaseDiskSpace(client);
-                }
-                return earlierDates.stream().map(OpenDate::tradeDate).toList();
-            }
-            printMessage("ruthven: a fill for an earlier date arrived during the archive; archiving again");
+        DateCloser closer =
+                new DateCloser(client, outputDirectory, unit -> startProgress(unit)::reportCount, this::printMessage);
+        DateCloser.Outcome outcome = closer.closeDatesBefore(tradeDate, confirmed);
+        requireSuccess(client, outcome.result(), "close the dates before " + tradeDate);
+        if (!outcome.dates().isEmpty()) {
+            releaseDiskSpace(client);
         }
+        return outcome.dates();
     }
 
     /** Replicas delete the history of closed dates at a checkpoint, and an idle cluster takes none by itself. */

@@ -1,39 +1,29 @@
 package io.ruthven.cli.eod;
 
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.NamedCsvRecord;
+import io.ruthven.cli.eod.ArchiveTotals.Totals;
 import io.ruthven.cli.frame.CommandFailedException;
-import io.ruthven.cli.frame.Progress;
 import io.ruthven.cli.history.HistoryCsv;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.history.HistoryFilter;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 
 /** The file with every applied booking of one trade date. It may become the only copy once that date is closed. */
 final class FillArchive {
     private static final String NAME_PATTERN = "fills-\\d{4}-\\d\\d-\\d\\d\\.csv\\.gz";
-    private static final int LINES_PER_PROGRESS_REPORT = 1 << 16;
-
-    private static final class ControlTotals {
-        long fillCount;
-        BigDecimal quantityTotal = BigDecimal.ZERO;
-    }
 
     private final Path file;
     private final OpenDate date;
@@ -61,33 +51,27 @@ final class FillArchive {
     }
 
     /** Makes the file durable under its final name only if it reads back with the cluster's control totals. */
-    void writeAndVerify(RuthvenClient client, Function<String, Progress> progressFactory) throws IOException {
+    void writeAndVerify(RuthvenClient client, Function<String, LongConsumer> progressFactory) throws IOException {
         try (OutputFile outputFile = new OutputFile(file)) {
-            try (OutputStream output = outputFile.openStream()) {
-                HistoryCsv.GZIP.exportRange(
-                        client,
-                        date.getFirstPosition(),
-                        date.getLastPosition(),
-                        HistoryFilter.ofDate(date.tradeDate()),
-                        output,
-                        progressFactory.apply("rows of " + date.tradeDate() + " archived"));
-            }
+            List<Long> memberEnds = writeMembers(
+                    client, outputFile, progressFactory.apply("rows of " + date.tradeDate() + " archived"));
             verifyFile(
                     outputFile.getTemporaryPath(),
-                    progressFactory.apply("rows of " + date.tradeDate() + " verified")::reportCount);
+                    memberEnds,
+                    progressFactory.apply("fills of " + date.tradeDate() + " verified"));
             outputFile.commit();
         }
     }
 
-    void verifyFile(Path contents, LongConsumer onProgress) throws IOException {
-        Map<String, ControlTotals> totalsBySource = readControlTotals(contents, onProgress);
+    void verifyFile(Path contents, List<Long> memberEnds, LongConsumer onProgress) throws IOException {
+        Map<String, Totals> totalsBySource = ArchiveTotals.readTotals(contents, memberEnds, onProgress);
         for (SourceStatistics expected : date.sources()) {
-            ControlTotals actual = Objects.requireNonNullElseGet(
-                    totalsBySource.remove(Integer.toString(expected.source())), ControlTotals::new);
-            if (actual.fillCount != expected.fillCount()
-                    || actual.quantityTotal.compareTo(expected.quantityTotal()) != 0) {
-                throw describeMismatch("source " + expected.source() + " has " + actual.fillCount
-                        + " fills with quantity total " + actual.quantityTotal + ", expected " + expected.fillCount()
+            Totals actual =
+                    Objects.requireNonNullElse(totalsBySource.remove(Integer.toString(expected.source())), Totals.ZERO);
+            if (actual.fillCount() != expected.fillCount()
+                    || actual.quantityTotal().compareTo(expected.quantityTotal()) != 0) {
+                throw describeMismatch("source " + expected.source() + " has " + actual.fillCount()
+                        + " fills with quantity total " + actual.quantityTotal() + ", expected " + expected.fillCount()
                         + " with " + expected.quantityTotal());
             }
         }
@@ -96,29 +80,21 @@ final class FillArchive {
         }
     }
 
-    private static Map<String, ControlTotals> readControlTotals(Path contents, LongConsumer onProgress)
+    /** Returns the end offset of each gzip member. */
+    private List<Long> writeMembers(RuthvenClient client, OutputFile outputFile, LongConsumer onProgress)
             throws IOException {
-        Map<String, ControlTotals> totalsBySource = new HashMap<>();
-        try (InputStream input = Files.newInputStream(contents);
-                CsvReader<NamedCsvRecord> csv =
-                        CsvReader.builder().ofNamedCsvRecord(new GZIPInputStream(input, 1 << 16))) {
-            long lineCount = 0;
-            for (NamedCsvRecord line : csv) {
-                ControlTotals totals =
-                        totalsBySource.computeIfAbsent(line.getField("source"), source -> new ControlTotals());
-                if (!Boolean.parseBoolean(line.getField("continuation"))) {
-                    totals.fillCount++;
-                    if (line.getField("action").equals("new")) {
-                        totals.quantityTotal =
-                                totals.quantityTotal.add(new BigDecimal(line.getField("quantity")).abs());
-                    }
-                }
-                if (++lineCount % LINES_PER_PROGRESS_REPORT == 0) {
-                    onProgress.accept(lineCount);
-                }
-            }
+        List<Long> memberEnds = new ArrayList<>();
+        AtomicLong byteCount = new AtomicLong();
+        AtomicLong lineCount = new AtomicLong();
+        try (OutputStream output = outputFile.openStream()) {
+            HistoryFilter filter = HistoryFilter.ofDate(date.tradeDate());
+            HistoryCsv.GZIP.encodeRange(client, date.getFirstPosition(), date.getLastPosition(), filter, batch -> {
+                batch.writeTo(output);
+                memberEnds.add(byteCount.addAndGet(batch.bytes().size()));
+                onProgress.accept(lineCount.addAndGet(batch.lineCount()));
+            });
         }
-        return totalsBySource;
+        return memberEnds;
     }
 
     private CommandFailedException describeMismatch(String problem) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
@@ -34,7 +35,16 @@ public enum HistoryCsv {
 
     private static final HistoryColumn[] COLUMNS = HistoryColumn.values();
 
-    private record Batch(ByteArrayOutputStream bytes, int lineCount) {}
+    /** Complete lines, of which {@code lineCount} are data; with {@link #GZIP}, one gzip member. */
+    public record Batch(ByteArrayOutputStream bytes, int lineCount) {
+        public void writeTo(OutputStream output) {
+            try {
+                bytes.writeTo(output);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
 
     /** Writes the header and the selected entries, and returns the number of data lines. */
     public long exportRange(
@@ -44,32 +54,34 @@ public enum HistoryCsv {
             HistoryFilter filter,
             OutputStream output,
             Progress progress) {
-        writeBatch(encodeBatch(HistoryCsv::writeHeader), output);
         AtomicLong lineCount = new AtomicLong();
+        encodeRange(client, firstPosition, lastPosition, filter, batch -> {
+            batch.writeTo(output);
+            progress.reportCount(lineCount.addAndGet(batch.lineCount()));
+        });
+        return lineCount.get();
+    }
+
+    /** Passes the header, as a batch of its own, and then the selected entries to {@code consumer}, in order. */
+    public void encodeRange(
+            RuthvenClient client,
+            long firstPosition,
+            long lastPosition,
+            HistoryFilter filter,
+            Consumer<Batch> consumer) {
+        consumer.accept(encodeBatch(HistoryCsv::writeHeader));
         new HistoryClient(client, ForkJoinPool.commonPool())
                 .scanRange(
                         firstPosition,
                         lastPosition,
                         filter,
                         entries -> encodeBatch(csv -> writeEntries(csv, entries, filter)),
-                        batch -> {
-                            writeBatch(batch, output);
-                            progress.reportCount(lineCount.addAndGet(batch.lineCount()));
-                        });
-        return lineCount.get();
+                        consumer);
     }
 
     private static int writeHeader(CsvWriter csv) {
         csv.writeRecord(Arrays.stream(COLUMNS).map(HistoryColumn::getLabel).toList());
         return 0;
-    }
-
-    private static void writeBatch(Batch batch, OutputStream output) {
-        try {
-            batch.bytes().writeTo(output);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private Batch encodeBatch(ToIntFunction<CsvWriter> lineWriter) {

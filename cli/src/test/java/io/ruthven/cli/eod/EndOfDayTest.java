@@ -26,7 +26,10 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +87,37 @@ class EndOfDayTest {
         assertThat(client.submit(createFill(1, "new", 1)).join().reason()).isEqualTo(Reason.DATE_CLOSED);
         assertThat(client.submit(createFill(2, "today", 4)).join().status()).isEqualTo(Status.DUPLICATE);
         assertThat(getFill(1, "late").assertExitStatus(1).err()).contains("date_closed");
+    }
+
+    @Test
+    void archivesAgainIfAFillArrivesDuringTheArchive() throws IOException {
+        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
+        List<String> messages = new ArrayList<>();
+        LongConsumer submitLateFill = count -> assertThat(
+                        client.submit(createFill(1, "late", 4)).join().isSuccess())
+                .isTrue();
+
+        DateCloser.Outcome outcome = new DateCloser(client, directory, unit -> submitLateFill, messages::add)
+                .closeDatesBefore(getDate(2), false);
+
+        assertThat(outcome.result().status()).isEqualTo(Status.APPLIED);
+        assertThat(messages).singleElement().asString().contains("archiving again");
+        assertThat(readColumns(directory.resolve("fills-2026-03-01.csv.gz"), "fill_id"))
+                .containsExactly("a", "late");
+    }
+
+    @Test
+    void leavesTheDateOpenIfAFillArrivesDuringEveryArchive() throws IOException {
+        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
+        AtomicInteger lateCount = new AtomicInteger();
+        LongConsumer submitLateFill =
+                count -> applyCommands(client, createFill(1, "late-" + lateCount.incrementAndGet(), 4));
+
+        DateCloser.Outcome outcome = new DateCloser(client, directory, unit -> submitLateFill, message -> {})
+                .closeDatesBefore(getDate(2), false);
+
+        assertThat(outcome.result().reason()).isEqualTo(Reason.ARCHIVE_INCOMPLETE);
+        applyCommands(client, createFill(1, "still-open", 1));
     }
 
     @Test

@@ -11,6 +11,8 @@ import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -36,11 +38,17 @@ class FillArchiveTest {
     }
 
     private void verifyLines(String lines) throws IOException {
-        Path file = directory.resolve("archive.gz");
-        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
-            output.write(("source,action,quantity,continuation\n" + lines).getBytes(UTF_8));
+        Path file = Files.createTempFile(directory, "archive", ".gz");
+        List<Long> memberEnds = new ArrayList<>();
+        for (String line :
+                ("source,action,quantity,continuation\n" + lines).lines().toList()) {
+            try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file, StandardOpenOption.APPEND))) {
+                output.write((line + "\n").getBytes(UTF_8));
+            }
+            memberEnds.add(Files.size(file));
         }
         SourceStatistics source = new SourceStatistics(getDate(1), 7, 3, new BigDecimal("7.5"), 1, 3, 0);
-        new FillArchive(directory, new OpenDate(getDate(1), List.of(source))).verifyFile(file, lineCount -> {});
+        new FillArchive(directory, new OpenDate(getDate(1), List.of(source)))
+                .verifyFile(file, memberEnds, lineCount -> {});
     }
 }
