@@ -22,7 +22,10 @@ public final class HistoryClient {
     private static final int POSITIONS_PER_BATCH = 15_000;
 
     private static final int POSITIONS_PER_FILTERED_BATCH = 8 * POSITIONS_PER_BATCH;
-    private static final int MAX_PENDING_BATCHES = 6;
+
+    /** Converting a batch is the expensive step, so a larger machine converts more of them at once. */
+    private static final int MAX_PENDING_BATCHES =
+            Math.min(16, 5 + Runtime.getRuntime().availableProcessors() / 2);
 
     private final RuthvenClient client;
     private final Executor executor;
