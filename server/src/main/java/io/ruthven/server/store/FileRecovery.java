@@ -30,6 +30,7 @@ final class FileRecovery {
     private final StateLoader loader;
     private final FileTransfer transfer;
     private @Nullable LoadRequest loadRequest;
+    private int loadDownloadCount;
     private boolean isStepInProgress;
     private boolean isDamagePersisted;
     private volatile String statusText = "";
@@ -65,6 +66,7 @@ final class FileRecovery {
             catalog.deleteScratchFiles(SealedFileNames.HISTORY);
             catalog.deleteScratchFiles(SealedFileNames.INDEX);
             loadRequest = new LoadRequest(minIndex, logBaseIndex, callback);
+            loadDownloadCount = 0;
         }));
     }
 
@@ -143,6 +145,9 @@ final class FileRecovery {
                 isStepInProgress = true;
                 long minIndex = Math.max(request.minIndex, header.metadata().index());
                 transfer.collectOffers(offers -> downloadCheckpoint(minIndex, unusableNames, offers));
+            } else if (loadDownloadCount == 1) {
+                isStepInProgress = true;
+                transfer.collectOffers(offers -> downloadNewerCheckpoint(header, offers));
             } else {
                 completeLoad(request, header);
             }
@@ -181,7 +186,23 @@ final class FileRecovery {
             repairOneFile(corruptNames, offers);
         } else {
             catalog.beginInstallation();
-            downloadFiles(listUnusableFiles(newest.listAllFiles()), offers, catalog::commitInstallation);
+            downloadFiles(listUnusableFiles(newest.listAllFiles()), offers, () -> {
+                catalog.commitInstallation();
+                loadDownloadCount++;
+            });
+        }
+    }
+
+    /**
+     * The peers may have checkpointed and compacted their logs during a long download, which would make loading {@code
+     * downloaded} useless. This runs once per load, so frequent checkpoints cannot postpone the load indefinitely.
+     */
+    private void downloadNewerCheckpoint(CheckpointHeader downloaded, List<Offer> offers) {
+        loadDownloadCount++;
+        if (FileTransfer.findNewestCheckpoint(offers).orElse(downloaded).position() > downloaded.position()) {
+            downloadCheckpoint(downloaded.metadata().index(), List.of(), offers);
+        } else {
+            finishStep();
         }
     }
 

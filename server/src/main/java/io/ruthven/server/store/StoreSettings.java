@@ -18,7 +18,7 @@ public record StoreSettings(
         long retryIntervalNs,
         long scrubIntervalNs) {
     public static final StoreSettings DEFAULT =
-            new StoreSettings(20, 40, 1, 128 << 10, TimeUnit.MILLISECONDS.toNanos(200), TimeUnit.MINUTES.toNanos(2));
+            new StoreSettings(20, 60, 1, 128 << 10, TimeUnit.MILLISECONDS.toNanos(200), TimeUnit.MINUTES.toNanos(2));
 
     /** Causes downloads of several chunks and frequent scrubs; for tests and simulation. */
     public static final StoreSettings TINY =

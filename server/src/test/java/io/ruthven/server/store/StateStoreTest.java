@@ -128,6 +128,18 @@ class StateStoreTest {
         }
     }
 
+    @Test
+    void loadsCheckpointThatPeerWroteDuringDownload() {
+        StoreFixture laterPeer = createAtIndex(60);
+        StoreFixture replica = createAtIndex(0, peer, laterPeer);
+        replica.sources.clear();
+        replica.sources.add(request ->
+                (replica.directory.hasFile(getNewestCheckpointName()) ? laterPeer : peer).serveRequest(request));
+        replica.load(40);
+        assertThat(replica.appliedIndex).isEqualTo(60);
+        assertThat(replica.verifyRequiredFiles()).containsAll(laterPeer.verifyRequiredFiles());
+    }
+
     /** F14: a peer's older checkpoint replaces neither a newer one nor the log. */
     @Test
     void ignoresOlderCheckpointOfPeer() {
