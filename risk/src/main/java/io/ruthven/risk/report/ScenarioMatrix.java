@@ -35,6 +35,7 @@ final class ScenarioMatrix {
         Arrays.fill(changes, new double[scenarioCount]);
         Set<String> symbols =
                 portfolio.instruments.stream().map(Instrument::symbol).collect(Collectors.toSet());
+        marketData.checkOverriddenSymbols(symbols);
         List<String> failures = new ArrayList<>();
         for (int index = 0; index < factors.length; index++) {
             if (!portfolio.hasOpenPosition[index]) {

@@ -8,13 +8,14 @@ import io.ruthven.csv.CsvOptions;
 import io.ruthven.risk.reference.NameIndex;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -28,7 +29,8 @@ final class DateTable {
     private final Path file;
     private final List<String> columnNames;
     private final NameIndex columnNumbers = new NameIndex("column");
-    private final NavigableMap<LocalDate, Row> rows = new TreeMap<>();
+    private final NavigableSet<LocalDate> retainedDates = new TreeSet<>();
+    private final Map<LocalDate, Row> rows = new HashMap<>();
 
     /** Reads {@code file}, in any order of dates, and keeps the latest {@code maxDateCount} that pass the filter. */
     DateTable(Path file, CsvOptions options, Predicate<LocalDate> dateFilter, int maxDateCount) {
@@ -51,10 +53,11 @@ final class DateTable {
                     throw dateField.createError("line " + earlierLineNumber + " has the same date");
                 }
                 if (dateFilter.test(date)) {
+                    retainedDates.add(date);
                     rows.put(date, readRow(input, fields));
                 }
                 if (rows.size() > maxDateCount) {
-                    rows.pollFirstEntry();
+                    rows.remove(retainedDates.pollFirst());
                 }
             }
         }
@@ -62,7 +65,16 @@ final class DateTable {
 
     /** Returns the dates in ascending order. */
     List<LocalDate> getDates() {
-        return List.copyOf(rows.keySet());
+        return List.copyOf(retainedDates);
+    }
+
+    /** Returns the names of the columns that hold a number, unlike a column of remarks. */
+    List<String> listSymbols() {
+        return IntStream.range(0, columnNames.size())
+                .filter(index -> rows.values().stream().anyMatch(row -> !Double.isNaN(row.values()[index])))
+                .mapToObj(columnNames::get)
+                .filter(name -> !name.isEmpty())
+                .toList();
     }
 
     /** Finds the column of {@code symbol}. A column in another letter case counts unless it is one of {@code allSymbols}. */
@@ -103,16 +115,15 @@ final class DateTable {
 
     private static Row readRow(CsvInput input, List<CsvField> fields) {
         Row row = new Row(input.getLineNumber(), new double[fields.size() + 1], new HashMap<>());
+        Arrays.fill(row.values(), Double.NaN);
         for (CsvField field : fields) {
-            double value = Double.NaN;
             try {
                 if (!field.isEmpty()) {
-                    value = field.getDecimal().doubleValue();
+                    row.values()[field.getIndex()] = field.getDecimal().doubleValue();
                 }
             } catch (CsvException e) {
                 row.errors().put(field.getIndex(), String.valueOf(e.getMessage()));
             }
-            row.values()[field.getIndex()] = value;
         }
         return row;
     }

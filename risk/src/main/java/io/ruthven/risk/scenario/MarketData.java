@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.LocalDate;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class MarketData {
     private record SeriesKey(Method method, int columnIndex) {}
 
+    private final MarketDataFiles files;
     private final DateTable prices;
     private final List<LocalDate> priceDates;
     private final @Nullable DateTable scenarioProfits;
@@ -37,6 +40,7 @@ public final class MarketData {
     private final Map<SeriesKey, Series> changesCache = new ConcurrentHashMap<>();
 
     public MarketData(MarketDataFiles files) throws IOException {
+        this.files = files;
         prices = new DateTable(files.prices(), files.options(), date -> true, files.window() + 1);
         priceDates = prices.getDates();
         if (priceDates.size() <= files.window()) {
@@ -94,6 +98,24 @@ public final class MarketData {
                 : instrument.multiplier().multiply(mark);
         Series changes = changesCache.computeIfAbsent(new SeriesKey(method, columnIndex), this::computePriceChanges);
         return new InstrumentScenarios(method, model.proxy(), factor.doubleValue(), changes);
+    }
+
+    /** Throws {@link MissingDataException} if an override names no instrument, since a misspelt one has no effect. */
+    public void checkOverriddenSymbols(Set<String> allSymbols) {
+        checkSymbolsDefined(files.model(), models.keySet(), allSymbols);
+        if (scenarioProfits != null) {
+            checkSymbolsDefined(files.scenarioProfits(), scenarioProfits.listSymbols(), allSymbols);
+        }
+    }
+
+    private static void checkSymbolsDefined(@Nullable Path file, Collection<String> symbols, Set<String> allSymbols) {
+        Set<String> undefined = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        symbols.stream().filter(symbol -> !allSymbols.contains(symbol)).forEach(undefined::add);
+        allSymbols.forEach(undefined::remove);
+        if (!undefined.isEmpty()) {
+            throw new MissingDataException(
+                    "symbols in " + file + " name no instrument of the cut", List.copyOf(undefined));
+        }
     }
 
     private InstrumentModel findModel(String symbol, Set<String> allSymbols) {

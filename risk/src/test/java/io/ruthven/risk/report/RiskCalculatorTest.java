@@ -238,6 +238,19 @@ class RiskCalculatorTest {
                 .hasMessageContainingAll(expectedFragments);
     }
 
+    @Test
+    void refusesOverridesOfUndefinedSymbols() {
+        book.addStock("OIL", "10");
+
+        assertThatThrownBy(() -> computeReport("symbol,price_change\noil,absolute\nOLI,absolute\n", null))
+                .isInstanceOf(MissingDataException.class)
+                .hasMessageContainingAll("model.csv", "OLI")
+                .hasMessageNotContaining("oil");
+        assertThatThrownBy(() -> computeReport(null, "date,OLI\n2024-01-05,1\n"))
+                .isInstanceOf(MissingDataException.class)
+                .hasMessageContainingAll("profits.csv", "OLI");
+    }
+
     private static void assertAmounts(RiskFigures figures, String profit, String grossExposure, String netExposure) {
         assertThat(figures.amounts().profit()).isEqualByComparingTo(profit);
         assertThat(figures.amounts().grossExposure()).isEqualByComparingTo(grossExposure);
