@@ -1,11 +1,15 @@
 package io.ruthven.cli.frame;
 
 import io.ruthven.client.file.OutputFile;
+import io.ruthven.risk.export.OrderedPipeline;
 import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +27,8 @@ public final class JsonObject {
             .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
             .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
             .build();
+
+    private static final int ELEMENTS_PER_BLOCK = 512;
 
     private final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
 
@@ -86,12 +92,44 @@ public final class JsonObject {
             generator.writeStartObject();
             object.fields.forEach((name, field) -> writeValue(generator.writeName(name), field));
             generator.writeEndObject();
+        } else if (value instanceof List<?> elements && elements.size() > ELEMENTS_PER_BLOCK) {
+            writeArrayInParallel(generator, elements);
         } else if (value instanceof Iterable<?> elements && !(value instanceof Path)) {
             generator.writeStartArray();
             elements.forEach(element -> writeValue(generator, element));
             generator.writeEndArray();
         } else {
             generator.writeString(formatScalar(value));
+        }
+    }
+
+    private static void writeArrayInParallel(JsonGenerator generator, List<?> elements) {
+        generator.writeStartArray();
+        try {
+            OrderedPipeline.processBlocks(
+                    (elements.size() - 1) / ELEMENTS_PER_BLOCK + 1,
+                    () -> new ElementEncoder(elements, new StringWriter(), generator));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        generator.writeEndArray();
+    }
+
+    /** Encodes a block as an array of its own, and appends the text between its brackets to {@code target}. */
+    private record ElementEncoder(List<?> elements, StringWriter text, JsonGenerator target)
+            implements OrderedPipeline.BlockEncoder {
+        @Override
+        public void encodeBlock(int blockIndex) {
+            int start = blockIndex * ELEMENTS_PER_BLOCK;
+            text.getBuffer().setLength(0);
+            try (JsonGenerator generator = FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
+                writeValue(generator, elements.subList(start, Math.min(elements.size(), start + ELEMENTS_PER_BLOCK)));
+            }
+        }
+
+        @Override
+        public void writeBlock() {
+            target.writeRawValue(text.getBuffer().substring(1, text.getBuffer().length() - 1));
         }
     }
 }

@@ -12,6 +12,7 @@ import io.ruthven.risk.report.RiskReport.DeskRisk;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -50,8 +51,17 @@ final class ReportJson {
             json.put("previous_position", previous.cutHeader().position());
         }
         // Lazy, so that the objects of 400,000 accounts are never in memory together.
-        Iterable<JsonObject> accounts =
-                () -> report.accounts().stream().map(this::describeAccount).iterator();
+        List<JsonObject> accounts = new AbstractList<>() {
+            @Override
+            public JsonObject get(int index) {
+                return describeAccount(report.accounts().get(index));
+            }
+
+            @Override
+            public int size() {
+                return report.accounts().size();
+            }
+        };
         return json.put(
                         "firm",
                         putFigures(

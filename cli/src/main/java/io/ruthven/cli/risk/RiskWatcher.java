@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
@@ -99,8 +100,7 @@ public final class RiskWatcher {
     }
 
     private RiskRun writeReport(Cut cut, Instant startTime, long startNs) throws IOException {
-        OutputFile.writeFile(outputDirectory.resolve("cut-" + cut.getPosition() + ".cut"), cut::writeTo);
-        RiskReport report = RiskCalculator.computeReport(cut, marketData, settings);
+        RiskReport report = saveCutAndComputeReport(cut);
         RiskReport previous =
                 previousReport != null && previousReport.currency().equals(report.currency()) ? previousReport : null;
         ReportJson json = new ReportJson(report, fetchBaseline(report), previous);
@@ -120,6 +120,18 @@ public final class RiskWatcher {
                 report,
                 previous == null ? null : previous.firm(),
                 null);
+    }
+
+    private RiskReport saveCutAndComputeReport(Cut cut) throws IOException {
+        CompletableFuture<RiskReport> report =
+                CompletableFuture.supplyAsync(() -> RiskCalculator.computeReport(cut, marketData, settings));
+        try {
+            OutputFile.writeFile(outputDirectory.resolve("cut-" + cut.getPosition() + ".cut"), cut::writeTo);
+        } finally {
+            // The computation must end before the caller releases the cut's buffers.
+            report.exceptionally(error -> null).join();
+        }
+        return report.join();
     }
 
     /** An end-of-day cut can never gain the marks that it lacks, so that must not fail a whole day's reports. */

@@ -8,10 +8,23 @@ import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class JsonObjectTest {
+    @Test
+    void writesLongListsInOrder() {
+        List<Integer> numbers = IntStream.range(0, 20_481).boxed().toList();
+        StringWriter text = new StringWriter();
+
+        new JsonObject().put("numbers", numbers).put("last", true).writeJson(text);
+
+        assertThat(text.toString())
+                .isEqualTo("{\"numbers\":" + numbers.toString().replace(" ", "") + ",\"last\":true}\n");
+    }
+
     @Test
     void writesExactNumbersAsPlainStrings() {
         StringWriter writer = new StringWriter();

@@ -7,10 +7,10 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.function.Supplier;
 
 /** Encodes blocks in parallel and writes them in order, with a bounded number of reusable encoders. */
-final class OrderedPipeline {
+public final class OrderedPipeline {
     private static final int MAX_ENCODER_COUNT = 16;
 
-    interface BlockEncoder {
+    public interface BlockEncoder {
         /** Runs on the common pool. */
         void encodeBlock(int blockIndex);
 
@@ -20,7 +20,7 @@ final class OrderedPipeline {
 
     private OrderedPipeline() {}
 
-    static void processBlocks(int blockCount, Supplier<BlockEncoder> encoderFactory) throws IOException {
+    public static void processBlocks(int blockCount, Supplier<BlockEncoder> encoderFactory) throws IOException {
         int encoderCount = Math.min(MAX_ENCODER_COUNT, Runtime.getRuntime().availableProcessors() + 1);
         Queue<ForkJoinTask<BlockEncoder>> tasks = new ArrayDeque<>();
         int nextBlockIndex = 0;
