@@ -1,5 +1,6 @@
 package io.ruthven.cli.backup;
 
+import static io.ruthven.cli.testing.CommandResult.runJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.cli.local.LocalCluster;
@@ -141,9 +142,5 @@ class BackupRestoreTest {
                         .at("/rows/0/quantity")
                         .asString())
                 .isEqualTo("4330");
-    }
-
-    private static JsonNode runJson(Object... arguments) {
-        return CommandResult.runCommand(arguments).assertExitStatus(0).getJson();
     }
 }

@@ -33,4 +33,9 @@ public record CommandResult(int exitStatus, String out, String err) {
     public JsonNode getJson() {
         return JsonMapper.shared().readTree(out);
     }
+
+    /** Runs a command whose arguments include {@code --json}, asserts that it succeeds, and returns its result. */
+    public static JsonNode runJson(Object... arguments) {
+        return runCommand(arguments).assertExitStatus(0).getJson();
+    }
 }

@@ -1,0 +1,64 @@
+package io.ruthven.cli;
+
+import static io.ruthven.cli.testing.CommandResult.runJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.cli.local.LocalCluster;
+import io.ruthven.cli.local.LocalClusterSettings;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Opens files that release 0.1.0 wrote. If this test fails, add a format version instead of regenerating the fixtures.
+ *
+ * <p>The data directory has one voter and one checkpoint. Its three cuts are recomputed from the fill history, the
+ * checkpoint and the log respectively.
+ */
+class FormatCompatibilityTest {
+    private static final Path FIXTURES = Path.of("src/test/fixtures/format-1");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void reproducesCutsAndDeduplicationOfFormatVersion1() throws IOException {
+        try (LocalCluster cluster =
+                LocalCluster.create(directory.resolve("cluster"), LocalClusterSettings.DEFAULT.withReplicaCount(1))) {
+            extractArchive(
+                    FIXTURES.resolve("data-directory.zip"),
+                    cluster.getReplica(1).getDataDirectory());
+            cluster.start();
+            Path config = cluster.getConfigFile();
+
+            for (String name : List.of("before-checkpoint.cut", "at-checkpoint.cut", "after-checkpoint.cut")) {
+                Path expected = FIXTURES.resolve(name);
+                long position = runJson("cut", "verify", expected, "--json")
+                        .get("position")
+                        .asLong();
+                runJson("cut", "get", position, "--output", directory.resolve(name), "--config", config, "--json");
+                assertThat(directory.resolve(name)).hasSameBinaryContentAs(expected);
+            }
+            JsonNode replay = runJson("load", "fills", FIXTURES.resolve("fills.csv"), "--config", config, "--json");
+            assertThat(replay.get("duplicate").asInt()).isEqualTo(8);
+        }
+    }
+
+    private static void extractArchive(Path archive, Path target) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(archive);
+                Stream<Path> entries = Files.walk(zip.getPath("/"))) {
+            for (Path entry : entries.filter(Files::isRegularFile).toList()) {
+                Path file = Path.of(target.toString(), entry.toString());
+                Files.createDirectories(file.getParent());
+                Files.copy(entry, file);
+            }
+        }
+    }
+}
