@@ -116,6 +116,7 @@ final class NioEventLoop implements EventLoop {
         }
     }
 
+    @SuppressWarnings("ThreadPriorityCheck")
     private void runUntilClosed() throws IOException {
         schedule(SHRINK_INTERVAL_NS, this::shrinkBuffers);
 
@@ -131,6 +132,10 @@ final class NioEventLoop implements EventLoop {
                 spinPolicy.recordEvent(nowNs);
             }
             mayBlock = !hasWork && connectionsToFlush.isEmpty() && !spinPolicy.shouldSpin(nowNs);
+            if (!hadEvent && !mayBlock) {
+                // A thread that wakes on this core would otherwise wait for the end of the time slice.
+                Thread.yield();
+            }
         }
     }
 

@@ -35,7 +35,8 @@ public record ReplicaSettings(
         ReplicaSettings settings = new ReplicaSettings(
                 parseRaft(values),
                 new SequencerSettings(
-                        MICROSECONDS.toNanos(values.takeInt("pipeline_interval_us", 500, 0, 100_000)),
+                        MICROSECONDS.toNanos(values.takeInt(
+                                "pipeline_interval_us", coreCount >= MIN_CORES_TO_SPIN ? 75 : 500, 0, 100_000)),
                         values.takeInt("checkpoint_commands", 8_000_000, 100, 16_000_000),
                         1L << 30,
                         values.takeMebibytes("disk_reserve_mb", 1024, 0)),
