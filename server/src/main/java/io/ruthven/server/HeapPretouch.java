@@ -23,6 +23,8 @@ final class HeapPretouch {
     static void touchOldGeneration(long byteCount) {
         long limitedBytes = Math.min(byteCount, Runtime.getRuntime().maxMemory() / 8);
         Reference.reachabilityFence(allocateArrays(limitedBytes, REGION_BYTES - ARRAY_HEADER_BYTES));
+        // Until the arrays are collected, the state grows into untouched regions beyond them.
+        System.gc();
     }
 
     static void touchYoungGeneration() {
