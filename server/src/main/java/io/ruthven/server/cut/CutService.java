@@ -15,7 +15,6 @@ import io.ruthven.runtime.EventLoop;
 import io.ruthven.state.cut.CutRenderer;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.cut.RenderedCut;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -121,16 +120,9 @@ public final class CutService {
             if (failure == null) {
                 action.accept(result);
             } else {
-                responder.respond(toRequestFailure(failure).toFailure());
+                responder.respond(RequestFailedException.fromCause(failure).toFailure());
             }
         });
-    }
-
-    private static RequestFailedException toRequestFailure(Throwable failure) {
-        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-        return cause instanceof RequestFailedException requestFailure
-                ? requestFailure
-                : new RequestFailedException(ErrorCode.UNAVAILABLE, "the cut cannot be rebuilt here: " + cause);
     }
 
     private CachedCut requestCut(long position) {
@@ -209,7 +201,7 @@ public final class CutService {
             if (failure == null) {
                 action.accept(result);
             } else {
-                cache.removeCut(cut, toRequestFailure(failure));
+                cache.removeCut(cut, RequestFailedException.fromCause(failure));
             }
         }));
     }

@@ -109,7 +109,7 @@ final class Admission {
 
     private boolean tryAdmitRun(SubmissionQueue queue, CommandRun run) {
         if (!applier.isReadyToLead()
-                || !proposals.hasCapacity()
+                || !proposals.hasCapacityFor(run)
                 || (queue.getUsedBytes(proposals.getOpenEntryNumber()) >= QUOTA_BYTES && !isExclusive(queue))
                 || !checkWatermark(queue, run.submission)
                 || !checkRepeats(queue, run)) {

@@ -37,7 +37,7 @@ final class CommandRun {
         this.submission = submission;
         buffer = commands.getArray();
         offset = commands.getOffset();
-        while (commands.hasRemaining() && commandCount < MAX_COMMAND_COUNT && !endsEntry) {
+        while (commands.hasRemaining() && commandCount < MAX_COMMAND_COUNT && !endsEntry && !hasCut) {
             Reason reason = validator.validateNext(commands);
             if (reason == Reason.NONE) {
                 recordType(validator.getLastType());
@@ -87,11 +87,14 @@ final class CommandRun {
         return repeatCheck != null && repeatCheck.isDone();
     }
 
+    /** The first result stands, so a forbidden command never learns whether its identity is booked. */
     private void setEarlyResult(int commandIndex, Result result) {
         if (earlyResults == null) {
             earlyResults = new Result[MAX_COMMAND_COUNT];
         }
-        earlyResults[commandIndex] = result;
+        if (earlyResults[commandIndex] == null) {
+            earlyResults[commandIndex] = result;
+        }
     }
 
     /** Copies the commands that have no early result. */

@@ -46,7 +46,8 @@ record ControlService(RaftNode raft, Applier applier, LeaderDuties duties, State
     private ReplicaStatus getStatus() {
         RaftStatus status = raft.getStatus();
         String storeText = store.getStatusText();
-        String separator = status.waitingFor().isEmpty() || storeText.isEmpty() ? "" : "; ";
+        String raftText = status.waitingFor().isEmpty() ? "" : "waiting for " + status.waitingFor();
+        String separator = raftText.isEmpty() || storeText.isEmpty() ? "" : "; ";
         return new ReplicaStatus(
                 status.nodeId(),
                 status.clusterId(),
@@ -59,7 +60,7 @@ record ControlService(RaftNode raft, Applier applier, LeaderDuties duties, State
                 status.appliedIndex(),
                 applier.getWatermark().position(),
                 duties.getCheckpointPosition(),
-                status.waitingFor() + separator + storeText);
+                raftText + separator + storeText);
     }
 
     private static Role toRole(RaftStatus status) {

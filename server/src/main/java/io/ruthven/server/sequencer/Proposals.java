@@ -34,6 +34,7 @@ final class Proposals {
     private long openEntryNumber;
     private long outstandingBytes;
     private long lastProposalNs;
+    private boolean hasUndecidedCut;
 
     Proposals(RaftNode raft, Clock clock, ReplicaListener listener, long pipelineIntervalNs) {
         this.raft = raft;
@@ -47,8 +48,9 @@ final class Proposals {
         return openEntryNumber;
     }
 
-    boolean hasCapacity() {
-        return outstandingBytes < MAX_OUTSTANDING_BYTES;
+    /** A cut waits until the previous one has applied, because only then does that count as being in progress. */
+    boolean hasCapacityFor(CommandRun run) {
+        return outstandingBytes < MAX_OUTSTANDING_BYTES && !(run.hasCut() && hasUndecidedCut);
     }
 
     /** Requires {@link RaftNode#canPropose}. */
@@ -57,6 +59,7 @@ final class Proposals {
         int start = entry.getLength();
         run.copyLoggedCommands(entry);
         open.runs.add(run);
+        hasUndecidedCut |= run.hasCut();
         open.byteCount += entry.getLength() - start;
         if (run.endsEntry() || open.byteCount >= FULL_ENTRY_BYTES) {
             proposeOpenEntry();
@@ -87,6 +90,7 @@ final class Proposals {
             outstandingBytes -= proposal.byteCount;
             long nowNs = clock.getMonotonicNs();
             for (CommandRun run : proposal.runs) {
+                hasUndecidedCut &= !run.hasCut();
                 run.advanceToLoggedCommand(listener);
                 if (run.submission.completeRun(applied)) {
                     listener.onSubmissionAnswered(run.submission.getCommandCount(), nowNs - run.submission.arrivalNs);
@@ -101,6 +105,7 @@ final class Proposals {
         outstanding.forEach(proposal -> proposal.runs.forEach(run -> run.submission.fail(failure)));
         outstanding.clear();
         outstandingBytes = 0;
+        hasUndecidedCut = false;
         payload.finishEntry(0);
         openNextEntry();
     }
