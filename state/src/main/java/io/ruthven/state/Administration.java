@@ -74,7 +74,9 @@ final class Administration {
     private Result createCut(CreateCut request, @Nullable EndOfDay endOfDay) {
         CutInfo existing = cuts.findCutByRequestId(request.requestId());
         if (existing != null) {
-            return Result.ofDuplicate(existing.position());
+            return request.marksVersion().isEmpty() || request.marksVersion().equals(existing.marksVersion())
+                    ? Result.ofDuplicate(existing.position())
+                    : Result.ofConflict(existing.position());
         }
         if (request.formatVersion() != CreateCut.FORMAT_VERSION) {
             return Result.ofRejected(Reason.UNSUPPORTED_VERSION);

@@ -125,6 +125,17 @@ class AdministrationTest {
     }
 
     @Test
+    void repeatedCutRequestConflictsIfItNamesOtherMarks() {
+        MarksVersion.of("open", List.of(), List.of()).toCommands().forEach(state::requireApplied);
+        long cut = state.requireApplied(new CreateCut("cut", ""));
+        MarksVersion.of("close", List.of(), List.of()).toCommands().forEach(state::requireApplied);
+
+        assertThat(state.applyCommand(new CreateCut("cut", ""))).isEqualTo(Result.ofDuplicate(cut));
+        assertThat(state.applyCommand(new CreateCut("cut", "open"))).isEqualTo(Result.ofDuplicate(cut));
+        assertThat(state.applyCommand(new CreateCut("cut", "close"))).isEqualTo(Result.ofConflict(cut));
+    }
+
+    @Test
     void marksVersionIsAtomicAndImmutable() {
         List<Mark> marks = new ArrayList<>();
         for (int id = Integer.MAX_VALUE - 500; id < Integer.MAX_VALUE; id++) {
