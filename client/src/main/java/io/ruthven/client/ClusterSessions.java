@@ -142,9 +142,8 @@ final class ClusterSessions {
         ReplicaSession target = findSubmissionTarget();
         leaderId = target != null && target.isLeader() ? target.getReplicaId() : 0;
         failureText = sessions.stream()
-                .map(ReplicaSession::getLastFailure)
+                .map(this::describeFailure)
                 .filter(Objects::nonNull)
-                .map(Failure::message)
                 .collect(Collectors.joining("; "));
         onChanged.run();
     }
@@ -156,6 +155,14 @@ final class ClusterSessions {
     void close() {
         isClosed = true;
         sessions.forEach(ReplicaSession::close);
+    }
+
+    private @Nullable String describeFailure(ReplicaSession session) {
+        if (isPinned && session.knowsLeader() && !session.isLeader()) {
+            return "this client uses only replica " + session.getReplicaId() + ", which is not the leader";
+        }
+        Failure failure = session.getLastFailure();
+        return failure == null ? null : failure.message();
     }
 
     private @Nullable ReplicaSession findSession(int replicaId) {

@@ -3,6 +3,7 @@ package io.ruthven.cli.frame;
 import io.ruthven.client.config.ConfigException;
 import io.ruthven.csv.CsvException;
 import io.ruthven.protocol.command.InvalidCommandException;
+import java.io.FileNotFoundException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -66,6 +67,7 @@ public final class ErrorReporter implements IParameterExceptionHandler, IExecuti
                 || cause instanceof CsvException
                 || cause instanceof ConfigException
                 || cause instanceof InvalidCommandException
+                || cause instanceof FileNotFoundException
                 || cause instanceof NoSuchFileException
                 || cause instanceof AccessDeniedException;
         return (isUsageError ? ExitStatus.USAGE : ExitStatus.FAILURE).getCode();

@@ -2,6 +2,7 @@ package io.ruthven.protocol.cut;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.MalformedDataException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -16,6 +17,9 @@ public final class CutFile {
     private CutFile() {}
 
     public static Cut readCut(Path file) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new FileNotFoundException(file + " is a directory; expected a cut file");
+        }
         try (InputStream input = Files.newInputStream(file)) {
             return readCut(input);
         } catch (MalformedDataException e) {

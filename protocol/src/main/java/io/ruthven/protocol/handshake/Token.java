@@ -1,10 +1,10 @@
 package io.ruthven.protocol.handshake;
 
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.handshake.HandshakeMessage.Hello;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.UUID;
 import javax.crypto.Mac;
@@ -21,11 +21,7 @@ public record Token(String secret) {
 
     /** Returns the fingerprint of any encoded credential. */
     public static String computeFingerprint(byte[] credential) {
-        try {
-            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(credential));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
+        return HexFormat.of().formatHex(Sha256.createDigest().digest(credential));
     }
 
     public byte[] computeServerProof(Hello hello, UUID serverNonce) {
