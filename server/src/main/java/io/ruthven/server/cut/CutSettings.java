@@ -10,7 +10,7 @@ package io.ruthven.server.cut;
  */
 public record CutSettings(int renderParallelism, int maxCutsInProgress, int maxCachedCuts, long maxCacheBytes) {
     public static CutSettings createDefault(int renderParallelism) {
-        return new CutSettings(renderParallelism, 8, 32, 64 << 20);
+        return new CutSettings(renderParallelism, 8, 32, 1L << 30);
     }
 
     /** Returns settings that evict and rebuild often, for tests and simulation. */
