@@ -51,12 +51,12 @@ final class InProcessCluster implements AutoCloseable {
     private static final RaftSettings RAFT_SETTINGS = new RaftSettings(
             MILLISECONDS.toNanos(20), SECONDS.toNanos(1), SECONDS.toNanos(10), SECONDS.toNanos(10), 1 << 20, 8 << 20);
 
-    private record Process(Platform platform, Replica replica) {}
+    private record RunningReplica(Platform platform, Replica replica) {}
 
     private final ReplicaListener listener;
     private final Map<Integer, InetSocketAddress> addresses = new TreeMap<>();
     private final Map<Integer, MemoryDirectory> disks = new TreeMap<>();
-    private final Map<Integer, Process> processes = new TreeMap<>();
+    private final Map<Integer, RunningReplica> processes = new TreeMap<>();
     private final Map<Integer, Throwable> fatalErrors = new ConcurrentHashMap<>();
     private final Platform clientPlatform = new NioPlatform();
     private final EventLoop clientLoop = clientPlatform.startEventLoop("client", 0);
@@ -96,7 +96,7 @@ final class InProcessCluster implements AutoCloseable {
         ReplicaSettings settings = ReplicaSettings.createSmall(RAFT_SETTINGS, id, 100_000);
         processes.put(
                 id,
-                new Process(
+                new RunningReplica(
                         platform,
                         new Replica(id, config, settings, platform, disks.get(id), () -> principals, listener)));
     }
