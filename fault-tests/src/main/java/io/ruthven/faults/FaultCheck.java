@@ -1,5 +1,6 @@
 package io.ruthven.faults;
 
+import io.ruthven.cli.bench.TemporaryDirectory;
 import io.ruthven.cli.frame.Durations;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.client.config.ClusterConfig;
@@ -87,7 +88,7 @@ public final class FaultCheck implements Callable<Integer> {
             if (!checkHistory(recordLocalCluster(directory, firstIndex))) {
                 return 1;
             }
-            FaultyCluster.deleteRecursively(directory);
+            TemporaryDirectory.deleteRecursively(directory);
         }
         return 0;
     }

@@ -1,5 +1,6 @@
 package io.ruthven.faults.inject;
 
+import io.ruthven.cli.bench.TemporaryDirectory;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.local.LocalReplica;
@@ -12,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -93,14 +93,6 @@ public final class FaultyCluster implements AutoCloseable {
         cluster.waitUntilActive();
     }
 
-    public static void deleteRecursively(Path directory) throws IOException {
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
-        }
-    }
-
     @Override
     public void close() throws IOException {
         try (network) {
@@ -109,7 +101,7 @@ public final class FaultyCluster implements AutoCloseable {
     }
 
     private void formStaleMajority(LocalReplica target, List<LocalReplica> others, Duration duration, IntConsumer probe)
-            throws IOException, InterruptedException {
+            throws InterruptedException {
         List<LocalReplica> stale = others.subList(0, replicaCount / 2);
         stale.forEach(LocalReplica::pause);
         Thread.sleep(duration.toMillis());
@@ -122,9 +114,9 @@ public final class FaultyCluster implements AutoCloseable {
         requireAllRunning();
     }
 
-    private static void eraseDisk(LocalReplica replica) throws IOException {
+    private static void eraseDisk(LocalReplica replica) {
         replica.kill();
-        deleteRecursively(replica.getDataDirectory());
+        TemporaryDirectory.deleteRecursively(replica.getDataDirectory());
     }
 
     /** Leaves {@code replica} stopped, with the disk that it had before it last voted for {@code duration}. */
