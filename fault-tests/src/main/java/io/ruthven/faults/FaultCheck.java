@@ -45,7 +45,7 @@ public final class FaultCheck implements Callable<Integer> {
     private int faultCount = 100;
 
     @Option(names = "--faults-per-cluster", description = "Start a new cluster after this many, to bound disk use.")
-    private int faultsPerCluster = 20;
+    private int faultsPerCluster = 10;
 
     @Option(names = "--kinds", split = ",", description = "The faults to inject, in shuffled rounds.")
     private List<Fault> kinds = List.of(Fault.values());
