@@ -54,12 +54,27 @@ final class CommandBatch {
 
     void addCommand(byte[] command, int offset, int length, long token, ResultListener listener) {
         commands.writeRaw(command, offset, length);
-        if (commandCount == tokens.length) {
-            tokens = Arrays.copyOf(tokens, commandCount * 2);
-            listeners = Arrays.copyOf(listeners, commandCount * 2);
+        addListener(token, listener);
+    }
+
+    /** The send history decides what a rejection means, so only batches with the same history can merge. */
+    boolean canAppend(CommandBatch next) {
+        return !isAnswered()
+                && !next.isAnswered()
+                && sendCount == next.sendCount
+                && sentTerm == next.sentTerm
+                && sentConnection == next.sentConnection
+                && abandonedTerm == next.abandonedTerm
+                && getByteCount() + next.getByteCount() <= Request.Submit.MAX_COMMAND_BYTES;
+    }
+
+    /** Copies the commands of {@code next} and takes its seal time, so that no command times out early. */
+    void appendBatch(CommandBatch next) {
+        commands.writeRaw(next.commands.getArray(), 0, next.getByteCount());
+        for (int index = 0; index < next.commandCount; index++) {
+            addListener(next.tokens[index], next.listeners[index]);
         }
-        tokens[commandCount] = token;
-        listeners[commandCount++] = listener;
+        sealedNs = next.sealedNs;
     }
 
     void markSealed(long nowNs) {
@@ -122,6 +137,15 @@ final class CommandBatch {
         sentConnection = null;
         abandonedTerm = -1;
         results = null;
+    }
+
+    private void addListener(long token, ResultListener listener) {
+        if (commandCount == tokens.length) {
+            tokens = Arrays.copyOf(tokens, commandCount * 2);
+            listeners = Arrays.copyOf(listeners, commandCount * 2);
+        }
+        tokens[commandCount] = token;
+        listeners[commandCount++] = listener;
     }
 
     /**

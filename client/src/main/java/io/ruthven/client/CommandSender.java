@@ -25,6 +25,9 @@ final class CommandSender {
     private static final long MAX_RETRY_DELAY_NS = 64_000_000;
     private static final byte[] NO_COMMANDS = {};
 
+    /** Bounds how much one merge postpones the timeout of a command. */
+    private static final long MAX_MERGE_INTERVAL_NS = 25_000_000;
+
     private final EventLoop loop;
     private final Clock clock;
     private final ClusterSessions sessions;
@@ -101,6 +104,9 @@ final class CommandSender {
         queue.drainBatches(unsent, clock.getMonotonicNs());
         while (!unsent.isEmpty() && (retryDelayNs == 0 || inFlight.isEmpty())) {
             CommandBatch batch = unsent.remove();
+            if (batch.wasSent() && retryDelayNs == 0) {
+                mergeFollowingBatches(batch);
+            }
             inFlight.add(batch);
             if (!batch.isAnswered()) {
                 Request.Submit header = new Request.Submit(targetTerm, attempt, sessions.getWatermark(), NO_COMMANDS);
@@ -111,6 +117,16 @@ final class CommandSender {
                     }
                 });
             }
+        }
+    }
+
+    /** A failover leaves thousands of one-fill batches unanswered, and a frame costs the leader more than a fill. */
+    private void mergeFollowingBatches(CommandBatch batch) {
+        long firstSealedNs = batch.getSealedNs();
+        while (!unsent.isEmpty()
+                && batch.canAppend(unsent.element())
+                && unsent.element().getSealedNs() - firstSealedNs <= MAX_MERGE_INTERVAL_NS) {
+            batch.appendBatch(unsent.remove());
         }
     }
 

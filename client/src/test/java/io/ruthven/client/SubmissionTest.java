@@ -43,6 +43,7 @@ class SubmissionTest {
     void resendsInOrderToNewLeaderWithoutTimePassing() {
         var first = client.submit(createFill("a"));
         Call stale = leader.takeCall();
+        cluster.advanceMs(50); // Longer than the merge interval.
         var second = client.submit(createFill("b"));
         successor.announceLeader(2, 2);
 
@@ -54,6 +55,26 @@ class SubmissionTest {
         assertThat(first).isCompletedWithValue(Result.ofDuplicate(5));
         assertThat(second).isNotDone();
         assertThat(successor.takeCall().decodeCommands()).containsExactly(createFill("b"));
+    }
+
+    @Test
+    void mergesResentBatchesWithSameSendHistory() {
+        var first = client.submit(createFill("a"));
+        leader.takeCall();
+        var second = client.submit(new ReleaseCut(1));
+        Call stale = leader.takeCall();
+        var neverSent = client.submit(new ReleaseCut(2));
+        leader.resetConnection();
+        successor.announceLeader(2, 2);
+
+        Call retry = successor.takeCall();
+        assertThat(retry.decodeCommands()).containsExactly(createFill("a"), new ReleaseCut(1));
+        stale.sendResults(6, Result.ofApplied(6));
+        retry.sendResults(7, Result.ofDuplicate(5), Result.ofRejected(Reason.CUT_EXPIRED));
+        successor.takeCall().sendResults(8, Result.ofRejected(Reason.CUT_EXPIRED));
+        assertThat(first).isCompletedWithValue(Result.ofDuplicate(5));
+        assertThat(second).isCompletedWithValue(Result.ofUnknown(Reason.CUT_EXPIRED));
+        assertThat(neverSent).isCompletedWithValue(Result.ofRejected(Reason.CUT_EXPIRED));
     }
 
     @Test
