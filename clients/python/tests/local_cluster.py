@@ -40,6 +40,7 @@ class LocalCluster:
 @contextmanager
 def start_cluster(directory: Path, *options: str) -> Iterator[LocalCluster]:
     cluster = LocalCluster(directory)
+    options += ("--set=warm_up_rounds=0",)
     try:
         cluster.run_command("local", "start", "--directory", directory, *options)
         yield cluster

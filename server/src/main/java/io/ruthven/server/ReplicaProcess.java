@@ -6,6 +6,7 @@ import io.ruthven.runtime.Platform;
 import io.ruthven.server.security.PrincipalFile;
 import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
+import io.ruthven.server.warmup.WarmUp;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DiskDirectory;
 import java.nio.file.Path;
@@ -13,6 +14,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,13 +26,15 @@ public final class ReplicaProcess {
 
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final ClusterConfig config;
+    private final ReplicaSettings settings;
     private final DataDirectory directory;
     private final Platform platform;
     private final Replica replica;
+    private volatile @Nullable Thread warmUpThread;
 
     private ReplicaProcess(Path configFile, int replicaId, Path dataDirectory, ReplicaListener listener) {
         config = ClusterConfig.loadForReplica(configFile, replicaId);
-        ReplicaSettings settings = ReplicaSettings.parse(
+        settings = ReplicaSettings.parse(
                 config.getServerSettings(), Runtime.getRuntime().availableProcessors());
         directory = DiskDirectory.open(dataDirectory);
 
@@ -57,6 +62,13 @@ public final class ReplicaProcess {
 
     public static ReplicaProcess start(Path configFile, int replicaId, Path dataDirectory, ReplicaListener listener) {
         return new ReplicaProcess(configFile, replicaId, dataDirectory, listener);
+    }
+
+    /** Starts a {@link WarmUp} in the background, unless the settings disable it. */
+    public void startWarmUp(Supplier<ReplicaListener> listenerFactory) {
+        if (settings.warmUpRoundCount() > 0) {
+            warmUpThread = WarmUp.startThread(settings, listenerFactory);
+        }
     }
 
     public Replica getReplica() {
@@ -102,6 +114,10 @@ public final class ReplicaProcess {
     }
 
     private void closeResources() {
+        Thread thread = warmUpThread;
+        if (thread != null) {
+            thread.interrupt();
+        }
         platform.close();
         directory.close();
     }

@@ -48,6 +48,7 @@ public final class ServerCommand extends BaseCommand {
         ReplicaProcess process = ReplicaProcess.start(configFile, replicaId, dataDirectory, metrics);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process), "shutdown"));
         try (HttpService ignored = HttpService.start(replicaId, process, metrics, dataDirectory)) {
+            process.startWarmUp(ReplicaMetrics::new);
             CompletableFuture.anyOf(process.getTermination(), watchParentExit()).join();
         }
         return ExitStatus.SUCCESS;

@@ -7,7 +7,10 @@ import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
+import io.ruthven.server.warmup.WarmUp;
 
 /**
  * Logs to standard error at {@code RUTHVEN_LOG_LEVEL} (default INFO), without the start-up cost of an XML parser. The
@@ -30,11 +33,22 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         appender.setContext(loggerContext);
         appender.setTarget("System.err");
         appender.setEncoder(encoder);
+        appender.addFilter(new WarmUpFilter());
         appender.start();
 
         Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
         root.setLevel(Level.toLevel(System.getenv("RUTHVEN_LOG_LEVEL"), Level.INFO));
         root.addAppender(appender);
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+    }
+
+    /** Drops the events of the warm-up's temporary cluster, whose elections would look like those of the replica. */
+    private static final class WarmUpFilter extends Filter<ILoggingEvent> {
+        @Override
+        public FilterReply decide(ILoggingEvent event) {
+            boolean isFromTemporaryCluster = event.getThreadName().startsWith(WarmUp.THREAD_NAME_PREFIX)
+                    && !event.getLoggerName().equals(WarmUp.class.getName());
+            return isFromTemporaryCluster ? FilterReply.DENY : FilterReply.NEUTRAL;
+        }
     }
 }

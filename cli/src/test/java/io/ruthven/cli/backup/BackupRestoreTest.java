@@ -66,7 +66,8 @@ class BackupRestoreTest {
 
     @Test
     void restoresEachMachineSeparately() throws IOException {
-        try (LocalCluster cluster = LocalCluster.create(directory.resolve("cluster"), LocalClusterSettings.DEFAULT)) {
+        try (LocalCluster cluster = LocalCluster.create(
+                directory.resolve("cluster"), LocalClusterSettings.DEFAULT.withServerSetting("warm_up_rounds", "0"))) {
             Path config = cluster.getConfigFile();
             String clusterId = runJson(
                             "restore",

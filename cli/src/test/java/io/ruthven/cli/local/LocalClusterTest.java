@@ -25,7 +25,8 @@ class LocalClusterTest {
     @Test
     void deletedDataDirectoryRejoinsTheExistingCluster() throws IOException {
         try {
-            runCommand("local", "start", "--directory", directory).assertExitStatus(0);
+            runCommand("local", "start", "--directory", directory, "--set=warm_up_rounds=0")
+                    .assertExitStatus(0);
             LocalCluster cluster = LocalCluster.open(directory);
             JsonNode before = runCommand("status", "--json", "--config", cluster.getConfigFile())
                     .getJson();

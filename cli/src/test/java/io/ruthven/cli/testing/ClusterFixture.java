@@ -25,8 +25,9 @@ public final class ClusterFixture implements AutoCloseable {
 
     /** Creates a cluster in {@code directory}/cluster and returns when all its replicas are active. */
     public static ClusterFixture start(Path directory, LocalClusterSettings settings) throws IOException {
-        LocalCluster cluster =
-                LocalCluster.create(directory.resolve("cluster"), settings.withServerSetting("pretouch_mb", "0"));
+        LocalCluster cluster = LocalCluster.create(
+                directory.resolve("cluster"),
+                settings.withServerSetting("pretouch_mb", "0").withServerSetting("warm_up_rounds", "0"));
         try {
             cluster.start();
         } catch (IOException | RuntimeException e) {

@@ -23,6 +23,7 @@ public final class NioPlatform implements Platform {
 
     private final @Nullable TlsEngineFactory tls;
     private final Consumer<Throwable> fatalErrorHandler;
+    private final String threadNamePrefix;
     private final AtomicBoolean closed = new AtomicBoolean();
     private final Clock clock = new SystemClock(closed::get);
     private final RandomGenerator random = new SecureRandom();
@@ -42,6 +43,12 @@ public final class NioPlatform implements Platform {
      * @param fatalErrorHandler receives the first exception that escapes a task or handler, while the platform stops
      */
     public NioPlatform(@Nullable TlsEngineFactory tls, Consumer<Throwable> fatalErrorHandler) {
+        this(tls, fatalErrorHandler, "");
+    }
+
+    /** Creates a platform whose thread names start with {@code threadNamePrefix}. */
+    public NioPlatform(@Nullable TlsEngineFactory tls, Consumer<Throwable> fatalErrorHandler, String threadNamePrefix) {
+        this.threadNamePrefix = threadNamePrefix;
         this.tls = tls;
         this.fatalErrorHandler = fatalErrorHandler;
         this.connector = startWorkerPool("connector", CONNECTOR_THREAD_COUNT);
@@ -122,7 +129,7 @@ public final class NioPlatform implements Platform {
     }
 
     Thread createThread(String name, Runnable body) {
-        Thread thread = new Thread(() -> runUntilFailure(body), name);
+        Thread thread = new Thread(() -> runUntilFailure(body), threadNamePrefix + name);
         thread.setDaemon(true);
         return thread;
     }

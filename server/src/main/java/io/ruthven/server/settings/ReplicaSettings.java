@@ -24,7 +24,8 @@ public record ReplicaSettings(
         PositionSettings positions,
         CutSettings cuts,
         int maxConnections,
-        long pretouchBytes) {
+        long pretouchBytes,
+        int warmUpRoundCount) {
 
     /** Below this many cores, a thread that polls takes its core from the thread that it waits for. */
     private static final int MIN_CORES_TO_SPIN = 8;
@@ -48,7 +49,8 @@ public record ReplicaSettings(
                         values.takeInt("shards", clamp(coreCount / 4, 1, 4), 1, PositionSettings.MAX_SHARD_COUNT)),
                 CutSettings.createDefault(values.takeInt("render_threads", clamp(coreCount / 4, 1, 8), 1, 64)),
                 values.takeInt("max_connections", 4096, 1, 1_000_000),
-                values.takeMebibytes("pretouch_mb", coreCount >= MIN_CORES_TO_SPIN ? 1280 : 0, 0));
+                values.takeMebibytes("pretouch_mb", coreCount >= MIN_CORES_TO_SPIN ? 1280 : 0, 0),
+                values.takeInt("warm_up_rounds", coreCount >= MIN_CORES_TO_SPIN ? 6 : 0, 0, 20));
         values.refuseRemaining();
         return settings;
     }
@@ -65,6 +67,7 @@ public record ReplicaSettings(
                 PositionSettings.createSmall(shardCount),
                 CutSettings.createSmall(),
                 256,
+                0,
                 0);
     }
 

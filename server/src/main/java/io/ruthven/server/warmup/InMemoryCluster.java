@@ -1,0 +1,164 @@
+package io.ruthven.server.warmup;
+
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.consensus.RaftSettings;
+import io.ruthven.history.HistorySettings;
+import io.ruthven.protocol.handshake.Token;
+import io.ruthven.protocol.wire.ReplicaStatus;
+import io.ruthven.runtime.Platform;
+import io.ruthven.runtime.nio.NioPlatform;
+import io.ruthven.server.Replica;
+import io.ruthven.server.security.Principal;
+import io.ruthven.server.security.PrincipalRegistry;
+import io.ruthven.server.security.Role;
+import io.ruthven.server.security.SourceSet;
+import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.settings.ReplicaSettings;
+import io.ruthven.server.settings.SequencerSettings;
+import io.ruthven.server.store.StoreSettings;
+import io.ruthven.storage.file.MemoryDirectory;
+import io.ruthven.storage.log.LogSettings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Three replicas without files, on ephemeral loopback ports that admit only random tokens. Not thread-safe. */
+final class InMemoryCluster implements AutoCloseable {
+    static final int SOURCE_COUNT = 200;
+    static final Principal ADMINISTRATOR = new Principal("administrator", Role.ADMINISTRATOR);
+    static final Principal GATEWAY = new Principal("gateway", Role.GATEWAY, SourceSet.parse("1-" + SOURCE_COUNT));
+
+    private static final int REPLICA_COUNT = 3;
+    private static final long MAX_LIFETIME_SECONDS = 60;
+    private static final long POLL_INTERVAL_MS = 5;
+
+    private final ReplicaSettings settings;
+    private final Supplier<ReplicaListener> listenerFactory;
+    private final String secret = UUID.randomUUID().toString();
+    private final Map<Integer, InetSocketAddress> addresses = new TreeMap<>();
+    private final Map<Integer, MemoryDirectory> directories = new TreeMap<>();
+    private final Map<Integer, RunningReplica> replicas = new TreeMap<>();
+    private final List<Platform> platforms = new ArrayList<>();
+    private final PrincipalRegistry principals;
+
+    /** Fails at the first fatal error of any platform, or when the lifetime ends. */
+    private final CompletableFuture<Void> termination =
+            new CompletableFuture<Void>().orTimeout(MAX_LIFETIME_SECONDS, TimeUnit.SECONDS);
+
+    private record RunningReplica(Replica replica, Platform platform) {}
+
+    InMemoryCluster(ReplicaSettings processSettings, Supplier<ReplicaListener> listenerFactory) {
+        this.settings = reduceSizes(processSettings);
+        this.listenerFactory = listenerFactory;
+        PrincipalRegistry registry = PrincipalRegistry.EMPTY
+                .withToken(ADMINISTRATOR, createToken(ADMINISTRATOR))
+                .withToken(GATEWAY, createToken(GATEWAY));
+        for (int replicaId = 1; replicaId <= REPLICA_COUNT; replicaId++) {
+            Principal principal = Principal.ofReplica(replicaId);
+            registry = registry.withToken(principal, createToken(principal));
+        }
+        principals = registry;
+    }
+
+    void startReplicas() throws IOException {
+        while (addresses.size() < REPLICA_COUNT) {
+            try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+                InetSocketAddress address = (InetSocketAddress) socket.getLocalSocketAddress();
+                if (!addresses.containsValue(address)) {
+                    addresses.put(addresses.size() + 1, address);
+                }
+            }
+        }
+        addresses.keySet().forEach(this::startReplica);
+    }
+
+    void startReplica(int replicaId) {
+        Platform platform = openPlatform();
+        Replica replica = new Replica(
+                replicaId,
+                createConfig(Principal.ofReplica(replicaId)),
+                settings,
+                platform,
+                directories.computeIfAbsent(replicaId, MemoryDirectory::new),
+                () -> principals,
+                listenerFactory.get());
+        replicas.put(replicaId, new RunningReplica(replica, platform));
+    }
+
+    /** Closes the replica's sockets without a leadership transfer, as a killed process does. */
+    void stopReplica(int replicaId) {
+        Platform platform = Objects.requireNonNull(replicas.remove(replicaId)).platform();
+        platform.close();
+        platforms.remove(platform);
+    }
+
+    /** Returns a client that stops with this cluster. */
+    RuthvenClient openClient(Principal principal) {
+        Platform platform = openPlatform();
+        return new RuthvenClient(
+                platform, platform.startEventLoop("client", 0), createConfig(principal), ClientSettings.DEFAULT);
+    }
+
+    void awaitActiveReplicas() throws InterruptedException, ExecutionException {
+        for (RunningReplica running : replicas.values()) {
+            while (awaitResult(running.replica().getStatus()).role() == ReplicaStatus.Role.RECOVERING) {
+                Thread.sleep(POLL_INTERVAL_MS);
+            }
+        }
+    }
+
+    /** Waits for {@code future}, but throws as soon as the cluster has failed. */
+    <T> T awaitResult(CompletableFuture<T> future) throws InterruptedException, ExecutionException {
+        CompletableFuture.anyOf(termination, future).get();
+        return future.get();
+    }
+
+    @Override
+    public void close() {
+        termination.complete(null);
+        platforms.forEach(Platform::close);
+    }
+
+    private Platform openPlatform() {
+        Platform platform = new NioPlatform(null, termination::completeExceptionally, WarmUp.THREAD_NAME_PREFIX);
+        platforms.add(platform);
+        return platform;
+    }
+
+    private ClusterConfig createConfig(Principal principal) {
+        return ClusterConfig.of(addresses, createToken(principal));
+    }
+
+    private Token createToken(Principal principal) {
+        return new Token(secret + principal.name());
+    }
+
+    /** Keeps the thread layout, which selects code paths. Small caches add evictions, index merges and file reads. */
+    private static ReplicaSettings reduceSizes(ReplicaSettings settings) {
+        return new ReplicaSettings(
+                RaftSettings.DEFAULT,
+                new SequencerSettings(settings.sequencer().pipelineIntervalNs(), 1_000_000, 64 << 20, 0),
+                settings.threads(),
+                new LogSettings(512 << 10, 1, 2, 2, 256 << 10),
+                StoreSettings.DEFAULT,
+                new HistorySettings(1 << 20, 256 << 10, 1 << 15),
+                settings.positions(),
+                settings.cuts(),
+                256,
+                0,
+                0);
+    }
+}
