@@ -10,6 +10,7 @@ import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
 import io.ruthven.server.Replica;
+import io.ruthven.server.cut.CutSettings;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalRegistry;
 import io.ruthven.server.security.Role;
@@ -17,7 +18,9 @@ import io.ruthven.server.security.SourceSet;
 import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.settings.SequencerSettings;
+import io.ruthven.server.settings.ThreadSettings;
 import io.ruthven.server.store.StoreSettings;
+import io.ruthven.state.position.PositionSettings;
 import io.ruthven.storage.file.MemoryDirectory;
 import io.ruthven.storage.log.LogSettings;
 import java.io.IOException;
@@ -146,17 +149,17 @@ final class InMemoryCluster implements AutoCloseable {
         return new Token(secret + principal.name());
     }
 
-    /** Keeps the thread layout, which selects code paths. Small caches add evictions, index merges and file reads. */
+    /** Little live data keeps collections short, and small caches add evictions, index merges and file reads. */
     private static ReplicaSettings reduceSizes(ReplicaSettings settings) {
         return new ReplicaSettings(
                 RaftSettings.DEFAULT,
                 new SequencerSettings(settings.sequencer().pipelineIntervalNs(), 1_000_000, 64 << 20, 0),
-                settings.threads(),
+                new ThreadSettings(Math.min(1, settings.threads().sessionLoopCount()), 1, 0, 0, 0),
                 new LogSettings(512 << 10, 1, 2, 2, 256 << 10),
                 StoreSettings.DEFAULT,
                 new HistorySettings(1 << 20, 256 << 10, 1 << 15),
-                settings.positions(),
-                settings.cuts(),
+                new PositionSettings(2, 4096, settings.positions().batchSize()),
+                CutSettings.createSmall(),
                 256,
                 0,
                 0);
