@@ -10,13 +10,19 @@ import io.ruthven.storage.file.DataFile;
  * @param maxSpareSegments the number of unused segments above which compacted ones are deleted instead of recycled
  * @param trailingSegments the number of segments that compaction leaves for followers that lag behind a checkpoint
  * @param cacheBytes the memory for the newest durable entries
+ * @param cacheEntryCount the limit on their number; each young collection copies them, so more lengthen its pause
  */
 public record LogSettings(
-        int segmentBytes, int minSpareSegments, int maxSpareSegments, int trailingSegments, long cacheBytes) {
-    public static final LogSettings DEFAULT = new LogSettings(32 << 20, 3, 48, 8, 32 << 20);
+        int segmentBytes,
+        int minSpareSegments,
+        int maxSpareSegments,
+        int trailingSegments,
+        long cacheBytes,
+        int cacheEntryCount) {
+    public static final LogSettings DEFAULT = new LogSettings(32 << 20, 3, 48, 8, 32 << 20, 1024);
 
     /** Causes rollover, recycling and cache misses within a few entries; for tests and simulation. */
-    public static final LogSettings TINY = new LogSettings(32 << 10, 1, 2, 0, 8 << 10);
+    public static final LogSettings TINY = new LogSettings(32 << 10, 1, 2, 0, 8 << 10, 8);
 
     public LogSettings {
         if (segmentBytes <= 0 || segmentBytes % DataFile.BLOCK_BYTES != 0) {

@@ -128,7 +128,7 @@ public final class SegmentedLog implements RaftLog {
         submitOperation(new LogWriter.Append(entry));
         termIndex.appendTerm(entry.term());
         tailCache.appendEntry(entry);
-        tailCache.evictEntries(settings.cacheBytes(), getDurableIndex());
+        tailCache.evictEntries(settings, getDurableIndex());
     }
 
     @Override

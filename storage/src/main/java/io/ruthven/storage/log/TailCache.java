@@ -6,9 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A ring of the newest entries, ending at the log's last index. */
 final class TailCache {
-    /** Half a second of entries under load. Each young collection copies them, so more would lengthen its pause. */
-    private static final int MAX_ENTRY_COUNT = 1024;
-
     private @Nullable LogEntry[] ring = new LogEntry[16];
     private long firstIndex;
     private int entryCount;
@@ -39,9 +36,10 @@ final class TailCache {
         byteCount += entry.payload().length;
     }
 
-    /** Evicts the oldest entries down to {@code maxBytes}, but none above {@code durableIndex}. */
-    void evictEntries(long maxBytes, long durableIndex) {
-        while ((byteCount > maxBytes || entryCount > MAX_ENTRY_COUNT) && firstIndex <= durableIndex) {
+    /** Evicts the oldest entries down to the limits of {@code settings}, but none above {@code durableIndex}. */
+    void evictEntries(LogSettings settings, long durableIndex) {
+        while ((byteCount > settings.cacheBytes() || entryCount > settings.cacheEntryCount())
+                && firstIndex <= durableIndex) {
             removeEntry(firstIndex++);
         }
     }
