@@ -12,8 +12,7 @@ public enum Scenario {
     AFTER_IDLE,
     READS,
     RISK_WATCH,
-    RETAINED_IDS,
-    RETAINED_CUTS,
+    FULL_DAY,
     TRADING_DAYS,
     DAY_REPLAY,
     HOT_GATEWAY,
@@ -29,7 +28,7 @@ public enum Scenario {
 
     Duration getDefaultDuration() {
         return switch (this) {
-            case MAIN, RETAINED_IDS -> Duration.ofSeconds(60);
+            case MAIN, FULL_DAY -> Duration.ofSeconds(60);
             case MAX_RATE, ONE_AT_A_TIME -> Duration.ofSeconds(10);
             default -> Duration.ofSeconds(30);
         };
@@ -37,7 +36,7 @@ public enum Scenario {
 
     long getDefaultFillCount() {
         return switch (this) {
-            case RETAINED_IDS, RETAINED_CUTS -> 1_000_000_000;
+            case FULL_DAY -> 1_000_000_000;
             case TRADING_DAYS, DAY_REPLAY, RESTART, REBUILD -> 100_000_000;
             default -> 0;
         };
@@ -45,7 +44,7 @@ public enum Scenario {
 
     /** Returns whether the scenario sends {@code --fills} itself, instead of having them sent before it starts. */
     boolean isRetentionScenario() {
-        return this == RETAINED_IDS || this == RETAINED_CUTS || this == TRADING_DAYS;
+        return this == FULL_DAY || this == TRADING_DAYS;
     }
 
     boolean needsLocalReplicas() {

@@ -9,9 +9,11 @@ import io.ruthven.loadgen.report.Figures;
 import io.ruthven.loadgen.traffic.GatewayGroup;
 import io.ruthven.loadgen.workload.IdFormat;
 import io.ruthven.loadgen.workload.KeyPattern;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -107,7 +109,12 @@ public final class MainJob implements AutoCloseable {
         gateways.startOpenLoop(settings.fillsPerSecond());
         target.requestCheckpoint();
         long cutsEndNs = interval.interpolateNs(0.8);
-        takeCuts(interval.startNs(), WARM_UP_CUT_INTERVAL, () -> System.nanoTime() >= cutsEndNs);
+        for (long startNs = interval.startNs(); startNs < cutsEndNs; startNs = System.nanoTime()) {
+            riskClient.takeCut();
+            // Comparing a large cut takes longer than the interval, and a backlog would block the gateways' rings.
+            generator.drainObservations();
+            supervisor.sleepUntil(Math.min(cutsEndNs, startNs + WARM_UP_CUT_INTERVAL.toNanos()));
+        }
         supervisor.sleepUntil(interval.endNs());
     }
 
@@ -152,11 +159,12 @@ public final class MainJob implements AutoCloseable {
         long offsetNs = Math.min(settings.cutInterval().toNanos(), planned.getDurationNs()) / 3;
         long firstNs = planned.startNs() + offsetNs - offsetNs % Timeline.BUCKET_NS;
         BooleanSupplier isCancelled = () -> settings.cutInterval().isZero() || hasEnded.getAsBoolean();
-        return supervisor.startTask("risk-client", () -> takeCuts(firstNs, settings.cutInterval(), isCancelled));
+        return supervisor.startTask("risk-client", () -> takeCuts(firstNs, isCancelled));
     }
 
-    private void takeCuts(long firstNs, Duration interval, BooleanSupplier isCancelled) {
-        for (long dueNs = firstNs; supervisor.sleepUntil(dueNs, isCancelled); dueNs += interval.toNanos()) {
+    private void takeCuts(long firstNs, BooleanSupplier isCancelled) {
+        long intervalNs = settings.cutInterval().toNanos();
+        for (long dueNs = firstNs; supervisor.sleepUntil(dueNs, isCancelled); dueNs += intervalNs) {
             riskClient.takeCut();
         }
     }
@@ -179,7 +187,8 @@ public final class MainJob implements AutoCloseable {
     /** Stops the gateways, verifies a final cut and returns the figures of the run, with the latencies of {@code period}. */
     public Figures finishRun(Period period) {
         stopGateways();
-        RiskClient.Sample finalCut = riskClient.takeCut();
+        CompletableFuture<BigDecimal> profit = new CompletableFuture<>();
+        RiskClient.Sample finalCut = riskClient.takeCut(model -> profit.complete(model.computeProfit()));
         generator.drainObservations();
         Figures figures = new Figures().put("verified", true).putAll(describePeriod(period));
         if (riskClient.getSamples(period.interval()).isEmpty()) {
@@ -187,7 +196,7 @@ public final class MainJob implements AutoCloseable {
         }
         return figures.put("cut_rows", finalCut.rowCount())
                 .put("cut_bytes_per_row", (double) finalCut.byteCount() / finalCut.rowCount())
-                .put("profit", riskClient.getLastProfit())
+                .put("profit", profit.join())
                 .put("acks_verified", generator.getVerifier().getCheckedAckCount())
                 .put("cuts_verified", riskClient.getSamples().size())
                 .put("seed", settings.seed());

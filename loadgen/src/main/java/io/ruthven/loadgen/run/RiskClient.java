@@ -2,10 +2,11 @@ package io.ruthven.loadgen.run;
 
 import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.verify.Observation;
+import io.ruthven.loadgen.verify.ReferenceModel;
 import io.ruthven.loadgen.verify.Verifier;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 
 /** Requests and times cuts, and passes each to the verifier. Thread-safe. */
 public final class RiskClient {
@@ -15,7 +16,6 @@ public final class RiskClient {
     private final Target target;
     private final Verifier verifier;
     private final List<Sample> samples = new CopyOnWriteArrayList<>();
-    private volatile BigDecimal lastProfit = BigDecimal.ZERO;
 
     RiskClient(Target target, Verifier verifier) {
         this.target = target;
@@ -23,6 +23,11 @@ public final class RiskClient {
     }
 
     public Sample takeCut() {
+        return takeCut(model -> {});
+    }
+
+    /** {@code onVerified} receives the model at the cut's position, on the verifier's thread. */
+    Sample takeCut(Consumer<ReferenceModel> onVerified) {
         try (Verifier.Hold ignored = verifier.acquireHold()) {
             long startNs = System.nanoTime();
             Target.DeliveredCut cut = target.takeCut();
@@ -31,7 +36,7 @@ public final class RiskClient {
             samples.add(sample);
             verifier.addObservation(new Observation("cut", cut.position(), model -> {
                 cut.check().accept(model);
-                lastProfit = model.computeProfit();
+                onVerified.accept(model);
             }));
             return sample;
         }
@@ -46,10 +51,5 @@ public final class RiskClient {
         return samples.stream()
                 .filter(sample -> interval.contains(sample.interval().startNs()))
                 .toList();
-    }
-
-    /** Returns the firm's profit in the last verified cut. */
-    BigDecimal getLastProfit() {
-        return lastProfit;
     }
 }

@@ -21,10 +21,14 @@ public record Baseline(MainJob job, Period period) {
             job.markEvent(name);
             disturbanceFigures.putAll(disturbance.apply(planned));
         });
+        return finishRun(disturbed).putAll(disturbanceFigures);
+    }
+
+    /** Finishes the run and returns the figures of {@code disturbed} beside those of the baseline. */
+    public Figures finishRun(Period disturbed) {
         Figures figures = job.finishRun(disturbed);
         Latency latency = job.getAckLatency(period);
         return figures.put("baseline_ack_ms", Figures.ofLatency(latency))
-                .put("p99_ratio", job.getAckLatency(disturbed).p99() / latency.p99())
-                .putAll(disturbanceFigures);
+                .put("p99_ratio", job.getAckLatency(disturbed).p99() / latency.p99());
     }
 }

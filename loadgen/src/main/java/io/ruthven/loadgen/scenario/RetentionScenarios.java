@@ -5,7 +5,9 @@ import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.measure.Resources;
 import io.ruthven.loadgen.report.Figures;
 import io.ruthven.loadgen.run.MainJob;
+import io.ruthven.loadgen.run.Period;
 import io.ruthven.loadgen.run.RiskClient;
+import io.ruthven.loadgen.traffic.GatewayGroup;
 import io.ruthven.loadgen.verify.VerificationException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,67 +21,90 @@ public final class RetentionScenarios {
     /** One cut a minute over a trading session of six and a half hours. */
     private static final int CUTS_PER_DAY = 390;
 
+    /** Each takes seconds to rebuild, so fetching all would take longer than the rest of the run. */
+    private static final int OLD_CUT_SAMPLE_SIZE = 20;
+
     private static final Duration SETTLING_TIME = Duration.ofSeconds(2);
+
+    private record MemoryUse(long idCount, long residentBytes, long pageCacheBytes) {
+        static MemoryUse measure(MainJob job, RuthvenTarget target) {
+            return new MemoryUse(
+                    job.getGenerator().getVerifier().getFillCount(),
+                    Resources.getMaxResidentBytes(target.getReplicaProcesses().values()),
+                    Resources.getPageCacheBytes());
+        }
+
+        Figures describeGrowthSince(MemoryUse earlier) {
+            double addedIdCount = (double) (idCount - earlier.idCount);
+            return new Figures()
+                    .put("resident", (double) residentBytes / idCount)
+                    .put("resident_growth", (residentBytes - earlier.residentBytes) / addedIdCount)
+                    .put("page_cache_growth", (pageCacheBytes - earlier.pageCacheBytes) / addedIdCount);
+        }
+    }
 
     private RetentionScenarios() {}
 
-    /** Compares the main job before and after {@code fillCount} fills that are sent at full speed. */
-    public static Figures runRetainedIds(MainJob job, RuthvenTarget target, long fillCount) {
+    /**
+     * Compares the main job before and after {@code fillCount} fills that are sent at full speed, with 390 cuts spread
+     * over them. A sample of those cuts is then fetched again at peak.
+     */
+    public static Figures runFullDay(MainJob job, RuthvenTarget target, long fillCount) {
         job.requireDiskSpace(fillCount);
         Baseline firstMinute = Baseline.measureAfterWarmUp(job);
         job.stopGateways();
-        long idsBefore = job.getGenerator().getVerifier().getFillCount();
-        long residentBefore =
-                Resources.getMaxResidentBytes(target.getReplicaProcesses().values());
-        long pageCacheBefore = Resources.getPageCacheBytes();
+        MemoryUse memoryBefore = MemoryUse.measure(job, target);
 
-        job.reportProgress("Sending %,d fills at full speed".formatted(fillCount));
-        Interval prefill = job.sendAtFullSpeed(job.getGateways(), fillCount);
+        job.reportProgress("Sending %,d fills at full speed, with %d cuts".formatted(fillCount, CUTS_PER_DAY));
+        long startNs = System.nanoTime();
+        List<RiskClient.Sample> cuts = sendFillsWithCuts(job, fillCount);
+        long fillsPerSecond = Math.round(fillCount / Interval.since(startNs).getSeconds());
+
         job.getGateways().startOpenLoop(job.getSettings().fillsPerSecond());
         job.getSupervisor().sleepUntil(System.nanoTime() + SETTLING_TIME.toNanos());
-        Figures figures = firstMinute.compareWith("the end of the day", planned -> {
-            job.getSupervisor().sleepUntil(planned.endNs());
-            return new Figures().put("full_speed_fills_per_second", Math.round(fillCount / prefill.getSeconds()));
-        });
-
-        long idCount = job.getGenerator().getVerifier().getFillCount();
-        double addedIdCount = (double) (idCount - idsBefore);
-        long resident =
-                Resources.getMaxResidentBytes(target.getReplicaProcesses().values());
-        Figures memoryPerId = new Figures()
-                .put("resident", (double) resident / idCount)
-                .put("resident_growth", (resident - residentBefore) / addedIdCount)
-                .put("page_cache_growth", (Resources.getPageCacheBytes() - pageCacheBefore) / addedIdCount);
-        return figures.put("retained_ids", idCount)
-                .put("memory_bytes_per_id", memoryPerId)
-                .put("disk_bytes_per_id", (double) Resources.getDiskBytes(getLeaderDirectory(target)) / idCount)
+        Period lastMinute = job.measurePeriod("the end of the day");
+        MemoryUse memoryAfter = MemoryUse.measure(job, target);
+        long diskBytes = Resources.getDiskBytes(getLeaderDirectory(target));
+        Figures resourceUse = new Figures()
+                .put("retained_ids", memoryAfter.idCount())
+                .put("memory_bytes_per_id", memoryAfter.describeGrowthSince(memoryBefore))
+                .put("disk_bytes_per_id", (double) diskBytes / memoryAfter.idCount())
                 .put("disk_mb", describeDiskUse(target));
+
+        Collections.shuffle(cuts, new Random(job.getSettings().seed()));
+        List<Interval> downloads = new ArrayList<>();
+        Period downloadPeriod = job.measurePeriod(
+                "downloads of old cuts",
+                planned -> cuts.subList(0, OLD_CUT_SAMPLE_SIZE)
+                        .forEach(cut -> downloads.add(downloadOldCut(target, cut))));
+        return firstMinute
+                .finishRun(lastMinute)
+                .put("full_speed_fills_per_second", fillsPerSecond)
+                .putAll(resourceUse)
+                .put("old_cut_ms", Figures.ofDurations(downloads))
+                .put("old_cut_ack_ms", Figures.ofLatency(job.getAckLatency(downloadPeriod)));
     }
 
-    /** Takes 390 cuts spread over {@code fillCount} fills, and fetches each again, in random order, at peak. */
-    public static Figures runRetainedCuts(MainJob job, RuthvenTarget target, long fillCount) {
-        job.requireDiskSpace(fillCount);
-        job.reportProgress("Taking %d cuts over %,d fills".formatted(CUTS_PER_DAY, fillCount));
+    private static List<RiskClient.Sample> sendFillsWithCuts(MainJob job, long fillCount) {
+        GatewayGroup gateways = job.getGateways();
+        long initialCount = gateways.getAcknowledgedCount();
+        gateways.startClosedLoop(fillCount, MainJob.FULL_SPEED_IN_FLIGHT);
         List<RiskClient.Sample> cuts = new ArrayList<>();
         while (cuts.size() < CUTS_PER_DAY) {
-            job.sendAtFullSpeed(job.getGateways(), fillCount / CUTS_PER_DAY);
+            long dueCount = initialCount + fillCount * (cuts.size() + 1) / CUTS_PER_DAY;
+            job.getSupervisor()
+                    .waitUntil(
+                            "acknowledgements",
+                            () -> gateways.getAcknowledgedCount() >= dueCount,
+                            gateways::getAcknowledgedCount);
             cuts.add(job.getRiskClient().takeCut());
+            job.getGenerator().drainObservations();
         }
-        Collections.shuffle(cuts, new Random(job.getSettings().seed()));
-        Figures diskUse = describeDiskUse(target);
-        return Baseline.measureAfterWarmUp(job)
-                .compareWith(
-                        "downloads of old cuts",
-                        planned -> new Figures()
-                                .put(
-                                        "old_cut_ms",
-                                        Figures.ofDurations(cuts.stream()
-                                                .map(cut -> fetchAgain(target, cut))
-                                                .toList()))
-                                .put("disk_mb", diskUse));
+        job.getGenerator().drainGateways(gateways);
+        return cuts;
     }
 
-    private static Interval fetchAgain(RuthvenTarget target, RiskClient.Sample cut) {
+    private static Interval downloadOldCut(RuthvenTarget target, RiskClient.Sample cut) {
         long startNs = System.nanoTime();
         String checksum = target.downloadCutChecksum(cut.position());
         if (!checksum.equals(cut.checksum())) {
