@@ -88,7 +88,7 @@ public final class MarksCatalog {
         if (existing != null && existing.contents() != null) {
             return Result.ofDuplicate(existing.position());
         }
-        if (chunk.marks().stream().anyMatch(mark -> reference.findInstrument(mark.instrumentId()) == null)) {
+        if (chunk.marks().stream().anyMatch(mark -> !reference.hasInstrument(mark.instrumentId()))) {
             return Result.ofRejected(Reason.UNKNOWN_INSTRUMENT);
         }
         String key = formatUploadKey(chunk.version(), chunk.checksum());

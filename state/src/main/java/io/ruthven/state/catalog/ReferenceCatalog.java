@@ -4,6 +4,7 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.state.collection.PackedMap;
 import io.ruthven.state.collection.PersistentMap;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +13,13 @@ import org.jspecify.annotations.Nullable;
 public final class ReferenceCatalog {
     private record CorporateAction(int instrumentId, long position) {}
 
-    private PersistentMap<Integer, Instrument> instruments = new PersistentMap<>();
-    private PersistentMap<Integer, Account> accounts = new PersistentMap<>();
+    private PackedMap<Instrument> instruments = new PackedMap<>(Instrument::encode, Instrument::decode);
+    private PackedMap<Account> accounts = new PackedMap<>(Account::encode, Account::decode);
     private PersistentMap<Integer, CorporateAction> corporateActions = new PersistentMap<>();
+
+    public boolean hasInstrument(int instrumentId) {
+        return instruments.containsKey(instrumentId);
+    }
 
     public @Nullable Instrument findInstrument(int instrumentId) {
         return instruments.get(instrumentId);
@@ -31,15 +36,11 @@ public final class ReferenceCatalog {
     }
 
     public void putInstrument(Instrument instrument) {
-        if (!instrument.equals(instruments.get(instrument.id()))) {
-            instruments = instruments.put(instrument.id(), instrument);
-        }
+        instruments = instruments.put(instrument.id(), instrument);
     }
 
     public void putAccount(Account account) {
-        if (!account.equals(accounts.get(account.id()))) {
-            accounts = accounts.put(account.id(), account);
-        }
+        accounts = accounts.put(account.id(), account);
     }
 
     public void recordCorporateAction(int instrumentId, long position) {
@@ -60,7 +61,8 @@ public final class ReferenceCatalog {
     }
 
     void encode(ByteWriter writer) {
-        writer.writeList(instruments.values(), Instrument::encode).writeList(accounts.values(), Account::encode);
+        instruments.writeValues(writer);
+        accounts.writeValues(writer);
         writer.writeList(
                 corporateActions.values(),
                 (action, output) -> output.writeInt(action.instrumentId()).writeVarLong(action.position()));
@@ -68,8 +70,12 @@ public final class ReferenceCatalog {
 
     static ReferenceCatalog decode(ByteReader reader) {
         ReferenceCatalog catalog = new ReferenceCatalog();
-        reader.readList(Instrument::decode).forEach(catalog::putInstrument);
-        reader.readList(Account::decode).forEach(catalog::putAccount);
+        for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
+            catalog.putInstrument(Instrument.decode(reader));
+        }
+        for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
+            catalog.putAccount(Account.decode(reader));
+        }
         for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
             catalog.recordCorporateAction(reader.readInt(), reader.readVarLong());
         }

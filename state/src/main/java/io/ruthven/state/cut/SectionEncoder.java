@@ -32,7 +32,8 @@ final class SectionEncoder<C> {
 
     static <T> SectionEncoder<Collection<T>> ofEntries(CutSection section, BiConsumer<T, ByteWriter> entryEncoder) {
         return new SectionEncoder<>(section, contents -> {
-            List<T> entries = new ArrayList<>(contents);
+            // A list may decode its entries on access, so a copy would hold them all as objects.
+            List<T> entries = contents instanceof List<T> list ? list : new ArrayList<>(contents);
             return (first, end, writer) ->
                     entries.subList(first, end).forEach(entry -> entryEncoder.accept(entry, writer));
         });
