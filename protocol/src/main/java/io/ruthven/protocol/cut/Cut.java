@@ -120,7 +120,7 @@ public final class Cut implements AutoCloseable {
         requireOpen();
         output.write(manifest.getBytes());
         for (CutPart part : parts) {
-            output.write(part.bytes(), 0, part.length());
+            output.write(part.bytes(), part.offset(), part.length());
         }
     }
 

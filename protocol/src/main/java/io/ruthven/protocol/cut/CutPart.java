@@ -3,15 +3,15 @@ package io.ruthven.protocol.cut;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.Sha256;
 
-/** The unit of rendering, transfer and verification: the first {@code length} bytes of an array, and their SHA-256. */
-public record CutPart(byte[] bytes, int length, byte[] digest) {
+/** The unit of rendering, transfer and verification: a range of an array, and its SHA-256. */
+public record CutPart(byte[] bytes, int offset, int length, byte[] digest) {
     public static final int MAX_BYTES = 1 << 20;
 
     public static CutPart of(byte[] bytes) {
-        return new CutPart(bytes, bytes.length, Sha256.computeDigest(bytes, 0, bytes.length));
+        return new CutPart(bytes, 0, bytes.length, Sha256.computeDigest(bytes, 0, bytes.length));
     }
 
     ByteReader openReader() {
-        return new ByteReader(bytes, 0, length);
+        return new ByteReader(bytes, offset, length);
     }
 }

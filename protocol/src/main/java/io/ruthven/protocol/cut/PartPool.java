@@ -2,60 +2,83 @@ package io.ruthven.protocol.cut;
 
 import io.ruthven.protocol.Sha256;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Recycles the arrays of large parts, so that a cut causes neither garbage nor page faults. Thread-safe. */
+/**
+ * Stores large parts one after another in recycled slabs. A cut then causes no garbage and no page faults, and a slab is
+ * too large for the collector to copy. Thread-safe.
+ */
 public final class PartPool {
     /** Holds a whole cut of 40 million rows. A pool never exceeds what was once in use. */
     public static final long DEFAULT_MAX_FREE_BYTES = 512 << 20;
 
-    private static final int SIZE_CLASS_BYTES = 32 << 10;
+    /** Keeps a slab and its array header just within 4 MiB, a whole number of heap regions. */
+    private static final int SLAB_BYTES = (4 << 20) - 64;
 
-    private final NavigableMap<Integer, ArrayDeque<byte[]>> freeArrays = new TreeMap<>();
-    private final long maxFreeBytes;
-    private long freeBytes;
+    private static final int MIN_POOLED_BYTES = 32 << 10;
+
+    private record Allocation(byte[] slab, int offset) {}
+
+    private final ArrayDeque<byte[]> freeSlabs = new ArrayDeque<>();
+
+    /** Keys are weak because a caller need not recycle its parts. */
+    private final Map<byte[], Integer> partCounts = new WeakHashMap<>();
+
+    private final long maxFreeSlabCount;
+    private byte[] openSlab = new byte[0];
+    private int openOffset;
 
     public PartPool(long maxFreeBytes) {
-        this.maxFreeBytes = maxFreeBytes;
+        maxFreeSlabCount = maxFreeBytes / SLAB_BYTES;
     }
 
     /** Copies and hashes a range of {@code source}. */
     public CutPart copyPart(byte[] source, int offset, int length) {
-        byte[] bytes = length < SIZE_CLASS_BYTES ? new byte[length] : takeArray(length);
-        if (bytes == null) {
-            // The slack lets the array be reused while the rows' values grow during the day.
-            bytes = new byte[((length + length / 8) / SIZE_CLASS_BYTES + 1) * SIZE_CLASS_BYTES];
+        if (length < MIN_POOLED_BYTES || length > CutPart.MAX_BYTES) {
+            return CutPart.of(Arrays.copyOfRange(source, offset, offset + length));
         }
-        System.arraycopy(source, offset, bytes, 0, length);
-        return new CutPart(bytes, length, Sha256.computeDigest(bytes, 0, length));
+        Allocation allocation = tryAllocate(length);
+        while (allocation == null) {
+            addSlab(new byte[SLAB_BYTES]); // Zeroed outside the lock.
+            allocation = tryAllocate(length);
+        }
+        System.arraycopy(source, offset, allocation.slab, allocation.offset, length);
+        return new CutPart(allocation.slab, allocation.offset, length, Sha256.computeDigest(source, offset, length));
     }
 
-    /** Takes back the array of a part from {@link #copyPart} that nothing reads any more. */
+    /** Takes back a part from {@link #copyPart} that nothing reads any more. Call this at most once per part. */
     public synchronized void recyclePart(CutPart part) {
-        byte[] bytes = part.bytes();
-        if (bytes.length >= SIZE_CLASS_BYTES && freeBytes + bytes.length <= maxFreeBytes) {
-            freeArrays
-                    .computeIfAbsent(bytes.length, length -> new ArrayDeque<>())
-                    .push(bytes);
-            freeBytes += bytes.length;
+        byte[] slab = part.bytes();
+        Integer partCount = partCounts.remove(slab);
+        if (partCount == null) {
+            return;
+        }
+        if (partCount > 1) {
+            partCounts.put(slab, partCount - 1);
+        } else if (slab == openSlab) {
+            openOffset = 0;
+        } else if (freeSlabs.size() < maxFreeSlabCount) {
+            freeSlabs.push(slab);
         }
     }
 
-    /** Returns the smallest array that fits. If none does, discards one, so that outgrown arrays do not accumulate. */
-    private synchronized byte @Nullable [] takeArray(int length) {
-        Map.Entry<Integer, ArrayDeque<byte[]>> fitting = freeArrays.ceilingEntry(length);
-        Map.Entry<Integer, ArrayDeque<byte[]>> sizeClass = fitting != null ? fitting : freeArrays.firstEntry();
-        if (sizeClass == null) {
-            return null;
+    private synchronized void addSlab(byte[] slab) {
+        freeSlabs.push(slab);
+    }
+
+    private synchronized @Nullable Allocation tryAllocate(int length) {
+        if (openOffset + length > openSlab.length) {
+            if (freeSlabs.isEmpty()) {
+                return null;
+            }
+            openSlab = freeSlabs.pop();
+            openOffset = 0;
         }
-        byte[] bytes = sizeClass.getValue().pop();
-        if (sizeClass.getValue().isEmpty()) {
-            freeArrays.remove(sizeClass.getKey());
-        }
-        freeBytes -= bytes.length;
-        return fitting != null ? bytes : null;
+        partCounts.merge(openSlab, 1, Integer::sum);
+        openOffset += length;
+        return new Allocation(openSlab, openOffset - length);
     }
 }

@@ -99,7 +99,7 @@ public final class CutService {
             cut.expediteRender();
             awaitStage(cut.getPart(request.partIndex()), responder, part -> {
                 if (cut.tryRetain()) {
-                    responder.respond(new Response.Data(part.bytes(), 0, part.length()), cut::release);
+                    responder.respond(new Response.Data(part.bytes(), part.offset(), part.length()), cut::release);
                 } else {
                     getPart(request, responder); // The cut was evicted meanwhile.
                 }

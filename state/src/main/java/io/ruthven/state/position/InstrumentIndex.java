@@ -8,8 +8,8 @@ import java.util.stream.IntStream;
  * An open-addressing map holds the head of one linked list per instrument. Not thread-safe.
  */
 final class InstrumentIndex {
-    private static final int BLOCK_BITS = 16;
-    private static final int BLOCK_LENGTH = 1 << BLOCK_BITS;
+    /** Keeps a block and its array header just within a heap region of 4 MiB, which the collector never copies. */
+    private static final int BLOCK_LENGTH = ((4 << 20) - 64) / Long.BYTES;
 
     /** Instrument ID in the high half and the index of its newest node in the low half; 0 is an empty slot. */
     private long[] heads = new long[8];
@@ -32,7 +32,7 @@ final class InstrumentIndex {
     int[] findAccounts(int instrumentId) {
         IntStream.Builder accountIds = IntStream.builder();
         for (int index = (int) heads[findSlot(instrumentId)]; index != 0; ) {
-            long node = blocks[index >>> BLOCK_BITS][index % BLOCK_LENGTH];
+            long node = blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH];
             accountIds.add(getId(node));
             index = (int) node;
         }
@@ -59,13 +59,13 @@ final class InstrumentIndex {
     }
 
     private int appendNode(long node) {
-        int blockIndex = nodeCount >>> BLOCK_BITS;
+        int blockIndex = nodeCount / BLOCK_LENGTH;
         int offset = nodeCount % BLOCK_LENGTH;
         if (blockIndex == blocks.length) {
             blocks = Arrays.copyOf(blocks, blockIndex + 1);
             blocks[blockIndex] = new long[BLOCK_LENGTH];
         } else if (offset == blocks[blockIndex].length) {
-            blocks[blockIndex] = Arrays.copyOf(blocks[blockIndex], offset * 2);
+            blocks[blockIndex] = Arrays.copyOf(blocks[blockIndex], Math.min(BLOCK_LENGTH, offset * 2));
         }
         blocks[blockIndex][offset] = node;
         return nodeCount++;

@@ -111,8 +111,9 @@ class CutFileTest {
         Random random = new Random(1);
         for (int iteration = 0; iteration < 30_000; iteration++) {
             int index = random.nextInt(PARTS.size());
-            byte[] bytes =
-                    Arrays.copyOf(PARTS.get(index).bytes(), PARTS.get(index).length() + random.nextInt(-1, 2));
+            CutPart part = PARTS.get(index);
+            byte[] bytes = Arrays.copyOfRange(
+                    part.bytes(), part.offset(), part.offset() + part.length() + random.nextInt(-1, 2));
             bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
             decodeWithPart(index, bytes);
         }
@@ -160,7 +161,7 @@ class CutFileTest {
 
     private static byte[] createFile(CutManifest manifest, List<CutPart> parts) {
         ByteWriter writer = new ByteWriter().writeRaw(manifest.getBytes(), 0, manifest.getBytes().length);
-        parts.forEach(part -> writer.writeRaw(part.bytes(), 0, part.length()));
+        parts.forEach(part -> writer.writeRaw(part.bytes(), part.offset(), part.length()));
         return writer.toByteArray();
     }
 

@@ -125,16 +125,19 @@ class CutRendererTest {
         PositionStore store = createStore(2, 16_384);
         RenderedCut first = renderCut(renderer, createSource(store));
         int chunkIndex = first.getPartCount() - 1;
-        byte[] firstArray = getPart(first, chunkIndex).bytes();
+        CutPart firstChunk = getPart(first, chunkIndex);
 
         assertThat(first.tryRetain()).isTrue();
         first.release();
         RenderedCut second = renderCut(renderer, createSource(store));
         first.release();
+        second.release();
         RenderedCut third = renderCut(renderer, createSource(store));
 
-        assertThat(getPart(second, chunkIndex).bytes()).isNotSameAs(firstArray);
-        assertThat(getPart(third, chunkIndex).bytes()).isSameAs(firstArray);
+        assertThat(getPart(second, chunkIndex).offset())
+                .isGreaterThanOrEqualTo(firstChunk.offset() + firstChunk.length());
+        assertThat(getPart(third, chunkIndex).bytes()).isSameAs(firstChunk.bytes());
+        assertThat(getPart(third, chunkIndex).offset()).isEqualTo(firstChunk.offset());
         assertThat(first.tryRetain()).isFalse();
         assertThat(getPart(third, 2)).as("unchanged instruments").isSameAs(getPart(first, 2));
     }
