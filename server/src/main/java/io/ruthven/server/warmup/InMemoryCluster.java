@@ -155,7 +155,7 @@ final class InMemoryCluster implements AutoCloseable {
                 RaftSettings.DEFAULT,
                 new SequencerSettings(settings.sequencer().pipelineIntervalNs(), 1_000_000, 64 << 20, 0),
                 new ThreadSettings(Math.min(1, settings.threads().sessionLoopCount()), 1, 0, 0, 0),
-                new LogSettings(512 << 10, 1, 2, 2, 256 << 10),
+                new LogSettings(512 << 10, 1, 2, 2, 256 << 10, 256),
                 StoreSettings.DEFAULT,
                 new HistorySettings(1 << 20, 256 << 10, 1 << 15),
                 new PositionSettings(2, 4096, settings.positions().batchSize()),
