@@ -1,31 +1,64 @@
 package io.ruthven.faults;
 
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
-import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+/** Enforces docs/architecture.md. */
 class ArchitectureTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("io.ruthven");
 
-    private static final String NONDETERMINISTIC_METHODS = String.join(
+    /** The classes that connect a replica or client to the real machine, and that the simulator never runs. */
+    private static final Set<String> ADAPTERS = Set.of(
+            "client.file.OutputFile",
+            "protocol.FileChecksums",
+            "protocol.cut.CutFile",
+            "server.HeapMonitor",
+            "server.HeapPretouch",
+            "server.ReplicaProcess",
+            "server.security.CertificateAuthority",
+            "server.security.ClusterInitializer",
+            "server.security.CredentialStore",
+            "client.config.ReloadingFile",
+            "storage.file.DiskDirectory",
+            "storage.file.DiskFile");
+
+    private static final DescribedPredicate<JavaClass> ARE_SIMULATED = resideInAnyPackage(
+                    formatPackages("protocol consensus storage state history client server"))
+            .and(resideOutsideOfPackages("..server.warmup"))
+            .and(describe(
+                    "are not adapters",
+                    type -> !ADAPTERS.contains(type.getName().replaceAll("^io\\.ruthven\\.|\\$.*", ""))));
+
+    private static final Pattern NONDETERMINISTIC_MEMBER = Pattern.compile(String.join(
             "|",
-            "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|getenv|getProperty|identityHashCode)\\(.*",
-            "java\\.lang\\.Math\\.random\\(.*",
-            "java\\.util\\.UUID\\.randomUUID\\(.*",
-            "java\\.time\\.\\w+\\.now\\(.*",
-            "java\\.util\\..*\\.parallel(Stream)?\\(.*");
+            "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode|gc|getenv|getProperty)\\(",
+            "java\\.time\\.\\w+\\.(now|system)",
+            "java\\.lang\\.Thread\\.(<init>|sleep)",
+            "java\\.util\\.concurrent\\.(Executors|ForkJoinPool|ThreadLocalRandom)\\.",
+            "java\\..*\\.(parallel\\w*|delayedExecutor)\\(",
+            "java\\.util\\.concurrent\\.\\w+\\.\\w+Async\\((?!.*Executor)",
+            "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)",
+            "java\\.(security\\.SecureRandom|util\\.UUID\\.randomUUID|lang\\.Math\\.random)",
+            "java\\.(nio\\.file\\.Files\\.|nio\\.channels\\.|io\\.File|net\\.(Server)?Socket\\.)"));
 
     @ParameterizedTest
     @CsvSource({
@@ -45,10 +78,7 @@ class ArchitectureTest {
         "cli, protocol runtime storage state client server http csv risk fix loadgen"
     })
     void moduleUsesOnlyItsListedModules(String module, String allowedModules) {
-        String[] allowedPackages = Pattern.compile(" ")
-                .splitAsStream(module + " " + allowedModules)
-                .map(name -> "io.ruthven." + name + "..")
-                .toArray(String[]::new);
+        String[] allowedPackages = formatPackages(module + " " + allowedModules);
         classes()
                 .that()
                 .resideInAPackage(allowedPackages[0])
@@ -73,15 +103,42 @@ class ArchitectureTest {
     }
 
     @Test
-    void consensusAndStateReadNoClockOrEnvironment() {
+    void packagesHaveNoCycles() {
+        slices().matching("io.ruthven.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void simulatedCodeUsesNoRealClockThreadSocketFileOrUnseededRandomSource() {
+        noClasses()
+                .that(ARE_SIMULATED)
+                .should()
+                .accessTargetWhere(describe(
+                        "the target is nondeterministic",
+                        access -> NONDETERMINISTIC_MEMBER
+                                .matcher(access.getTarget().getFullName())
+                                .lookingAt()))
+                .check(CLASSES);
+    }
+
+    @Test
+    void commandsThatNeedNoReplicaFilesUseOnlyThePublicClient() {
         noClasses()
                 .that()
-                .resideInAnyPackage("io.ruthven.consensus..", "io.ruthven.state..")
+                .resideInAPackage("io.ruthven.cli.*..")
+                .and()
+                .resideOutsideOfPackages("..cli.backup", "..cli.cluster", "..cli.local", "..cli.security")
                 .should()
-                .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(
-                        "the target is nondeterministic",
-                        access -> access.getTarget().getFullName().matches(NONDETERMINISTIC_METHODS)))
+                .dependOnClassesThat()
+                .resideInAnyPackage(formatPackages("server history state storage consensus"))
                 .check(CLASSES);
+    }
+
+    /** NullAway checks only the packages with this annotation. */
+    @Test
+    void everyPackageIsNullMarked() {
+        assertThat(CLASSES.stream().map(JavaClass::getPackage).distinct())
+                .filteredOn(javaPackage -> !javaPackage.isAnnotatedWith(NullMarked.class))
+                .isEmpty();
     }
 
     @Test
@@ -104,5 +161,12 @@ class ArchitectureTest {
                 .onlyDependOnClassesThat()
                 .resideInAnyPackage("io.ruthven.faults.check", "java..", "org.jspecify..")
                 .check(CLASSES);
+    }
+
+    private static String[] formatPackages(String modules) {
+        return Pattern.compile(" ")
+                .splitAsStream(modules)
+                .map(name -> "io.ruthven." + name + "..")
+                .toArray(String[]::new);
     }
 }
