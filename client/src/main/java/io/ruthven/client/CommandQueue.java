@@ -85,10 +85,6 @@ final class CommandQueue {
         }
     }
 
-    synchronized int getPendingCount() {
-        return pendingCommands;
-    }
-
     synchronized void close() {
         isClosed = true;
         notifyAll();

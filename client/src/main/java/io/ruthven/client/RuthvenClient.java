@@ -206,10 +206,6 @@ public final class RuthvenClient implements AutoCloseable {
         return sessions.getWatermark().position();
     }
 
-    public int getPendingCommandCount() {
-        return commands.getQueue().getPendingCount();
-    }
-
     /** Returns why each disconnected replica is disconnected, for error messages; empty if none is. */
     public String describeConnectionFailures() {
         return sessions.describeFailures();

@@ -1,5 +1,6 @@
 package io.ruthven.fix;
 
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Correction;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -159,8 +159,7 @@ final class ReportMapper {
 
     private Execution createExecution(FieldList body, int instrumentId, BigDecimal quantity, BigDecimal price) {
         Instant time = body.hasTag(Tags.TRANSACT_TIME) ? body.getTimestamp(Tags.TRANSACT_TIME) : Instant.EPOCH;
-        long timeMicros =
-                TimeUnit.SECONDS.toMicros(time.getEpochSecond()) + TimeUnit.NANOSECONDS.toMicros(time.getNano());
+        long timeMicros = EpochMicros.fromInstant(time);
         return new Execution(names.getAccountId(body, settings.accountTag), instrumentId, quantity, price, timeMicros);
     }
 

@@ -1,6 +1,7 @@
 package io.ruthven.http;
 
 import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
@@ -42,7 +43,7 @@ final class CutEndpoints {
             this(
                     cut.position(),
                     cut.requestId(),
-                    ReadEndpoints.toInstant(cut.timestampMicros()),
+                    EpochMicros.toInstant(cut.timestampMicros()),
                     cut.marksVersion(),
                     cut.endOfDay() != null,
                     cut.rowCount(),

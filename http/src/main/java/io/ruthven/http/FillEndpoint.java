@@ -2,6 +2,7 @@ package io.ruthven.http;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
@@ -19,7 +20,6 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,10 +135,8 @@ final class FillEndpoint {
                 fill.getValue("instrument_id", Integer::valueOf),
                 fill.getValue("quantity", BigDecimal::new),
                 fill.getValue("price", BigDecimal::new),
-                fill.findValue("execution_time", FillEndpoint::parseEpochMicros).orElse(0L));
-    }
-
-    private static long parseEpochMicros(String text) {
-        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(text));
+                fill.findValue("execution_time", Instant::parse)
+                        .map(EpochMicros::fromInstant)
+                        .orElse(0L));
     }
 }

@@ -1,6 +1,7 @@
 package io.ruthven.http;
 
 import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.number.Decimals;
@@ -11,7 +12,6 @@ import io.ruthven.protocol.wire.Watermark;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.UUID;
 
@@ -38,7 +38,7 @@ final class ReadEndpoints {
                     source.source(),
                     source.fillCount(),
                     source.lastPosition(),
-                    toInstant(source.lastTimestampMicros()));
+                    EpochMicros.toInstant(source.lastTimestampMicros()));
         }
     }
 
@@ -65,9 +65,5 @@ final class ReadEndpoints {
         List<SourceBody> sources =
                 summary.sources().stream().map(SourceBody::new).toList();
         call.sendJson(new SourcesBody(call.getClusterId(), summary.position(), Instant.now(), sources));
-    }
-
-    static Instant toInstant(long epochMicros) {
-        return Instant.EPOCH.plus(epochMicros, ChronoUnit.MICROS);
     }
 }

@@ -2,6 +2,7 @@ package io.ruthven.protocol;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 
 /** SHA-256 without the checked exception of its factory. */
 public final class Sha256 {
@@ -15,6 +16,10 @@ public final class Sha256 {
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every Java platform provides SHA-256", e);
         }
+    }
+
+    public static String computeHex(byte[] bytes) {
+        return HexFormat.of().formatHex(createDigest().digest(bytes));
     }
 
     public static byte[] computeDigest(byte[] bytes, int offset, int length) {

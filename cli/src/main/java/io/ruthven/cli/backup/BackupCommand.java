@@ -9,6 +9,7 @@ import io.ruthven.cli.frame.UsageException;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.history.HistoryClient;
 import io.ruthven.client.transport.Dialer;
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Result;
@@ -24,7 +25,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -95,7 +95,7 @@ public final class BackupCommand extends ClientCommand {
             if (entry.command() instanceof Booking booking
                     && booking.id().source() == source.source()
                     && booking.id().tradeDate().equals(source.tradeDate())) {
-                Instant time = Instant.EPOCH.plus(source.lastTimestampMicros(), ChronoUnit.MICROS);
+                Instant time = EpochMicros.toInstant(source.lastTimestampMicros());
                 return new LastFill(booking.id(), source.lastPosition(), time, source.fillCount());
             }
         }

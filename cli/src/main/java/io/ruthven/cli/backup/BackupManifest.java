@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import tools.jackson.core.JacksonException;
@@ -57,7 +56,7 @@ record BackupManifest(UUID clusterId, long position, String checksum, List<LastF
 
     static String computeChecksum(Backup backup) {
         ByteWriter writer = new ByteWriter().writeList(backup.listFiles(), SealedFileInfo::encode);
-        return HexFormat.of().formatHex(Sha256.createDigest().digest(writer.toByteArray()));
+        return Sha256.computeHex(writer.toByteArray());
     }
 
     static BackupManifest readFrom(Path directory) throws IOException {

@@ -1,9 +1,8 @@
 package io.ruthven.cli.cut;
 
 import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.cut.Cut;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import picocli.CommandLine.Command;
 
 /** {@code ruthven cut}. */
@@ -27,12 +26,8 @@ public final class CutCommand {
                 .put("position", cut.getPosition())
                 .put("row_count", cut.getRowCount())
                 .put("checksum", cut.getChecksum())
-                .put("timestamp", toInstant(cut.getHeader().timestampMicros()))
+                .put("timestamp", EpochMicros.toInstant(cut.getHeader().timestampMicros()))
                 .put("marks_version", marksVersion.isEmpty() ? null : marksVersion)
                 .put("cluster_id", cut.getHeader().clusterId());
-    }
-
-    static Instant toInstant(long epochMicros) {
-        return Instant.EPOCH.plus(epochMicros, ChronoUnit.MICROS);
     }
 }

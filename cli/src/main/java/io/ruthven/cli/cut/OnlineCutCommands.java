@@ -7,6 +7,7 @@ import io.ruthven.cli.frame.UsageException;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.file.OutputFile;
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.ReleaseCut;
@@ -92,7 +93,7 @@ final class OnlineCutCommands {
             EndOfDay endOfDay = cut.endOfDay();
             return new JsonObject()
                     .put("position", cut.position())
-                    .put("timestamp", CutCommand.toInstant(cut.timestampMicros()))
+                    .put("timestamp", EpochMicros.toInstant(cut.timestampMicros()))
                     .put("row_count", cut.isConfirmed() ? cut.rowCount() : null)
                     .put("marks_version", cut.marksVersion().isEmpty() ? null : cut.marksVersion())
                     .put("end_of_day", endOfDay == null ? null : endOfDay.tradeDate())

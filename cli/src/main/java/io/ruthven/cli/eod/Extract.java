@@ -6,6 +6,7 @@ import io.ruthven.cli.frame.Progress;
 import io.ruthven.cli.history.HistoryCsv;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
+import io.ruthven.protocol.FileChecksums;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.wire.ErrorCode;

@@ -5,6 +5,7 @@ import io.ruthven.cli.frame.CommandFailedException;
 import io.ruthven.cli.history.HistoryCsv;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
+import io.ruthven.protocol.FileChecksums;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.history.HistoryFilter;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package io.ruthven.cli.history;
 
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.BackOfficeBooking;
@@ -14,8 +15,6 @@ import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Transfer;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -28,7 +27,7 @@ final class EntryFields {
     static Map<HistoryColumn, Object> describeEntry(HistoryEntry entry) {
         Map<HistoryColumn, Object> fields = new EnumMap<>(HistoryColumn.class);
         fields.put(HistoryColumn.POSITION, entry.position());
-        fields.put(HistoryColumn.TIME, Instant.EPOCH.plus(entry.timestampMicros(), ChronoUnit.MICROS));
+        fields.put(HistoryColumn.TIME, EpochMicros.toInstant(entry.timestampMicros()));
         fields.put(HistoryColumn.ACTION, getAction(entry.command()));
         fields.put(HistoryColumn.PRINCIPAL, entry.principal());
         fields.put(HistoryColumn.STATUS, entry.result().status().getLabel());
@@ -81,7 +80,7 @@ final class EntryFields {
         fields.put(HistoryColumn.QUANTITY, execution.quantity());
         fields.put(HistoryColumn.PRICE, execution.price());
         if (execution.timeMicros() != 0) {
-            fields.put(HistoryColumn.EXECUTION_TIME, Instant.EPOCH.plus(execution.timeMicros(), ChronoUnit.MICROS));
+            fields.put(HistoryColumn.EXECUTION_TIME, EpochMicros.toInstant(execution.timeMicros()));
         }
     }
 

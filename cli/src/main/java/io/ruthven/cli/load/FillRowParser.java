@@ -6,6 +6,7 @@ import static io.ruthven.risk.reference.ReferenceIndex.INSTRUMENT_COLUMN;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Correction;
@@ -18,7 +19,6 @@ import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /** Parses a fill, a cancel or a correction. */
@@ -127,8 +127,7 @@ final class FillRowParser implements RowParser {
         BigDecimal signedQuantity = parseSignedQuantity();
         BigDecimal priceValue = price.getDecimal();
         Instant time = executionTime.isEmpty() ? Instant.EPOCH : executionTime.getInstant();
-        long timeMicros =
-                TimeUnit.SECONDS.toMicros(time.getEpochSecond()) + TimeUnit.NANOSECONDS.toMicros(time.getNano());
+        long timeMicros = EpochMicros.fromInstant(time);
         return new Execution(
                 resolver.getAccountId(account),
                 resolver.getInstrumentId(instrument),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.ruthven.cli.frame.CommandFailedException;
 import io.ruthven.cli.frame.Polling;
+import io.ruthven.loadgen.scenario.Signal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -77,12 +78,12 @@ public final class LocalReplica {
 
     /** Sends SIGSTOP. */
     public void pause() {
-        sendSignal(getPid(), "STOP");
+        Signal.STOP.sendTo(getPid());
     }
 
     /** Sends SIGCONT. */
     public void resume() {
-        sendSignal(getPid(), "CONT");
+        Signal.CONT.sendTo(getPid());
     }
 
     @Override
@@ -142,7 +143,7 @@ public final class LocalReplica {
     void requestStop() {
         findProcess().ifPresent(process -> {
             process.destroy();
-            sendSignal(process.pid(), "CONT");
+            Signal.CONT.sendTo(process.pid());
         });
     }
 
@@ -171,18 +172,6 @@ public final class LocalReplica {
                             .anyMatch(getDataDirectory().toString()::equals));
         } catch (NoSuchFileException | NumberFormatException e) {
             return Optional.empty();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    /** Java can send only SIGTERM and SIGKILL. The shell's built-in kill exists even where /bin/kill does not. */
-    private static void sendSignal(long pid, String signalName) {
-        try {
-            new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + pid)
-                    .start()
-                    .onExit()
-                    .join();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -5,14 +5,13 @@ import io.ruthven.cli.frame.ExitStatus;
 import io.ruthven.cli.frame.JsonObject;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.PendingAmendment;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -69,7 +68,7 @@ public final class PendingCommand {
         Amendment amendment = pending.amendment();
         return new JsonObject()
                 .put("position", pending.position())
-                .put("time", Instant.EPOCH.plus(pending.timestampMicros(), ChronoUnit.MICROS))
+                .put("time", EpochMicros.toInstant(pending.timestampMicros()))
                 .put("action", amendment instanceof Cancel ? "cancel" : "correct")
                 .put("trade_date", amendment.id().tradeDate())
                 .put("source", amendment.id().source())

@@ -1,6 +1,7 @@
 package io.ruthven.cli.risk;
 
 import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.CutHeader;
@@ -9,9 +10,7 @@ import io.ruthven.risk.report.RiskFigures.Contributor;
 import io.ruthven.risk.report.RiskReport;
 import io.ruthven.risk.report.RiskReport.AccountRisk;
 import io.ruthven.risk.report.RiskReport.DeskRisk;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.temporal.ChronoUnit;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -80,7 +79,7 @@ final class ReportJson {
                 .put("position", header.position())
                 .put("checksum", report.cutChecksum())
                 .put("cluster_id", header.clusterId())
-                .put("cut_time", toInstant(header.timestampMicros()))
+                .put("cut_time", EpochMicros.toInstant(header.timestampMicros()))
                 .put("marks_version", header.marksVersion().isEmpty() ? null : header.marksVersion())
                 .put("currency", report.currency());
         report.marketData().getChecksums().forEach((role, checksum) -> json.put(role + "_checksum", checksum));
@@ -175,14 +174,10 @@ final class ReportJson {
                         .put("source", latest.source())
                         .put("trade_date", latest.tradeDate())
                         .put("last_position", latest.lastPosition())
-                        .put("last_fill_time", toInstant(latest.lastTimestampMicros()))
+                        .put("last_fill_time", EpochMicros.toInstant(latest.lastTimestampMicros()))
                         .put(
                                 "age_seconds",
                                 Math.max(0, report.cutHeader().timestampMicros() - latest.lastTimestampMicros()) / 1e6))
                 .toList();
-    }
-
-    private static Instant toInstant(long timestampMicros) {
-        return Instant.EPOCH.plus(timestampMicros, ChronoUnit.MICROS);
     }
 }

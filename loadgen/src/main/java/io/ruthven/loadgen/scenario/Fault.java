@@ -1,8 +1,5 @@
 package io.ruthven.loadgen.scenario;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-
 /** A failure of a replica process. */
 public enum Fault {
     /** SIGKILL: the kernel closes the replica's connections. */
@@ -11,30 +8,19 @@ public enum Fault {
     PAUSE;
 
     void injectInto(ProcessHandle process) {
-        sendSignal(this == KILL ? "KILL" : "STOP", process);
+        sendSignal(this == KILL ? Signal.KILL : Signal.STOP, process);
     }
 
     /** Resumes a paused process. A killed one stays down. */
     void removeFrom(ProcessHandle process) {
         if (this == PAUSE) {
-            sendSignal("CONT", process);
+            sendSignal(Signal.CONT, process);
         }
     }
 
-    private static void sendSignal(String signal, ProcessHandle process) {
-        // The shell's built-in is present on systems without procps.
-        String command = "kill -" + signal + " " + process.pid();
-        try {
-            int exitStatus = new ProcessBuilder("sh", "-c", command)
-                    .start()
-                    .onExit()
-                    .join()
-                    .exitValue();
-            if (exitStatus != 0) {
-                throw new IOException("'" + command + "' exited with status " + exitStatus);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    private static void sendSignal(Signal signal, ProcessHandle process) {
+        if (!signal.sendTo(process.pid())) {
+            throw new IllegalStateException("cannot send SIG" + signal + " to process " + process.pid());
         }
     }
 }

@@ -5,7 +5,6 @@ import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.handshake.HandshakeMessage.Hello;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
-import java.util.HexFormat;
 import java.util.UUID;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -21,7 +20,7 @@ public record Token(String secret) {
 
     /** Returns the fingerprint of any encoded credential. */
     public static String computeFingerprint(byte[] credential) {
-        return HexFormat.of().formatHex(Sha256.createDigest().digest(credential));
+        return Sha256.computeHex(credential);
     }
 
     public byte[] computeServerProof(Hello hello, UUID serverNonce) {

@@ -1,21 +1,17 @@
 package io.ruthven.risk.scenario;
 
 import io.ruthven.csv.CsvException;
-import io.ruthven.protocol.Sha256;
+import io.ruthven.protocol.FileChecksums;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.risk.scenario.InstrumentScenarios.Method;
 import io.ruthven.risk.scenario.InstrumentScenarios.Series;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.time.LocalDate;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -144,8 +140,6 @@ public final class MarketData {
         if (!Files.isRegularFile(file)) {
             throw new CsvException(file + " must be a regular file, because a report states its checksum");
         }
-        MessageDigest digest = Sha256.createDigest();
-        Files.copy(file, new DigestOutputStream(OutputStream.nullOutputStream(), digest));
-        return HexFormat.of().formatHex(digest.digest());
+        return FileChecksums.computeSha256(List.of(file));
     }
 }

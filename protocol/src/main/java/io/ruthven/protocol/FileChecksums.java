@@ -1,6 +1,5 @@
-package io.ruthven.cli.eod;
+package io.ruthven.protocol;
 
-import io.ruthven.protocol.Sha256;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -10,11 +9,12 @@ import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
 
-final class FileChecksums {
+/** The checksums that reports and manifests state for files. */
+public final class FileChecksums {
     private FileChecksums() {}
 
     /** Returns the SHA-256 of the concatenated files in hexadecimal. */
-    static String computeSha256(List<Path> files) throws IOException {
+    public static String computeSha256(List<Path> files) throws IOException {
         MessageDigest digest = Sha256.createDigest();
         for (Path file : files) {
             Files.copy(file, new DigestOutputStream(OutputStream.nullOutputStream(), digest));
