@@ -48,7 +48,7 @@ final class ClusterSessions {
             throw new ConfigException("replica " + pinnedReplicaId + " is not one of " + config.getReplicaIds());
         }
         for (int replicaId : isPinned ? List.of(pinnedReplicaId) : config.getReplicaIds()) {
-            sessions.add(new ReplicaSession(this, platform.getClock(), replicaId));
+            sessions.add(new ReplicaSession(this, platform, replicaId));
         }
     }
 

@@ -8,6 +8,7 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Response.LeaderNotice;
 import io.ruthven.runtime.Clock;
+import io.ruthven.runtime.Platform;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class ReplicaSession implements RequestConnection.Observer {
     private final ClusterSessions cluster;
     private final Clock clock;
     private final int replicaId;
+    private final long probeIntervalNs;
     private @Nullable RequestConnection connection;
     private @Nullable Failure lastFailure;
     private LeaderNotice notice = NO_NOTICE;
@@ -37,9 +39,11 @@ final class ReplicaSession implements RequestConnection.Observer {
     /** When to reconnect, to probe or to give up on a probe, whichever comes next. */
     private long deadlineNs;
 
-    ReplicaSession(ClusterSessions cluster, Clock clock, int replicaId) {
+    ReplicaSession(ClusterSessions cluster, Platform platform, int replicaId) {
         this.cluster = cluster;
-        this.clock = clock;
+        this.clock = platform.getClock();
+        // Without jitter, gateways that start together probe every follower in the same instant.
+        this.probeIntervalNs = platform.getRandom().nextLong(PROBE_INTERVAL_NS / 2, PROBE_INTERVAL_NS);
         this.replicaId = replicaId;
         this.deadlineNs = clock.getMonotonicNs();
     }
@@ -91,7 +95,7 @@ final class ReplicaSession implements RequestConnection.Observer {
         } else if (connection.getReceivedFrameCount() != observedFrameCount) {
             observedFrameCount = connection.getReceivedFrameCount();
             isProbing = false;
-            deadlineNs = nowNs + PROBE_INTERVAL_NS;
+            deadlineNs = nowNs + probeIntervalNs;
         } else if (isDue && isProbing) {
             connection.close("no response to a liveness probe");
         } else if (isDue) {

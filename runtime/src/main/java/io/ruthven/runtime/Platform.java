@@ -19,6 +19,11 @@ public interface Platform extends AutoCloseable {
     /** Starts threads for file I/O or computation. A pool with one thread runs its tasks in submission order. */
     Executor startWorkerPool(String name, int threadCount);
 
+    /** Starts a pool for bursts of computation, whose threads give their cores to any other thread that wakes. */
+    default Executor startLowPriorityPool(String name, int threadCount) {
+        return startWorkerPool(name, threadCount);
+    }
+
     /** Stops every thread and closes every socket. Tasks submitted afterwards are dropped. */
     @Override
     void close();

@@ -33,7 +33,7 @@ public final class CutClient implements AutoCloseable {
     private static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** Every replica renders a new cut anyway, so asking another one is cheap. */
-    private static final long NEW_CUT_ROUND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(30);
+    private static final long NEW_CUT_ROUND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(60);
 
     /** Each replica that is asked for an old cut spends seconds on rebuilding it. */
     private static final long OLD_CUT_ROUND_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
@@ -47,7 +47,7 @@ public final class CutClient implements AutoCloseable {
     private volatile boolean isClosed;
 
     public CutClient(RuthvenClient client) {
-        this(client, Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2)));
+        this(client, Math.max(1, Math.min(3, Runtime.getRuntime().availableProcessors() / 2)));
     }
 
     public CutClient(RuthvenClient client, int streamsPerReplica) {

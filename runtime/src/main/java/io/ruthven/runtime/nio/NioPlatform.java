@@ -79,7 +79,12 @@ public final class NioPlatform implements Platform {
 
     @Override
     public Executor startWorkerPool(String name, int threadCount) {
-        return new WorkerPool(this, name, threadCount);
+        return new WorkerPool(this, name, threadCount, Thread.NORM_PRIORITY);
+    }
+
+    @Override
+    public Executor startLowPriorityPool(String name, int threadCount) {
+        return new WorkerPool(this, name, threadCount, Thread.MIN_PRIORITY);
     }
 
     /** Waits for running tasks instead of interrupting them, because an interrupt closes any file channel in use. */

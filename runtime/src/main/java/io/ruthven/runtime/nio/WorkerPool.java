@@ -17,12 +17,14 @@ final class WorkerPool implements Executor {
 
     private record Worker(Thread thread, AtomicBoolean idle) {}
 
-    WorkerPool(NioPlatform platform, String name, int threadCount) {
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
+    WorkerPool(NioPlatform platform, String name, int threadCount, int priority) {
         this.platform = platform;
         this.workers = new Worker[threadCount];
         for (int index = 0; index < threadCount; index++) {
             AtomicBoolean idle = new AtomicBoolean();
             Thread thread = platform.createThread(threadCount == 1 ? name : name + "-" + index, () -> runTasks(idle));
+            thread.setPriority(priority);
             workers[index] = new Worker(thread, idle);
             platform.startThread(thread, () -> LockSupport.unpark(thread));
         }

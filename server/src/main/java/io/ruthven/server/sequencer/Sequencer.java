@@ -101,7 +101,7 @@ public final class Sequencer {
                 settings.cuts(),
                 clock,
                 environment.loop,
-                platform.startWorkerPool("render", settings.cuts().renderParallelism()),
+                platform.startLowPriorityPool("render", settings.cuts().renderParallelism()),
                 new CutLookup(raft, applier, barriers, store, audit));
         queries =
                 new QueryService(applier, barriers, platform.startWorkerPool("query", 2), new HistoryService(platform));
