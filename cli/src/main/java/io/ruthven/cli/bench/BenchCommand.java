@@ -144,7 +144,8 @@ public final class BenchCommand extends FiguresCommand {
                 RiskWatchScenario.runRiskWatch(
                         job, configFile, jobOptions.getParentDirectory(), () -> job.measurePeriod("risk watch"));
             case TRADING_DAYS -> TradingDaysScenario.runTradingDays(job, target, configFile, jobOptions);
-            case FULL_DAY -> RetentionScenarios.runFullDay(job, target, jobOptions.getFillCount());
+            case FULL_DAY ->
+                RetentionScenarios.runFullDay(job, target, jobOptions.getFillCount(), jobOptions.getFillsTimeLimit());
             case DAY_REPLAY -> TrafficScenarios.runDayReplay(job);
             case HOT_GATEWAY -> TrafficScenarios.runHotGateway(job, KeyPattern.ZIPF, idFormat);
             case HOT_ACCOUNT -> TrafficScenarios.runHotGateway(job, KeyPattern.HOT_ACCOUNT, idFormat);

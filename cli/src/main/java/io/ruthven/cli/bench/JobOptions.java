@@ -73,6 +73,12 @@ public final class JobOptions {
     private @Nullable Long fillCount;
 
     @Option(
+            names = "--fills-time-limit",
+            paramLabel = "DURATION",
+            description = "In the scenario full-day, stop sending those fills after this time.")
+    private Duration fillsTimeLimit = Duration.ofDays(1);
+
+    @Option(
             names = "--send-interval",
             paramLabel = "DURATION",
             description = "The minimum time between two batches of a gateway; the wait counts as latency.")
@@ -138,6 +144,10 @@ public final class JobOptions {
 
     boolean hasSeed() {
         return seed != null;
+    }
+
+    Duration getFillsTimeLimit() {
+        return fillsTimeLimit;
     }
 
     long getFillCount() {

@@ -48,8 +48,10 @@ public final class RetentionScenarios {
     /**
      * Compares the main job before and after {@code fillCount} fills that are sent at full speed, with 390 cuts spread
      * over them. A sample of those cuts is then fetched again at peak.
+     *
+     * @param timeLimit ends the full-speed phase early, at the next cut; the figures state how far it got
      */
-    public static Figures runFullDay(MainJob job, RuthvenTarget target, long fillCount) {
+    public static Figures runFullDay(MainJob job, RuthvenTarget target, long fillCount, Duration timeLimit) {
         job.requireDiskSpace(fillCount);
         Baseline firstMinute = Baseline.measureAfterWarmUp(job);
         job.stopGateways();
@@ -57,8 +59,9 @@ public final class RetentionScenarios {
 
         job.reportProgress("Sending %,d fills at full speed, with %d cuts".formatted(fillCount, CUTS_PER_DAY));
         long startNs = System.nanoTime();
-        List<RiskClient.Sample> cuts = sendFillsWithCuts(job, fillCount);
-        long fillsPerSecond = Math.round(fillCount / Interval.since(startNs).getSeconds());
+        List<RiskClient.Sample> cuts = sendFillsWithCuts(job, fillCount, startNs + timeLimit.toNanos());
+        long addedIdCount = job.getGenerator().getVerifier().getFillCount() - memoryBefore.idCount();
+        long fillsPerSecond = Math.round(addedIdCount / Interval.since(startNs).getSeconds());
 
         job.getGateways().startOpenLoop(job.getSettings().fillsPerSecond());
         job.getSupervisor().sleepUntil(System.nanoTime() + SETTLING_TIME.toNanos());
@@ -67,6 +70,7 @@ public final class RetentionScenarios {
         long diskBytes = Resources.getDiskBytes(getLeaderDirectory(target));
         Figures resourceUse = new Figures()
                 .put("retained_ids", memoryAfter.idCount())
+                .put("retained_cuts", job.getRiskClient().getSamples().size())
                 .put("memory_bytes_per_id", memoryAfter.describeGrowthSince(memoryBefore))
                 .put("disk_bytes_per_id", (double) diskBytes / memoryAfter.idCount())
                 .put("disk_mb", describeDiskUse(target));
@@ -75,7 +79,8 @@ public final class RetentionScenarios {
         List<Interval> downloads = new ArrayList<>();
         Period downloadPeriod = job.measurePeriod(
                 "downloads of old cuts",
-                planned -> cuts.subList(0, OLD_CUT_SAMPLE_SIZE)
+                planned -> cuts.stream()
+                        .limit(OLD_CUT_SAMPLE_SIZE)
                         .forEach(cut -> downloads.add(downloadOldCut(target, cut))));
         return firstMinute
                 .finishRun(lastMinute)
@@ -85,12 +90,12 @@ public final class RetentionScenarios {
                 .put("old_cut_ack_ms", Figures.ofLatency(job.getAckLatency(downloadPeriod)));
     }
 
-    private static List<RiskClient.Sample> sendFillsWithCuts(MainJob job, long fillCount) {
+    private static List<RiskClient.Sample> sendFillsWithCuts(MainJob job, long fillCount, long deadlineNs) {
         GatewayGroup gateways = job.getGateways();
         long initialCount = gateways.getAcknowledgedCount();
         gateways.startClosedLoop(fillCount, MainJob.FULL_SPEED_IN_FLIGHT);
         List<RiskClient.Sample> cuts = new ArrayList<>();
-        while (cuts.size() < CUTS_PER_DAY) {
+        while (cuts.size() < CUTS_PER_DAY && System.nanoTime() < deadlineNs) {
             long dueCount = initialCount + fillCount * (cuts.size() + 1) / CUTS_PER_DAY;
             job.getSupervisor()
                     .waitUntil(
@@ -100,7 +105,7 @@ public final class RetentionScenarios {
             cuts.add(job.getRiskClient().takeCut());
             job.getGenerator().drainObservations();
         }
-        job.getGenerator().drainGateways(gateways);
+        job.stopGateways();
         return cuts;
     }
 
