@@ -14,10 +14,12 @@ import io.ruthven.cli.testing.CommandResult;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Status;
@@ -39,6 +41,9 @@ import tools.jackson.databind.JsonNode;
 
 /** Runs {@code eod} and {@code fills} against replica processes. */
 class EndOfDayTest {
+    private static final PinEndOfDay PIN_SECOND_DAY =
+            new PinEndOfDay(getDate(2), "pin", "", CreateCut.FORMAT_VERSION, false, false);
+
     @TempDir
     private Path directory;
 
@@ -91,7 +96,7 @@ class EndOfDayTest {
 
     @Test
     void archivesAgainIfAFillArrivesDuringTheArchive() throws IOException {
-        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
+        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2), PIN_SECOND_DAY);
         List<String> messages = new ArrayList<>();
         LongConsumer submitLateFill = count -> assertThat(
                         client.submit(createFill(1, "late", 4)).join().isSuccess())
@@ -108,7 +113,7 @@ class EndOfDayTest {
 
     @Test
     void leavesTheDateOpenIfAFillArrivesDuringEveryArchive() throws IOException {
-        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
+        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2), PIN_SECOND_DAY);
         AtomicInteger lateCount = new AtomicInteger();
         LongConsumer submitLateFill =
                 count -> applyCommands(client, createFill(1, "late-" + lateCount.incrementAndGet(), 4));
