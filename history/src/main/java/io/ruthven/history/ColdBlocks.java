@@ -5,6 +5,7 @@ import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
 import io.ruthven.storage.file.CorruptFileException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * A small direct-mapped cache of blocks that lookups read from disk. Replayed fills arrive in their original order, so
@@ -27,12 +28,14 @@ final class ColdBlocks {
         }
     }
 
-    private final HistoryEnvironment environment;
+    private final Executor owner;
+    private final Executor readers;
     private final SegmentFiles segments;
     private final Slot[] slots;
 
     ColdBlocks(HistoryEnvironment environment, SegmentFiles segments) {
-        this.environment = environment;
+        this.owner = environment.owner();
+        this.readers = new CascadingExecutor(environment.readExecutor());
         this.segments = segments;
         this.slots = new Slot[Math.min(MAX_SLOT_COUNT, environment.settings().bufferBytes() / BLOCK_BYTES)];
     }
@@ -61,14 +64,14 @@ final class ColdBlocks {
         }
         Slot slot = replaceSlot(block);
         slots[getSlotIndex(block)] = slot;
-        environment.readExecutor().execute(() -> {
+        readers.execute(() -> {
             try {
                 readInto(slot);
             } catch (CorruptFileException e) {
-                environment.owner().execute(() -> slot.loaded.completeExceptionally(e));
+                owner.execute(() -> slot.loaded.completeExceptionally(e));
                 return;
             }
-            environment.owner().execute(() -> completeSlot(slot));
+            owner.execute(() -> completeSlot(slot));
         });
         return slot.loaded;
     }
