@@ -10,6 +10,7 @@ import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.HistorySegment;
+import io.ruthven.state.history.KeyFilter;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.util.Arrays;
@@ -100,6 +101,11 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     @Override
     public long hashKey(byte[] key, int offset, int length) {
         return hasher.hashBytesToLong(key, offset, length);
+    }
+
+    @Override
+    public KeyFilter getNewKeyFilter() {
+        return index.getNewKeyFilter();
     }
 
     @Override

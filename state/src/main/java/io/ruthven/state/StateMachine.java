@@ -24,6 +24,7 @@ import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistorySegment;
+import io.ruthven.state.history.KeyFilter;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
 import java.io.IOException;
@@ -48,8 +49,10 @@ public final class StateMachine {
     private final Catalogs catalogs;
     private final LogState log;
     private final Administration administration;
+    private final FillHistory history;
     private final CommandBatch batch;
     private final RepeatFinder repeatFinder;
+    private KeyFilter uncheckedKeys;
     private StateListener listener = StateListener.NONE;
 
     /**
@@ -70,6 +73,8 @@ public final class StateMachine {
         this.catalogs = state.getCatalogs();
         this.log = catalogs.getLog();
         this.administration = new Administration(state, requiredReportCount);
+        this.history = history;
+        this.uncheckedKeys = history;
         this.batch = new CommandBatch(history);
         this.repeatFinder = new RepeatFinder(history, catalogs);
     }
@@ -92,7 +97,23 @@ public final class StateMachine {
 
     /** Sets the term and the leader's time for the commands that follow. */
     public void beginEntry(long term, long timestampMicros) {
+        beginEntry(term, timestampMicros, null);
+    }
+
+    /**
+     * Also spares the fills of the entry most of their index probe, which changes no result.
+     *
+     * @param newKeys null, or the value of {@link #getNewKeyFilter} at a {@link #findRepeats} that succeeded without
+     *     reporting a fill as a repeat; it must hold for every fill of the entry
+     */
+    public void beginEntry(long term, long timestampMicros, @Nullable KeyFilter newKeys) {
         log.beginEntry(term, timestampMicros);
+        // Any other filter is outdated, or belongs to a history that has since been reloaded.
+        uncheckedKeys = newKeys == getNewKeyFilter() ? getNewKeyFilter() : history;
+    }
+
+    public KeyFilter getNewKeyFilter() {
+        return history.getNewKeyFilter();
     }
 
     /**
@@ -101,7 +122,7 @@ public final class StateMachine {
      * @throws UnsupportedOperationException at a {@link Genesis} with a newer version, whose rules this replica lacks
      */
     public void apply(byte[] buffer, int offset, int length, String principal, ResultSink results) {
-        batch.beginRun(buffer, offset, length);
+        batch.beginRun(buffer, offset, length, uncheckedKeys);
         for (int count = batch.parseNext(false); count > 0; count = batch.parseNext(false)) {
             state.getLedger().prefetchFills(batch, count);
             for (int index = 0; index < count; index++) {

@@ -98,8 +98,9 @@ class StateFuzzTest {
     }
 
     private static int countCommands(byte[] bytes) {
-        CommandBatch batch = new CommandBatch(new InMemoryFillHistory());
-        batch.beginRun(bytes, 0, bytes.length);
+        InMemoryFillHistory history = new InMemoryFillHistory();
+        CommandBatch batch = new CommandBatch(history);
+        batch.beginRun(bytes, 0, bytes.length, history);
         return IntStream.generate(() -> batch.parseNext(true))
                 .takeWhile(count -> count > 0)
                 .sum();

@@ -1,5 +1,6 @@
 package io.ruthven.history.index;
 
+import io.ruthven.state.history.KeyFilter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ public final class FingerprintIndex {
     private Memtable active;
     private Memtable[] frozen = {};
     private PackedTable table = PackedTable.EMPTY;
+    private volatile KeyFilter newKeyFilter = new NewKeyFilter();
     private boolean merging;
     private volatile boolean mergeUrgent;
     private int firstOpenDate = Integer.MIN_VALUE;
@@ -86,6 +88,11 @@ public final class FingerprintIndex {
         table.findCandidates(hash, candidates);
     }
 
+    /** Returns a filter for the entries of the active memtable and all later ones. */
+    public KeyFilter getNewKeyFilter() {
+        return newKeyFilter;
+    }
+
     public void insert(long hash, long block, int tradeDate) {
         if (!active.hasCapacity(block)) {
             freezeMemtable();
@@ -107,6 +114,7 @@ public final class FingerprintIndex {
         frozen = Arrays.copyOf(frozen, frozen.length + 1);
         frozen[frozen.length - 1] = active;
         active = spares.isEmpty() ? new Memtable(memtableSlotCount) : spares.remove();
+        newKeyFilter = new NewKeyFilter();
         startMergeIfNeeded();
     }
 
@@ -182,5 +190,26 @@ public final class FingerprintIndex {
                 spares.add(memtable);
             }
         });
+    }
+
+    /** Probes one memtable while that is active, and the whole index afterwards. */
+    private final class NewKeyFilter implements KeyFilter {
+        private final Candidates candidates = new Candidates();
+
+        @Override
+        public void prefetch(long[] hashes, int count) {
+            prefetchSink = active.prefetch(hashes, count);
+        }
+
+        @Override
+        public boolean mayContain(long hash) {
+            if (this == newKeyFilter) {
+                candidates.clear();
+                active.findCandidates(hash, candidates);
+            } else {
+                findCandidates(hash, candidates);
+            }
+            return candidates.getCount() > 0;
+        }
     }
 }

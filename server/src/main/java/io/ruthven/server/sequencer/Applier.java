@@ -102,7 +102,8 @@ final class Applier {
         if (entry.type() == EntryType.COMMAND) {
             StateMachine state = getState();
             ResultSink results = proposals.getResultSink(entry);
-            state.beginEntry(entry.term(), EntryPayload.readTimestampMicros(entry.payload()));
+            state.beginEntry(
+                    entry.term(), EntryPayload.readTimestampMicros(entry.payload()), proposals.getUncheckedKeys(entry));
             EntryPayload.readSections(
                     entry.payload(),
                     (buffer, offset, length, principal) -> state.apply(buffer, offset, length, principal, results));

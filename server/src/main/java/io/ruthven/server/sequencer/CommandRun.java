@@ -8,6 +8,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.history.KeyFilter;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class CommandRun {
     private boolean endsEntry;
     private @Nullable Result @Nullable [] earlyResults;
     private @Nullable CompletableFuture<Void> repeatCheck;
+    private @Nullable KeyFilter newKeys;
 
     /** Takes the next run from {@code commands}. */
     CommandRun(Submission submission, ByteReader commands, CommandValidator validator) {
@@ -79,12 +81,19 @@ final class CommandRun {
 
     /** Starts to give each repeat its early result. */
     void checkRepeats(StateMachine state) {
+        newKeys = state.getNewKeyFilter();
         repeatCheck = state.findRepeats(buffer, offset, length, this::setEarlyResult);
     }
 
     /** A failed check counts too: it leaves the command to apply, which looks it up again. */
     boolean hasCheckedRepeats() {
         return repeatCheck != null && repeatCheck.isDone();
+    }
+
+    /** Returns the only keys that a logged fill of this run can repeat, or null if it can repeat any. */
+    @Nullable
+    KeyFilter getUncheckedKeys() {
+        return repeatCheck == null || repeatCheck.isCompletedExceptionally() ? null : newKeys;
     }
 
     /** The first result stands, so a forbidden command never learns whether its identity is booked. */

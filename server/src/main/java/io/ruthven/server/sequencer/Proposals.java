@@ -9,9 +9,11 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.Clock;
+import io.ruthven.state.history.KeyFilter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Batches admitted commands into log entries and returns each result to its submission.
@@ -58,6 +60,8 @@ final class Proposals {
         ByteWriter entry = payload.openSection(run.getLoggedPrincipal());
         int start = entry.getLength();
         run.copyLoggedCommands(entry);
+        KeyFilter uncheckedKeys = run.getUncheckedKeys();
+        open.uncheckedKeys = open.runs.isEmpty() || uncheckedKeys == open.uncheckedKeys ? uncheckedKeys : null;
         open.runs.add(run);
         hasUndecidedCut |= run.hasCut();
         open.byteCount += entry.getLength() - start;
@@ -75,12 +79,19 @@ final class Proposals {
 
     /** Returns the receiver of the results of the next committed entry. */
     ResultSink getResultSink(LogEntry entry) {
-        Proposal first = outstanding.peek();
-        if (first == null || first.index != entry.index() || first.term != entry.term()) {
+        Proposal first = findProposal(entry);
+        if (first == null) {
             return DISCARD_RESULTS;
         }
         first.isDecided = true;
         return first;
+    }
+
+    /** Returns the {@link CommandRun#getUncheckedKeys} that all runs of the next committed entry share, or null. */
+    @Nullable
+    KeyFilter getUncheckedKeys(LogEntry entry) {
+        Proposal proposal = findProposal(entry);
+        return proposal == null ? null : proposal.uncheckedKeys;
     }
 
     /** Answers, in order, the submissions whose commands are all decided. */
@@ -110,6 +121,11 @@ final class Proposals {
         openNextEntry();
     }
 
+    private @Nullable Proposal findProposal(LogEntry entry) {
+        Proposal first = outstanding.peek();
+        return first != null && first.index == entry.index() && first.term == entry.term() ? first : null;
+    }
+
     private void proposeOpenEntry() {
         byte[] bytes = payload.finishEntry(clock.getEpochMicros());
         if (open.byteCount == 0) {
@@ -135,6 +151,10 @@ final class Proposals {
         long term;
         int byteCount;
         boolean isDecided;
+
+        @Nullable
+        KeyFilter uncheckedKeys;
+
         private int runIndex;
 
         @Override

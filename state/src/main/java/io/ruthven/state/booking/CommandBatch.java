@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.FillView;
 import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.history.KeyFilter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +27,17 @@ public final class CommandBatch {
     private final long[] hashes = new long[CAPACITY];
     private final ByteReader commands = new ByteReader(new byte[0]);
     private final ByteReader body = new ByteReader(new byte[0]);
+    private KeyFilter filter;
 
     public CommandBatch(FillHistory history) {
+        this.filter = history;
         this.history = history;
         Arrays.setAll(fills, index -> new FillView());
     }
 
-    public void beginRun(byte[] buffer, int offset, int length) {
+    /** {@code filter} holds the keys with which the fills of this run are compared. */
+    public void beginRun(byte[] buffer, int offset, int length, KeyFilter filter) {
+        this.filter = filter;
         commands.wrap(buffer, offset, length);
     }
 
@@ -57,7 +62,7 @@ public final class CommandBatch {
             }
         }
         if (fillCount > 1) {
-            history.prefetch(hashes, fillCount);
+            filter.prefetch(hashes, fillCount);
         }
         return count;
     }
@@ -89,6 +94,11 @@ public final class CommandBatch {
 
     boolean isFill(int index) {
         return fillIndexes[index] != NOT_A_FILL;
+    }
+
+    /** Returns true if the command is a fill whose key is certainly not in the run's filter. */
+    boolean isNewFill(int index) {
+        return isFill(index) && !filter.mayContain(getHash(index));
     }
 
     FillView getFill(int index) {

@@ -5,7 +5,6 @@ import io.ruthven.protocol.number.Decimals;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.collection.IntKeyTable;
-import io.ruthven.state.history.FillHistory;
 
 /**
  * Applies a fill from its encoded form without allocation, if it certainly succeeds. In any doubt it changes nothing and
@@ -16,7 +15,6 @@ final class FillFastPath {
     private static final long OVERFLOW = Long.MIN_VALUE;
 
     private final Catalogs catalogs;
-    private final FillHistory history;
     private final HistoryRecorder recorder;
     private final PositionBook book;
     private final SourceCounters counters;
@@ -24,16 +22,15 @@ final class FillFastPath {
 
     FillFastPath(BookingContext context) {
         catalogs = context.catalogs();
-        history = context.history();
         recorder = context.recorder();
         book = context.book();
         counters = context.counters();
         pendingFilter = context.pendingFilter();
     }
 
+    /** Requires that the identity of {@code fill} is unused. */
     boolean tryApplyFill(byte[] buffer, FillView fill, int bodyEnd, long hash) {
         if (catalogs.getClosure().isClosed(fill.getEpochDay())
-                || history.mayContain(hash)
                 || pendingFilter.mayAwait(hash)
                 || !book.hasAccount(fill.getAccountId())) {
             return false;

@@ -59,7 +59,7 @@ public final class Ledger {
 
     /** Applies the command at {@code index} if it is a fill that certainly succeeds. Allocates nothing. */
     public boolean tryApplyFill(CommandBatch batch, int index) {
-        return batch.isFill(index)
+        return batch.isNewFill(index)
                 && fastPath.tryApplyFill(
                         batch.getBuffer(), batch.getFill(index), batch.getEndOffset(index), batch.getHash(index));
     }

@@ -40,12 +40,12 @@ public final class RepeatFinder {
      * the last. It fails if a lookup did, which leaves that command to apply. {@code buffer} must not change until then.
      */
     public CompletableFuture<Void> findRepeats(byte[] buffer, int offset, int length, RepeatHandler handler) {
-        batch.beginRun(buffer, offset, length);
+        batch.beginRun(buffer, offset, length, history);
         Search search = null;
         int commandIndex = 0;
         for (int count = batch.parseNext(true); count > 0; count = batch.parseNext(true)) {
             for (int index = 0; index < count; index++, commandIndex++) {
-                if (!batch.isFill(index) || history.mayContain(batch.getHash(index))) {
+                if (!batch.isNewFill(index)) {
                     search = search == null ? new Search(buffer, handler) : search;
                     search.addCommand(commandIndex, index);
                 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * #openCursor} are thread-safe. A {@code hash} parameter is the {@link #hashKey} of the key beside it. Trade dates are
  * integers that increase with time.
  */
-public interface FillHistory {
+public interface FillHistory extends KeyFilter {
     int MAX_KEY_BYTES = 255;
 
     /** The limit on the key and the value of one record together. */
@@ -22,14 +22,11 @@ public interface FillHistory {
 
     long hashKey(byte[] key, int offset, int length);
 
-    /** Loads the index memory of the first {@code count} hashes with overlapping cache misses. Best for 32 to 256. */
-    void prefetch(long[] hashes, int count);
-
     /**
-     * Returns false if no record has a key with this hash. Reads memory only. False positives differ between replicas,
-     * so no result may depend on a true value.
+     * Returns a filter that covers at least the keys appended from now on, and is cheaper than this one. It returns the
+     * same instance for long periods. Any thread may call it, but only the owner may use the result.
      */
-    boolean mayContain(long hash);
+    KeyFilter getNewKeyFilter();
 
     /**
      * Returns the record with this key, or null if there is none in an open trade date. The result is valid until the

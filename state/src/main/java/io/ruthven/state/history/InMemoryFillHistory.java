@@ -41,6 +41,11 @@ public final class InMemoryFillHistory implements FillHistory {
     }
 
     @Override
+    public KeyFilter getNewKeyFilter() {
+        return this;
+    }
+
+    @Override
     public void prefetch(long[] hashes, int count) {}
 
     @Override
