@@ -42,7 +42,6 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     private final BlockSearcher searcher = new BlockSearcher();
     private IndexFileWriter indexFileWriter;
     private volatile Hasher64 hasher = createHasher(0);
-    private long minNextPosition;
     private volatile boolean closed;
 
     private DiskFillHistory(HistoryEnvironment host) {
@@ -90,7 +89,6 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
         loader.loadInto(index);
         log.restoreSegments(loader.getSegments(), checkpointPosition);
         indexFileWriter = createIndexFileWriter();
-        minNextPosition = checkpointPosition + 1;
     }
 
     @Override
@@ -106,6 +104,11 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     @Override
     public KeyFilter getNewKeyFilter() {
         return index.getNewKeyFilter();
+    }
+
+    @Override
+    public KeyFilter createOldKeyFilter() {
+        return index.createOldKeyFilter();
     }
 
     @Override
@@ -159,9 +162,8 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
             byte[] value,
             int valueOffset,
             int valueLength) {
-        FillHistory.validateRecord(position, minNextPosition, keyLength, valueLength);
-        minNextPosition = position;
-        BlockBuilder builder = log.beginRecord(keyLength + valueLength);
+        FillHistory.validateRecord(position, log.getMinNextPosition(), keyLength, valueLength);
+        BlockBuilder builder = log.beginRecord(position, keyLength + valueLength);
         builder.writeHeader(position, tradeDate, keyLength, valueLength);
         builder.writeBytes(key, keyOffset, keyLength);
         builder.writeBytes(value, valueOffset, valueLength);
@@ -173,8 +175,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> seal(long position) {
-        FillHistory.validateRecord(position, minNextPosition, 0, 0);
-        minNextPosition = position + 1;
+        FillHistory.validateRecord(position, log.getMinNextPosition(), 0, 0);
         index.freezeMemtable();
         IndexFileWriter writer = indexFileWriter;
         CompletableFuture<Void> durable = new CompletableFuture<>();

@@ -23,6 +23,7 @@ final class RecordLog {
     private final int[] batchLengths = new int[BLOCKS_PER_STEP];
     private int batchBlockCount;
     private long openBlock;
+    private long minNextPosition;
 
     /** The end of the last complete record, as block number * BLOCK_BYTES + offset, for cursors. */
     private final AtomicLong publishedEnd = new AtomicLong();
@@ -47,11 +48,17 @@ final class RecordLog {
         segments.markDurable(checkpointPosition);
         recentBlocks.startAt(firstBlock);
         writtenEndBlock = firstBlock;
+        minNextPosition = checkpointPosition + 1;
         startBlock(firstBlock);
     }
 
+    long getMinNextPosition() {
+        return minNextPosition;
+    }
+
     /** Returns the builder of a block with capacity for a record of {@code recordBytes}. */
-    BlockBuilder beginRecord(int recordBytes) {
+    BlockBuilder beginRecord(long position, int recordBytes) {
+        minNextPosition = position;
         if (!builder.hasCapacity(recordBytes)) {
             endBlock();
         }
@@ -66,6 +73,7 @@ final class RecordLog {
 
     /** Ends the open segment. {@code onDurable} runs on the writer's thread. */
     void sealSegment(long position, Consumer<SealedFileInfo> onDurable) {
+        minNextPosition = position + 1;
         if (builder.getLength() > 0) {
             endBlock();
         }

@@ -16,6 +16,7 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.state.booking.CommandBatch;
 import io.ruthven.state.booking.RepeatFinder;
 import io.ruthven.state.booking.RepeatHandler;
+import io.ruthven.state.booking.ScreenedRun;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
@@ -140,6 +141,11 @@ public final class StateMachine {
     /** Does {@link RepeatFinder#findRepeats} for commands that are not yet logged. Changes no state. */
     public CompletableFuture<Void> findRepeats(byte[] buffer, int offset, int length, RepeatHandler handler) {
         return repeatFinder.findRepeats(buffer, offset, length, handler);
+    }
+
+    public CompletableFuture<Void> findRepeats(
+            byte[] buffer, int offset, int length, @Nullable ScreenedRun screened, RepeatHandler handler) {
+        return repeatFinder.findRepeats(buffer, offset, length, screened, handler);
     }
 
     /**

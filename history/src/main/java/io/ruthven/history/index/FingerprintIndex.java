@@ -3,7 +3,6 @@ package io.ruthven.history.index;
 import io.ruthven.state.history.KeyFilter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -23,8 +22,7 @@ public final class FingerprintIndex {
     private final Queue<Memtable> spares = new ArrayDeque<>();
     private Merger merger;
     private Memtable active;
-    private Memtable[] frozen = {};
-    private PackedTable table = PackedTable.EMPTY;
+    private volatile FrozenEntries frozen = new FrozenEntries(new Memtable[0], PackedTable.EMPTY);
     private volatile KeyFilter newKeyFilter = new NewKeyFilter();
     private boolean merging;
     private volatile boolean mergeUrgent;
@@ -66,31 +64,29 @@ public final class FingerprintIndex {
             loaded = merger.runStep();
         }
         merger.endMerge();
-        table = loaded;
+        frozen = frozen.withTable(loaded);
         mergedFirstOpenDate = firstOpenDate;
     }
 
     public void prefetch(long[] hashes, int count) {
-        long sum = active.prefetch(hashes, count) + prefetcher.prefetch(table, hashes, count);
-        for (Memtable memtable : frozen) {
-            sum += memtable.prefetch(hashes, count);
-        }
-        prefetchSink = sum;
+        prefetchSink = active.prefetch(hashes, count) + frozen.prefetch(prefetcher, hashes, count);
     }
 
     /** Replaces the contents of {@code candidates} with the blocks that may hold a key with this hash. */
     public void findCandidates(long hash, Candidates candidates) {
         candidates.clear();
         active.findCandidates(hash, candidates);
-        for (Memtable memtable : frozen) {
-            memtable.findCandidates(hash, candidates);
-        }
-        table.findCandidates(hash, candidates);
+        frozen.findCandidates(hash, candidates);
     }
 
     /** Returns a filter for the entries of the active memtable and all later ones. */
     public KeyFilter getNewKeyFilter() {
         return newKeyFilter;
+    }
+
+    /** Returns a filter for all entries but those of the active memtable, for use by one other thread. */
+    public KeyFilter createOldKeyFilter() {
+        return new OldKeyFilter(() -> frozen);
     }
 
     public void insert(long hash, long block, int tradeDate) {
@@ -111,8 +107,7 @@ public final class FingerprintIndex {
             return;
         }
         onFrozen.accept(active);
-        frozen = Arrays.copyOf(frozen, frozen.length + 1);
-        frozen[frozen.length - 1] = active;
+        frozen = frozen.withMemtable(active);
         active = spares.isEmpty() ? new Memtable(memtableSlotCount) : spares.remove();
         newKeyFilter = new NewKeyFilter();
         startMergeIfNeeded();
@@ -128,7 +123,7 @@ public final class FingerprintIndex {
     }
 
     public boolean isBacklogged() {
-        return frozen.length > MAX_FROZEN_MEMTABLES;
+        return frozen.getMemtableCount() > MAX_FROZEN_MEMTABLES;
     }
 
     /** Returns true while entries arrive about as fast as the worker merges them. Thread-safe. */
@@ -137,31 +132,32 @@ public final class FingerprintIndex {
     }
 
     public long getMemoryBytes() {
-        int memtableCount = 1 + frozen.length + spares.size();
-        return table.getMemoryBytes() + (long) memtableCount * memtableSlotCount * Long.BYTES;
+        int memtableCount = 1 + frozen.getMemtableCount() + spares.size();
+        return frozen.getTable().getMemoryBytes() + (long) memtableCount * memtableSlotCount * Long.BYTES;
     }
 
     private void startMergeIfNeeded() {
-        boolean datesClosed = mergedFirstOpenDate != firstOpenDate && !table.isEmpty();
-        if (merging || (frozen.length == 0 && !datesClosed)) {
+        boolean datesClosed =
+                mergedFirstOpenDate != firstOpenDate && !frozen.getTable().isEmpty();
+        if (merging || (frozen.getMemtableCount() == 0 && !datesClosed)) {
             return;
         }
         merging = true;
         int closureDate = firstOpenDate;
         mergedFirstOpenDate = closureDate;
-        List<Memtable> inputs = List.of(frozen);
+        List<Memtable> inputs = frozen.getMemtables();
         worker.execute(() -> {
             merger.beginMerge(inputs.stream().map(Run::fromMemtable).toList(), closureDate);
             runMergeStep(inputs);
         });
     }
 
-    /** Runs on the worker. The round trip through the owner proves that no probe still reads a replaced chunk. */
+    /** Runs on the worker. The round trip through the owner proves that none of its probes still reads a replaced chunk. */
     private void runMergeStep(List<Memtable> inputs) {
         PackedTable updated = merger.runStep();
         boolean done = merger.isDone();
         owner.execute(() -> {
-            table = updated;
+            frozen = frozen.withTable(updated);
             if (done) {
                 finishMerge(inputs);
             } else {
@@ -171,9 +167,9 @@ public final class FingerprintIndex {
     }
 
     private void finishMerge(List<Memtable> inputs) {
-        frozen = Arrays.copyOfRange(frozen, inputs.size(), frozen.length);
+        frozen = frozen.withoutOldestMemtables(inputs.size());
         merging = false;
-        mergeUrgent = frozen.length > 0;
+        mergeUrgent = frozen.getMemtableCount() > 0;
         worker.execute(() -> {
             merger.endMerge();
             for (Memtable memtable : inputs) {

@@ -5,7 +5,10 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.state.history.FillHistory;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,8 @@ final class Admission {
     private final Proposals proposals;
     private final Function<CommandRun, @Nullable Failure> resourceCheck;
     private final ArrayDeque<SubmissionQueue> activeQueues = new ArrayDeque<>();
+    private final List<SubmissionScreen> screens = new ArrayList<>();
+    private @Nullable FillHistory screenedHistory;
     private @Nullable SubmissionQueue lastSubmitter;
     private long lastSubmitterBytes;
     private boolean hasStartedCheck;
@@ -52,6 +57,12 @@ final class Admission {
         this.resourceCheck = resourceCheck;
     }
 
+    SubmissionScreen addScreen() {
+        SubmissionScreen screen = new SubmissionScreen();
+        screens.add(screen);
+        return screen;
+    }
+
     void addSubmission(Submission submission) {
         SubmissionQueue queue = submission.queue;
         if (queue.isEmpty()) {
@@ -64,6 +75,7 @@ final class Admission {
 
     /** Gives each connection one turn. Returns whether any run left its queue or started its lookups. */
     boolean admitRuns() {
+        updateScreens();
         hasStartedCheck = false;
         int byteCount = 0;
         for (int turn = activeQueues.size(); turn > 0 && byteCount < MAX_BYTES_PER_POLL; turn--) {
@@ -74,6 +86,14 @@ final class Admission {
             }
         }
         return byteCount > 0 || hasStartedCheck;
+    }
+
+    private void updateScreens() {
+        FillHistory history = applier.isReadyToLead() ? applier.getHistory() : null;
+        if (history != screenedHistory) {
+            screenedHistory = history;
+            screens.forEach(screen -> screen.setHistory(history));
+        }
     }
 
     /** Returns the bytes that left {@code queue}. */

@@ -8,6 +8,8 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.booking.RepeatScreen;
+import io.ruthven.state.booking.ScreenedRun;
 import io.ruthven.state.history.KeyFilter;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommandRun {
     private static final int MAX_COMMAND_COUNT = 128;
+
+    /** A shorter run would save the sequencer too little to justify the allocation. */
+    private static final int MIN_SCREENED_COMMAND_COUNT = 12;
 
     final Submission submission;
     final byte[] buffer;
@@ -33,6 +38,7 @@ final class CommandRun {
     private @Nullable Result @Nullable [] earlyResults;
     private @Nullable CompletableFuture<Void> repeatCheck;
     private @Nullable KeyFilter newKeys;
+    private @Nullable ScreenedRun screened;
 
     /** Takes the next run from {@code commands}. */
     CommandRun(Submission submission, ByteReader commands, CommandValidator validator) {
@@ -79,10 +85,16 @@ final class CommandRun {
         return needsPrincipal ? submission.queue.principal : "";
     }
 
+    void screenRepeats(RepeatScreen screen) {
+        if (commandCount >= MIN_SCREENED_COMMAND_COUNT) {
+            screened = screen.screenRun(buffer, offset, length, commandCount);
+        }
+    }
+
     /** Starts to give each repeat its early result. */
     void checkRepeats(StateMachine state) {
         newKeys = state.getNewKeyFilter();
-        repeatCheck = state.findRepeats(buffer, offset, length, this::setEarlyResult);
+        repeatCheck = state.findRepeats(buffer, offset, length, screened, this::setEarlyResult);
     }
 
     /** A failed check counts too: it leaves the command to apply, which looks it up again. */

@@ -118,6 +118,11 @@ public final class Sequencer {
         return outbox;
     }
 
+    /** Returns a screen for one session loop, before {@link #start}. */
+    public SubmissionScreen addSubmissionScreen() {
+        return admission.addScreen();
+    }
+
     public void start() {
         environment.loop.execute(() -> {
             environment.loop.addAgent(this::poll);

@@ -92,6 +92,7 @@ final class Session implements ConnectionHandler {
                     validator,
                     owner.clock.getMonotonicNs(),
                     response -> owner.fromSequencer.execute(() -> completeRequest(requestId, cost, response)));
+            owner.screen.screenSubmission(submission);
             owner.toSequencer.execute(() -> sequencer.addSubmission(submission));
         } else if (AccessRules.allowsRequest(principal.role(), request)) {
             routeRequest(

@@ -10,6 +10,7 @@ import io.ruthven.runtime.EventLoop;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.sequencer.Outbox;
 import io.ruthven.server.sequencer.Sequencer;
+import io.ruthven.server.sequencer.SubmissionScreen;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -21,6 +22,7 @@ public final class SessionLoop {
     final Sequencer sequencer;
     final Outbox toSequencer;
     final Executor fromSequencer;
+    final SubmissionScreen screen;
 
     private final ByteWriter frameWriter = new ByteWriter();
     private final Set<Connection> noticeReceivers = new LinkedHashSet<>();
@@ -32,6 +34,7 @@ public final class SessionLoop {
         this.sequencer = sequencer;
         toSequencer = new Outbox(sequencer.getLoop());
         fromSequencer = sequencer.addSessionLoop(loop, this::broadcastNotice);
+        screen = sequencer.addSubmissionScreen();
         loop.execute(() -> loop.addAgent(() -> {
             toSequencer.flush();
             return false;

@@ -40,9 +40,38 @@ public final class RepeatFinder {
      * the last. It fails if a lookup did, which leaves that command to apply. {@code buffer} must not change until then.
      */
     public CompletableFuture<Void> findRepeats(byte[] buffer, int offset, int length, RepeatHandler handler) {
-        batch.beginRun(buffer, offset, length, history);
+        return joinLookups(searchRange(null, buffer, offset, length, 0, handler));
+    }
+
+    /** Does the same, but parses only the commands that {@code screened} and the newest keys leave in doubt. */
+    public CompletableFuture<Void> findRepeats(
+            byte[] buffer, int offset, int length, @Nullable ScreenedRun screened, RepeatHandler handler) {
+        if (screened == null || screened.uncheckedKeys != history.getNewKeyFilter()) {
+            return findRepeats(buffer, offset, length, handler);
+        }
+        int commandCount = screened.hashes.length;
+        screened.uncheckedKeys.prefetch(screened.hashes, commandCount);
         Search search = null;
-        int commandIndex = 0;
+        int firstIndex = 0;
+        for (int index = 0; index <= commandCount; index++) {
+            if (index == commandCount || !screened.mayRepeat(index)) {
+                if (firstIndex < index) {
+                    int start = firstIndex == 0 ? offset : screened.endOffsets[firstIndex - 1];
+                    search = searchRange(
+                            search, buffer, start, screened.endOffsets[index - 1] - start, firstIndex, handler);
+                }
+                firstIndex = index + 1;
+            }
+        }
+        return joinLookups(search);
+    }
+
+    /** Returns the extended search, which stays null, and so costs no allocation, while every command is a new fill. */
+    private @Nullable Search searchRange(
+            @Nullable Search previous, byte[] buffer, int offset, int length, int firstIndex, RepeatHandler handler) {
+        batch.beginRun(buffer, offset, length, history);
+        Search search = previous;
+        int commandIndex = firstIndex;
         for (int count = batch.parseNext(true); count > 0; count = batch.parseNext(true)) {
             for (int index = 0; index < count; index++, commandIndex++) {
                 if (!batch.isNewFill(index)) {
@@ -51,7 +80,13 @@ public final class RepeatFinder {
                 }
             }
         }
-        return search == null ? COMPLETED : search.joinLookups();
+        return search;
+    }
+
+    private static CompletableFuture<Void> joinLookups(@Nullable Search search) {
+        return search == null || search.lookups.isEmpty()
+                ? COMPLETED
+                : CompletableFuture.allOf(search.lookups.toArray(CompletableFuture<?>[]::new));
     }
 
     /** An encoded fill whose hash is in the index. Its body starts with its key. */
@@ -87,12 +122,6 @@ public final class RepeatFinder {
             }
         }
 
-        CompletableFuture<Void> joinLookups() {
-            return lookups.isEmpty()
-                    ? COMPLETED
-                    : CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new));
-        }
-
         private void addCandidate(Candidate candidate) {
             CompletableFuture<?> read = history.loadIntoCache(candidate.hash());
             if (read.isDone()) {
@@ -117,7 +146,7 @@ public final class RepeatFinder {
         private CompletableFuture<Void> resolveCandidates(List<Candidate> candidates) {
             Search continuation = new Search(buffer, handler);
             candidates.forEach(candidate -> continuation.addLookup(resolveCandidate(candidate)));
-            return continuation.joinLookups();
+            return joinLookups(continuation);
         }
 
         /** A retry normally has the bytes of its original, so neither is decoded. */

@@ -28,6 +28,9 @@ public interface FillHistory extends KeyFilter {
      */
     KeyFilter getNewKeyFilter();
 
+    /** Returns a filter for use by one other thread. It covers every key that an earlier {@link #getNewKeyFilter} does not. */
+    KeyFilter createOldKeyFilter();
+
     /**
      * Returns the record with this key, or null if there is none in an open trade date. The result is valid until the
      * next call on this history. Blocks for a disk read only if {@link #mayContain} is true and the record is not

@@ -3,13 +3,13 @@ package io.ruthven.state.history;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The reference implementation, for tests: it keeps every record on the heap and checks the caller's obligations. */
@@ -18,7 +18,7 @@ public final class InMemoryFillHistory implements FillHistory {
 
     private final List<HistoryRecord> records = new ArrayList<>();
     private final Map<ByteBuffer, HistoryRecord> recordsByKey = new HashMap<>();
-    private final Set<Long> hashes = new HashSet<>();
+    private final Set<Long> hashes = ConcurrentHashMap.newKeySet();
     private volatile long seed;
     private long minNextPosition;
     private int firstOpenDate = Integer.MIN_VALUE;
@@ -42,6 +42,11 @@ public final class InMemoryFillHistory implements FillHistory {
 
     @Override
     public KeyFilter getNewKeyFilter() {
+        return this;
+    }
+
+    @Override
+    public KeyFilter createOldKeyFilter() {
         return this;
     }
 

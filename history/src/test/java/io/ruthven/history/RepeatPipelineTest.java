@@ -1,0 +1,122 @@
+package io.ruthven.history;
+
+import static java.math.BigDecimal.ONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.state.StateMachine;
+import io.ruthven.state.booking.RepeatScreen;
+import io.ruthven.state.booking.ScreenedRun;
+import io.ruthven.state.history.KeyFilter;
+import io.ruthven.state.position.PositionSettings;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Screening, admission and apply each probe a part of the index, while other fills arrive and memtables freeze. */
+class RepeatPipelineTest {
+    private static final int RUN_LENGTH = 8;
+
+    private record Original(Fill fill, long position) {}
+
+    private final HistoryFixture fixture = new HistoryFixture(1, HistorySettings.TINY);
+    private final StateMachine machine =
+            new StateMachine(fixture.history, PositionSettings.createSmall(1), Runnable::run, 1);
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Map<FillId, Original> originals = new HashMap<>();
+
+    @Test
+    void appliesEachIdentityOnceWhicheverStageMeetsItsOriginal() {
+        applyCommand(new Genesis(new UUID(1, 1), 42, StateMachine.VERSION));
+        applyCommand(new PutAccount(new Account(1, "A", "")));
+        applyCommand(new PutInstrument(new Instrument(1, "S", ONE)));
+        RepeatScreen screen = new RepeatScreen(fixture.history);
+
+        for (int round = 0; round < 3000; round++) {
+            submitRun(screen, Stream.generate(this::drawFill).limit(RUN_LENGTH).toList());
+        }
+
+        assertThat(originals).hasSizeGreaterThan(5000);
+    }
+
+    private void submitRun(RepeatScreen screen, List<Fill> fills) {
+        ByteWriter run = new ByteWriter();
+        fills.forEach(fill -> fill.encode(run));
+        ScreenedRun screened = screen.screenRun(run.getArray(), 0, run.getLength(), RUN_LENGTH);
+        applyCompetingFill(fills);
+
+        KeyFilter newKeys = machine.getNewKeyFilter();
+        Map<Integer, Result> earlyResults = new HashMap<>();
+        CompletableFuture<Void> check =
+                machine.findRepeats(run.getArray(), 0, run.getLength(), screened, earlyResults::put);
+        fixture.scheduler.runUntilIdle();
+        assertThat(check).isCompleted();
+        for (int index = 0; index < RUN_LENGTH; index++) {
+            assertThat(earlyResults.containsKey(index))
+                    .isEqualTo(originals.containsKey(fills.get(index).id()));
+        }
+        applyCompetingFill(fills);
+
+        machine.beginEntry(1, 0, newKeys);
+        for (int index = 0; index < RUN_LENGTH; index++) {
+            Result early = earlyResults.get(index);
+            checkResult(fills.get(index), early != null ? early : applyCommand(fills.get(index)));
+        }
+    }
+
+    private void applyCompetingFill(List<Fill> fills) {
+        Fill fill = fills.get(random.nextInt(RUN_LENGTH));
+        machine.beginEntry(1, 0);
+        checkResult(fill, applyCommand(fill));
+    }
+
+    /** Half of the identities are near the newest, and the others are of any age. */
+    private Fill drawFill() {
+        int limit = 2 * originals.size() + 20;
+        int number = limit - random.nextInt(random.nextBoolean() ? 20 : limit);
+        FillId id = new FillId(LocalDate.of(2026, 3, 2), 1, "fill-" + number);
+        return Fill.of(id, 1, 1, BigDecimal.valueOf(1 + random.nextInt(2)), ONE);
+    }
+
+    private void checkResult(Fill fill, Result result) {
+        Original original = originals.putIfAbsent(fill.id(), new Original(fill, result.position()));
+        if (original == null) {
+            assertThat(result.status()).isEqualTo(Status.APPLIED);
+        } else {
+            long position = original.position();
+            assertThat(result)
+                    .isEqualTo(
+                            fill.equals(original.fill()) ? Result.ofDuplicate(position) : Result.ofConflict(position));
+        }
+    }
+
+    private Result applyCommand(Command command) {
+        byte[] bytes = command.toBytes();
+        List<Result> results = new ArrayList<>();
+        machine.apply(
+                bytes,
+                0,
+                bytes.length,
+                "",
+                (status, position, reason) -> results.add(new Result(status, position, reason)));
+        return results.get(0);
+    }
+}
