@@ -10,7 +10,6 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.Status;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
@@ -54,7 +53,8 @@ final class Bookings {
 
     static void applyCommands(RuthvenClient client, Stream<? extends Command> commands) {
         List<CompletableFuture<Result>> results = commands.map(client::submit).toList();
-        assertThat(results.stream().map(CompletableFuture::join).filter(result -> result.status() != Status.APPLIED))
+        // A command that the client resends across a leader change is acknowledged as a duplicate.
+        assertThat(results.stream().map(CompletableFuture::join).filter(result -> !result.isSuccess()))
                 .isEmpty();
     }
 
