@@ -28,6 +28,14 @@ final class CommandSender {
     /** Bounds how much one merge postpones the timeout of a command. */
     private static final long MAX_MERGE_INTERVAL_NS = 25_000_000;
 
+    /**
+     * With this many batches in flight, the next waits for the age of the oldest divided by {@link #PACING_DIVISOR}. The
+     * frames that a silent leader leaves to fail and resend then grow with the logarithm of the silence.
+     */
+    private static final int MAX_UNPACED_BATCHES = 32;
+
+    private static final int PACING_DIVISOR = 16;
+
     private final EventLoop loop;
     private final Clock clock;
     private final ClusterSessions sessions;
@@ -47,6 +55,7 @@ final class CommandSender {
     private long retryDelayNs;
 
     private boolean isBackingOff;
+    private boolean isSendScheduled;
     private Reason timeoutReason = Reason.TIMEOUT;
 
     CommandSender(EventLoop loop, Clock clock, ClusterSessions sessions, ClientSettings settings) {
@@ -101,7 +110,13 @@ final class CommandSender {
         if (target == null || isBackingOff || (retryDelayNs > 0 && !inFlight.isEmpty())) {
             return;
         }
-        queue.drainBatches(unsent, clock.getMonotonicNs());
+        long nowNs = clock.getMonotonicNs();
+        long pacingDelayNs = computePacingDelayNs(nowNs);
+        if (pacingDelayNs > 0) {
+            scheduleSend(pacingDelayNs);
+            return;
+        }
+        queue.drainBatches(unsent, nowNs);
         while (!unsent.isEmpty() && (retryDelayNs == 0 || inFlight.isEmpty())) {
             CommandBatch batch = unsent.remove();
             if (batch.wasSent() && retryDelayNs == 0) {
@@ -120,7 +135,25 @@ final class CommandSender {
         }
     }
 
-    /** A failover leaves thousands of one-fill batches unanswered, and a frame costs the leader more than a fill. */
+    private long computePacingDelayNs(long nowNs) {
+        if (inFlight.size() < MAX_UNPACED_BATCHES || !unsent.isEmpty()) {
+            return 0;
+        }
+        long newestNs = inFlight.getLast().getSealedNs();
+        return (newestNs - inFlight.getFirst().getSealedNs()) / PACING_DIVISOR - (nowNs - newestNs);
+    }
+
+    private void scheduleSend(long delayNs) {
+        if (!isSendScheduled) {
+            isSendScheduled = true;
+            loop.schedule(delayNs, () -> {
+                isSendScheduled = false;
+                sendBatches();
+            });
+        }
+    }
+
+    /** A failover leaves many small batches unanswered, and a frame costs the leader more than a fill. */
     private void mergeFollowingBatches(CommandBatch batch) {
         long firstSealedNs = batch.getSealedNs();
         while (!unsent.isEmpty()
@@ -157,7 +190,7 @@ final class CommandSender {
         lastProgressNs = clock.getMonotonicNs();
         timeoutReason = Reason.TIMEOUT;
         deliverResults(true);
-        if (retryDelayNs > 0) {
+        if (retryDelayNs > 0 || isSendScheduled) {
             retryDelayNs = 0;
             sendBatches();
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.ScriptedReplica.Call;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Reason;
@@ -75,6 +76,26 @@ class SubmissionTest {
         assertThat(first).isCompletedWithValue(Result.ofDuplicate(5));
         assertThat(second).isCompletedWithValue(Result.ofUnknown(Reason.CUT_EXPIRED));
         assertThat(neverSent).isCompletedWithValue(Result.ofRejected(Reason.CUT_EXPIRED));
+    }
+
+    @Test
+    void sendsEveryCommandInFewFramesToSilentLeader() {
+        RuthvenClient gateway = cluster.connectClient(ClientSettings.DEFAULT);
+        List<Command> submitted = new ArrayList<>();
+        for (int index = 0; index < 500; index++) {
+            submitted.add(createFill("fill-" + index));
+            assertThat(gateway.submit(submitted.get(index))).isNotDone();
+            cluster.advanceMs(1);
+        }
+        cluster.advanceMs(500 / 16);
+
+        List<Command> received = new ArrayList<>();
+        int frameCount = 0;
+        for (; leader.hasCall(); frameCount++) {
+            received.addAll(leader.takeCall().decodeCommands());
+        }
+        assertThat(received).isEqualTo(submitted);
+        assertThat(frameCount).isBetween(32, 100);
     }
 
     @Test
