@@ -20,6 +20,9 @@ Exhaustive searches with 3 voters and 2 terms, by `model/check`:
 | Variant | Entries | Restarts | States | Result |
 | --- | --- | --- | --- | --- |
 | All rules | 2 | 1 | 435,062 | Holds |
+| All rules | 2 | 2 | 6,769,863 | Holds; not in CI |
+| All rules, 3 terms | 1 | 1 | 518,215 | Holds; not in CI |
+| All rules, 5 voters, 1 term | 1 | 1 | 568,752 | Holds; not in CI |
 | All rules | 1 | 3 | 2,464,133 | Holds |
 | Any number of empty disks | 1 | 3 | 2,604,674 | Holds: the cluster halts and loses nothing silently |
 | From empty disks, with a partial bootstrap | 1 | 1 | 996,488 | Holds |
