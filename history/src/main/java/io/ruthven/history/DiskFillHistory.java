@@ -196,7 +196,12 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
 
     @Override
     public HistoryCursor openCursor(long firstPosition, long lastPosition) {
-        return new RecordCursor(log, segments, firstPosition, lastPosition);
+        return new RecordCursor(log, segments, environment.pacer(), firstPosition, lastPosition);
+    }
+
+    @Override
+    public HistoryCursor openUnpacedCursor(long firstPosition, long lastPosition) {
+        return new RecordCursor(log, segments, IoPacer.UNPACED, firstPosition, lastPosition);
     }
 
     /** Stops reading the sealed segment that ends at {@code endPosition}, so that the host may delete its files. */

@@ -5,12 +5,14 @@ import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryDeletedException;
 import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.storage.file.IoPacer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a range of log positions, segment by segment, while the owner continues to append. */
 final class RecordCursor implements HistoryCursor {
     private final RecordLog log;
     private final SegmentFiles segments;
+    private final IoPacer pacer;
     private final long firstPosition;
     private final long lastPosition;
     private final long logEndBlock;
@@ -25,9 +27,10 @@ final class RecordCursor implements HistoryCursor {
     /** No record below this position remains to be returned. */
     private long reachedPosition;
 
-    RecordCursor(RecordLog log, SegmentFiles segments, long firstPosition, long lastPosition) {
+    RecordCursor(RecordLog log, SegmentFiles segments, IoPacer pacer, long firstPosition, long lastPosition) {
         this.log = log;
         this.segments = segments;
+        this.pacer = pacer;
         this.firstPosition = Math.max(1, firstPosition);
         this.lastPosition = lastPosition;
         this.logEndBlock = log.getEndBlock();
@@ -94,7 +97,7 @@ final class RecordCursor implements HistoryCursor {
         if (buffer.length < maxBlockCount * BLOCK_BYTES) {
             buffer = new byte[maxBlockCount * BLOCK_BYTES];
         }
-        int blockCount = log.readBlocks(firstBlock, maxBlockCount, buffer);
+        int blockCount = log.readBlocks(firstBlock, maxBlockCount, buffer, pacer);
         if (blockCount == 0) {
             throw describeDeletion();
         }

@@ -99,10 +99,10 @@ final class RecordLog {
     }
 
     /**
-     * Copies 1 to {@code maxBlockCount} blocks of one segment from the cache or, paced, from disk. Returns their
+     * Copies 1 to {@code maxBlockCount} blocks of one segment from the cache or from disk. Returns their
      * number, or 0 if the segment is no longer retained. Thread-safe.
      */
-    int readBlocks(long firstBlock, int maxBlockCount, byte[] target) {
+    int readBlocks(long firstBlock, int maxBlockCount, byte[] target, IoPacer pacer) {
         long publishedBytes = publishedEnd.getAcquire() - firstBlock * BLOCK_BYTES;
         int copiedCount = recentBlocks.copyBlocks(firstBlock, maxBlockCount, target);
         if (copiedCount > 0) {
@@ -114,7 +114,7 @@ final class RecordLog {
         }
         int blockCount = (int) Math.min(maxBlockCount, writtenEndBlock - firstBlock);
         boolean[] retained = {false};
-        environment.pacer().runStep(() -> retained[0] = segments.readBlocks(firstBlock, blockCount, target));
+        pacer.runStep(() -> retained[0] = segments.readBlocks(firstBlock, blockCount, target));
         return retained[0] ? blockCount : 0;
     }
 

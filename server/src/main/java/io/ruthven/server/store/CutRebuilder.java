@@ -35,7 +35,9 @@ final class CutRebuilder {
         executor.execute(() -> {
             try {
                 StateMachine base = checkpointFiles.readState(basePosition, new InMemoryFillHistory());
-                result.complete(base.replayToCut(history.openCursor(basePosition + 1, cutPosition), cutPosition));
+                // Applying the records of one read leaves the disk idle before the next.
+                result.complete(
+                        base.replayToCut(history.openUnpacedCursor(basePosition + 1, cutPosition), cutPosition));
             } catch (CorruptFileException | HistoryDeletedException e) {
                 if (e instanceof CorruptFileException corruption) {
                     corruptionListener.accept(corruption.getFileName());

@@ -82,6 +82,11 @@ public interface FillHistory extends KeyFilter {
      */
     HistoryCursor openCursor(long firstPosition, long lastPosition);
 
+    /** Like {@link #openCursor}, but without pauses between disk reads. The caller must read only one at a time. */
+    default HistoryCursor openUnpacedCursor(long firstPosition, long lastPosition) {
+        return openCursor(firstPosition, lastPosition);
+    }
+
     /** Checks the arguments of {@link #append}, for implementations. */
     static void validateRecord(long position, long minNextPosition, int keyLength, int valueLength) {
         if (position < minNextPosition || keyLength > MAX_KEY_BYTES || keyLength + valueLength > MAX_RECORD_BYTES) {
