@@ -1,0 +1,62 @@
+# Checking the promises on real processes
+
+The simulator cannot see data races, the real transport, TLS or the real file system, and its model was written beside
+the product. `bin/check-faults` was written afterwards, from the docs and the public client.
+
+## Design
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| Search for a linearization? | No | Every result names its log position, so the order is given and the check is one replay |
+| Record each command? | No | An operation is a function of (seed, ID). An outcome takes 14 bytes, so 60 million fit in 1 GB |
+| Take the order from `fills export`? | No | That asks the product what it did. Unknown results are retried until each has a position |
+| Partition with iptables? | No | TCP proxies need no root. They hold bytes and close nothing, so the timeouts are exercised |
+| One cluster for 100 faults? | No | At 45 MB/s of history on three replicas, a new cluster every 10 faults bounds the disk |
+
+Checking 40 to 60 million operations with 60 to 85 cuts of 2 million rows takes 2 to 4 minutes on 8 cores.
+
+## Runs at 89e23b8
+
+Machines are 8-core VMs, 2 ms apart. Rates are operations per second, of which 98% are single fills.
+
+| Run | Offered (mean achieved) | Operations | Cuts + refetches | Reads | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 100 faults: `--faults 10`, seeds 2009 to 2018, each on one machine | 250k (173k to 250k) | 447.2M | 608 + 492 | 889k | 0 |
+| A: separate machines, TLS | 250k (250k) | 60.4M | 85 + 75 | 145k | 0 |
+| A, then the leader's machine destroyed and replaced | 125k (125k) | 16.3M | 62 + 39 | 51k | 0 |
+| B: separate machines, TLS, the procedures of docs/operations.md | 100k (100k) | 33.0M | 145 + 116 | 116k | 0 |
+| B, after a restore | 250k (250k) | 3.8M | 8 + 21 | 10k | 0 |
+
+The 100 faults were 10 of each kind, 54 of them at the leader. Three replicas and the recorder shared 8 cores, so the load
+did not always catch up after an outage.
+
+Run A: power loss of the leader; power loss of all replicas, twice; 15 s of 3% packet loss with reordering and
+duplication; three partitions (a follower, the leader from peers and clients, and the leader one way); a disk limited
+to 20 operations/s for 10 s, twice, each time at the leader.
+
+Run B: replacement at a new address, backup, rolling upgrade (to the same build; no command was `unknown` up to here), the
+leader's disk below the reserve, `ENOSPC` on a follower, power loss of two replicas with one returning, `force-quorum`.
+After the restore, a cut from before the backup had the same bytes. The machines have no systemd, so the guide's command
+for other supervisors was used, and `/var/lib/ruthven` was a link to the test disk. Nothing else differed from the guide.
+Space was freed by deleting a filler file, so releasing history was not exercised.
+
+During run B, 35 requests that must be refused were: no certificate, plaintext, another authority's certificate, another
+cluster's ID, and the reader, gateway and replica roles outside their rights, through the command line (session and bulk
+connections) and HTTP. Consensus connections were not tried; `AcceptorTest` covers them.
+
+## Findings
+
+- No promise was broken.
+- **Restart time is replay time.** After the power loss of all, 3.5 million commands took 7.6 s, and acknowledgements
+  paused for 16 s, of which 4 s were without power. Single restarts at 100k/s took 7, 17, 18 and 17 s. Checkpoints are 8
+  million commands apart, so a restart within 10 s needs a recent one.
+- Rebuilding 72 million IDs over TLS at 125k/s took 79 s.
+- `force-quorum` with a refused certificate printed "found []" and not the cause.
+
+## Runs that did not count
+
+- The first local run had 20 faults per cluster and would have exceeded its disk budget. It was stopped, unchecked, at
+  fault 11. The machine's load average was 50 to 60.
+- The second stopped at fault 5 because a paused replica exited through its shutdown hook, at the moment when the shell
+  that had started the run exited. The kernel sends SIGHUP to an orphaned process group that has a stopped member, which
+  is the likely cause. Start a background run with `setsid`.
