@@ -44,7 +44,8 @@ public record Int128(long high, long low) {
 
     /** Returns this value divided by 10^{@code scale}, without trailing fractional zeros. */
     public BigDecimal toBigDecimal(int scale) {
-        return Decimals.normalize(new BigDecimal(toBigInteger(), scale));
+        return Decimals.normalize(
+                high == low >> 63 ? BigDecimal.valueOf(low, scale) : new BigDecimal(toBigInteger(), scale));
     }
 
     @Override

@@ -18,7 +18,9 @@ import io.ruthven.server.history.HistoryService;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -26,11 +28,17 @@ import java.util.function.Consumer;
 /** Answers queries. The sequencer only fixes the log position; shards and workers produce the bytes. */
 final class QueryService {
     private static final int MAX_INLINE_ROWS = 256;
+    private static final int TYPICAL_ROW_BYTES = 32;
 
     private final Applier applier;
     private final ReadBarriers barriers;
     private final Executor workers;
     private final HistoryService history;
+
+    /** Never invalidated, because the scales of an instrument that has a row cannot change. */
+    private final Map<Integer, Scales> scalesByInstrument = new ConcurrentHashMap<>();
+
+    private record Scales(int quantity, int cash) {}
 
     QueryService(Applier applier, ReadBarriers barriers, Executor workers, HistoryService history) {
         this.applier = applier;
@@ -83,20 +91,30 @@ final class QueryService {
         });
     }
 
-    private static byte[] encodeRows(RowBatch rows, ReferenceCatalog reference) {
-        ByteWriter writer = new ByteWriter();
+    private byte[] encodeRows(RowBatch rows, ReferenceCatalog reference) {
+        ByteWriter writer = new ByteWriter(rows.getRowCount() * TYPICAL_ROW_BYTES);
         for (int row = 0; row < rows.getRowCount(); row++) {
-            Instrument instrument = Objects.requireNonNull(reference.findInstrument(rows.getInstrumentId(row)));
+            Scales scales = getScales(rows.getInstrumentId(row), reference);
             PositionRow.encode(
                     writer,
-                    instrument.id(),
+                    rows.getInstrumentId(row),
                     rows.getQuantity(row),
-                    instrument.quantityScale(),
+                    scales.quantity,
                     rows.getCashHigh(row),
                     rows.getCashLow(row),
-                    instrument.getCashScale());
+                    scales.cash);
         }
         return writer.toByteArray();
+    }
+
+    private Scales getScales(int instrumentId, ReferenceCatalog reference) {
+        Scales scales = scalesByInstrument.get(instrumentId);
+        if (scales == null) {
+            Instrument instrument = Objects.requireNonNull(reference.findInstrument(instrumentId));
+            scales = new Scales(instrument.quantityScale(), instrument.getCashScale());
+            scalesByInstrument.put(instrumentId, scales);
+        }
+        return scales;
     }
 
     /** Returns an encoder of an immutable view of {@code table}. */
