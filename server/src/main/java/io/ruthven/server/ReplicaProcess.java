@@ -1,6 +1,7 @@
 package io.ruthven.server;
 
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.security.PrincipalFile;
@@ -56,7 +57,7 @@ public final class ReplicaProcess {
         LOG.info(
                 "Replica {} listens on {} with data directory {}",
                 replicaId,
-                config.getAddress(replicaId),
+                ReplicaAddress.formatAddress(config.getAddress(replicaId)),
                 dataDirectory);
     }
 
