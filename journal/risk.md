@@ -50,5 +50,13 @@ shows in the minimum only.
 The target is missed on two cores. A JVM's first report took about 2 s in both cases.
 
 `bench --scenario risk-watch --duration 24s` gave a median of 2.1 s and a maximum of 5.1 s from request to report, against
-a target of 1 s. The machine was overloaded (median acknowledgement 2.9 s), so that run settles nothing. Not yet tried:
-writing the cut file during the computation, and formatting the accounts' JSON in parallel.
+a target of 1 s. The machine was overloaded (median acknowledgement 2.9 s), so that run settles nothing.
+
+## Request to report
+
+The cut file is now written during the computation, and the accounts' JSON is encoded in parallel. The two changes were
+not timed separately. One run of `bench --scenario risk-watch --duration 21s --warm-up 4s` at 603dd47 on an idle 32-core
+machine gave a median of 417 ms and a maximum of 2,080 ms over 7 reports. The maximum matches the cost of a cold JVM above.
+
+`risk watch` therefore first computes and discards a report on the newest retained cut. That does not deliver the first
+report sooner; it delivers it on more recent positions. A cluster without a cut still gets a cold first report.

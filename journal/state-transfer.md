@@ -39,5 +39,10 @@ Both times meet their targets, but neither has slack. The restart replayed 1.5 m
 The p99 ratios say little, because the baselines were far above 1 ms.
 
 The rebuild spent 42 s on the first download, 7 s loading it, 4 s on a second download because a checkpoint had compacted the log
-meanwhile, and 4.5 s loading that. Not yet tried: listing the peers again before the first load, which would skip those 7 s, and a
-`transfer_percent` above 40.
+meanwhile, and 4.5 s loading that.
+
+## A shorter rebuild
+
+The replica now lists its peers once more before it loads a download, and `transfer_percent` is 60. The same command at 603dd47,
+one run: 34.4 s, with an acknowledgement p99 of 4.1 ms before and 5.1 ms during the rebuild. The two changes were not timed
+separately, and the JVM options changed in between. A checkpoint during the load itself can still cause a second download and load.

@@ -13,6 +13,7 @@ import io.ruthven.risk.scenario.MarketData;
 import io.ruthven.risk.scenario.MarketDataFiles;
 import io.ruthven.risk.scenario.MissingDataException;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -63,6 +64,12 @@ public final class RiskWatcher {
         this.interval = interval;
         marketDataVersions = readFileVersions(marketDataFiles);
         marketData = new MarketData(marketDataFiles);
+    }
+
+    /** Computes and discards a report on {@code cut}, so that the JVM has compiled the code of the first run. */
+    void warmUp(Cut cut) {
+        RiskReport report = RiskCalculator.computeReport(cut, marketData, settings);
+        new ReportJson(report, EndOfDayBaseline.NONE, report).toJson().writeJson(Writer.nullWriter());
     }
 
     /**

@@ -1,13 +1,19 @@
 package io.ruthven.cli.risk;
 
 import io.ruthven.cli.frame.ClientCommand;
+import io.ruthven.cli.frame.ErrorReporter;
 import io.ruthven.cli.frame.ExitStatus;
 import io.ruthven.cli.frame.UsageException;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.risk.scenario.MissingDataException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +25,7 @@ import picocli.CommandLine.Option;
         description = {"Take a cut and write a report every interval.", ReportJson.MODEL_NOTE})
 final class WatchCommand extends ClientCommand {
     private static final Duration MIN_INTERVAL = Duration.ofMillis(1);
+    private static final int WARM_UP_TIMEOUT_SECONDS = 2;
 
     @Option(
             names = "--output-directory",
@@ -50,6 +57,9 @@ final class WatchCommand extends ClientCommand {
         try (CutClient cuts = new CutClient(client)) {
             RiskWatcher watcher = new RiskWatcher(
                     cuts, riskOptions.toMarketDataFiles(), riskOptions.toSettings(), outputDirectory, interval);
+            if (runCount > 1) {
+                warmUpOnNewestCut(client, cuts, watcher);
+            }
             boolean succeeded = true;
             long nextStartNs = System.nanoTime();
             for (long runIndex = 0; runIndex < runCount; runIndex++) {
@@ -62,6 +72,27 @@ final class WatchCommand extends ClientCommand {
                 succeeded &= run.status() != RiskRun.Status.FAILED;
             }
             return ExitStatus.fromSuccess(succeeded);
+        }
+    }
+
+    /** Delays the first report, whose positions are in return as recent as those of later reports. */
+    private void warmUpOnNewestCut(RuthvenClient client, CutClient cuts, RiskWatcher watcher) {
+        try {
+            List<CutInfo> retained = client.listCuts()
+                    .copy()
+                    .orTimeout(WARM_UP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .join()
+                    .value();
+            retained.stream().mapToLong(CutInfo::position).max().ifPresent(position -> {
+                try (Cut cut = cuts.getCut(position)
+                        .copy()
+                        .orTimeout(WARM_UP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .join()) {
+                    watcher.warmUp(cut);
+                }
+            });
+        } catch (CompletionException | MissingDataException e) {
+            printMessage("Skipped the warm-up: " + ErrorReporter.describeFailure(e));
         }
     }
 }
