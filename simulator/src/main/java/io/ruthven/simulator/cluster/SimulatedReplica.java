@@ -44,8 +44,8 @@ public final class SimulatedReplica {
 
     private boolean damageDetected;
 
-    /** Whether the current process may have read a flipped bit, after which it may reload an earlier state. */
-    private boolean exposedToCorruption;
+    /** How often the current process may still reload an earlier state: once for each flipped bit that it can read. */
+    private int allowedReloadCount;
 
     SimulatedReplica(SimulatedCluster cluster, int id) {
         this.cluster = cluster;
@@ -129,7 +129,7 @@ public final class SimulatedReplica {
     public void flipBit(String fileName, long bitIndex) {
         trace.printEvent(() -> "flipping bit " + bitIndex + " of " + fileName + " on " + getHost());
         flippedBits.add(FlippedBit.flipBit(disk, fileName, bitIndex));
-        exposedToCorruption = true;
+        allowedReloadCount++;
         if (pendingRecovery == null) {
             pendingRecovery = fileName.startsWith("log/")
                     ? Counter.LOG_CORRUPTION_REPAIRED
@@ -146,7 +146,7 @@ public final class SimulatedReplica {
     private void startProcess() {
         trace.printEvent(() -> "starting " + getHost() + " with " + disk.listAllFiles());
         status = null;
-        exposedToCorruption = !flippedBits.isEmpty();
+        allowedReloadCount = flippedBits.size();
         process = new SimulatedProcess(cluster.getNetwork(), getHost(), this::onFatalError);
         try {
             Replica unused = new Replica(
@@ -220,7 +220,7 @@ public final class SimulatedReplica {
 
         @Override
         public void onCheckpointLoaded(CheckpointMetadata checkpoint) {
-            if (checkpoint.index() < appliedIndex && !exposedToCorruption) {
+            if (checkpoint.index() < appliedIndex && --allowedReloadCount < 0) {
                 throw new AssertionError(getHost() + " went back from index " + appliedIndex + " to " + checkpoint);
             }
             if (checkpoint.index() > 0) {
