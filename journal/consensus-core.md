@@ -39,9 +39,11 @@ Only the last was built; the other verdicts are reasoning.
   refused. It now responds when its state changes.
 - `RandomizedRaftTest` (6,000 steps a seed; lost, repeated and delayed messages, old and empty disks) hung at seed 90858: a
   follower waited for a checkpoint whose only holder then lost its disk. The test host let each voter take checkpoints
-  alone. The replica logs them, so every voter writes each one. The core does depend on that, because a load is never
-  cancelled; `RaftHost` now says so and the test host was changed to do the same. After that, 100,000 seeds passed in 131 s
-  on 8 threads of a shared machine.
+  alone. The replica logs them, so I assumed that every voter writes each one, and changed the test host to match.
+- **That assumption was wrong, and the change hid a bug.** Simulator seed 204174, at 603dd47, hung the production replica in
+  the same way. The third voter had the checkpoint command in its log, but had restarted before applying it. Committing it
+  again needed all voters, including the one that waited for its result. Nothing was lost, but the cluster stayed down. A
+  voter now lowers its request whenever it learns of a leader, and the original test host is back.
 
 Bugs introduced in turn, against up to 10,000 seeds of that test:
 

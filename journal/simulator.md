@@ -27,6 +27,7 @@ Seeds are those of the commit at the time.
 | 2 of 15,000 | Refused commands were charged to a connection's quota, which only a new log entry reset. After a full disk, a lone client was blocked forever |
 | 1 of 15,000 | A checkpoint load completed only the newest "checkpoint written" future. A rebuild that waited for an earlier one hung, so the replica never served that cut |
 | 1 of 15,000 | A flipped bit in the open history segment was never repaired, so its cuts were unavailable until the next checkpoint |
+| 1 of 8,000, after the sweep below | A follower waited forever for a checkpoint that was lost with the old leader's disk, and blocked the quorum; see [consensus-core.md](consensus-core.md) |
 
 None lost data or gave a wrong answer.
 
@@ -58,7 +59,8 @@ Seeds 0 to 99,999 at commit 1d5da78 took 1,032 s on 8 threads of a busy machine,
 99,996 passed. Seeds 36357, 70664, 70762 and 79825 failed the check that an applied index never decreases. In each, the
 replica had correctly reloaded a checkpoint after finding a flipped bit. The check allowed that only while the bit was on
 the disk, and the reload deletes the file first. It now allows a reload in any process that could have read a flipped bit.
-That changes no random draw, and the four seeds pass with the same product code; the others were not run again.
+That changes no random draw, and the four seeds pass with the same product code; the others were not run again. That rule
+was looser than necessary, and is now one reload per flipped bit; the four seeds pass with it at e83c6bf.
 
 | Counter, over the 99,996 | Count |
 | --- | ---: |

@@ -98,6 +98,17 @@ final class CommittedLog {
         }
     }
 
+    /**
+     * Lets a load in progress end with any checkpoint that the log continues from. The one that an earlier leader asked
+     * for may have been lost with its disk, and the others may be unable to commit it again without this voter.
+     */
+    void relaxCheckpointRequest() {
+        if (requestedCheckpointIndex > log.getBaseIndex()) {
+            requestedCheckpointIndex = log.getBaseIndex();
+            host.lowerCheckpointIndex(requestedCheckpointIndex);
+        }
+    }
+
     /** Returns false if the host compacted the log beyond the checkpoint meanwhile, so that it must load again. */
     boolean completeRequest(CheckpointMetadata checkpoint) {
         if (requestedCheckpointIndex == RaftNode.NO_INDEX || checkpoint.index() < requestedCheckpointIndex) {

@@ -135,6 +135,7 @@ final class Follower implements Role {
         }
         leaderSlot = slot;
         leaderDisconnected = false;
+        context.committed.relaxCheckpointRequest();
         // The cluster ID and the term reach the disk before this leader's entries.
         context.persistent.saveChanges();
         context.reportRole("the leader is replica " + context.voters.getId(slot));

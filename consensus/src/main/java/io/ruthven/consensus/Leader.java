@@ -48,6 +48,7 @@ final class Leader implements Role {
 
     Leader(RaftContext context) {
         this.context = context;
+        context.committed.relaxCheckpointRequest();
         log = context.log;
         ownSlot = context.voters.getOwnSlot();
         termStartIndex = log.getLastIndex() + 1;

@@ -11,10 +11,12 @@ public interface RaftHost {
      * that it refers to are durable, the host calls {@link RaftNode#onCheckpointLoaded}.
      *
      * <p>Called by the first tick, and whenever the leader has compacted entries that this voter lacks. At most one
-     * load is in progress, and no entry is delivered meanwhile. A load is never cancelled, so every replica must write
-     * each checkpoint: the leader that asked for it may lose its disk.
+     * load is in progress, and no entry is delivered meanwhile.
      */
     void loadCheckpoint(long minIndex);
+
+    /** Replaces the {@code minIndex} of the load in progress with a lower one. */
+    void lowerCheckpointIndex(long minIndex);
 
     /** Reports a change of role, leader or voter state, with a sentence for the operator's log that gives its cause. */
     void onStatusChanged(String description);

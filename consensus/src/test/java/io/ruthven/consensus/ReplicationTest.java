@@ -143,6 +143,22 @@ class ReplicationTest extends ThreeVoterFixture {
     }
 
     @Test
+    void followerStopsWaitingForACheckpointThatWasLostWithTheLeadersDisk() {
+        cluster.isolateVoter(b);
+        cluster.commitEntries(150);
+        a.takeCheckpoint();
+        b.checkpointLoadBlocked = true;
+        cluster.healNetwork();
+        cluster.runUntil(() -> !b.node.isServing());
+
+        cluster.restartVoter(a, new MemoryLog.Image());
+        b.checkpointLoadBlocked = false;
+        cluster.runUntilConverged();
+
+        assertThat(b.node.isServing()).isTrue();
+    }
+
+    @Test
     void reloadedVoterServesOnlyAfterItHasAppliedTheSameEntriesAgain() {
         a.takeCheckpoint();
         long index = cluster.commitEntries(5);

@@ -3,9 +3,7 @@ package io.ruthven.consensus;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
@@ -34,7 +32,6 @@ final class TestCluster {
     final SplittableRandom random;
     final List<TestVoter> voters = new ArrayList<>();
     final List<Packet> inFlight = new ArrayList<>();
-    final Set<Long> checkpointIndexes = new HashSet<>();
     final RaftInvariants invariants = new RaftInvariants();
 
     /** Sees every sent packet, and returns true to drop it. */

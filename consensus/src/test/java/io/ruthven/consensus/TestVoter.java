@@ -36,6 +36,11 @@ final class TestVoter implements RaftHost {
     }
 
     @Override
+    public void lowerCheckpointIndex(long minIndex) {
+        requestedCheckpointIndex = minIndex;
+    }
+
+    @Override
     public void onStatusChanged(String description) {
         cluster.invariants.checkRole(this);
     }
@@ -53,27 +58,14 @@ final class TestVoter implements RaftHost {
         }
         for (LogEntry entry = node.pollCommittedEntry(); entry != null; entry = node.pollCommittedEntry()) {
             cluster.invariants.checkAppliedEntry(this, entry);
-            if (cluster.checkpointIndexes.contains(entry.index())) {
-                writeCheckpoint();
-            }
         }
         node.tick(cluster.nowNs);
     }
 
-    /** Compacts this voter's log. As {@link RaftHost#loadCheckpoint} requires, the others write the checkpoint too. */
     void takeCheckpoint() {
-        if (requestedCheckpointIndex == RaftNode.NO_INDEX && node.getAppliedIndex() > log.getBaseIndex()) {
-            cluster.checkpointIndexes.add(node.getAppliedIndex());
-            cluster.getRunningVoters().stream()
-                    .filter(voter -> voter.node.getAppliedIndex() >= node.getAppliedIndex())
-                    .forEach(TestVoter::writeCheckpoint);
-            log.compact(node.getAppliedIndex());
-        }
-    }
-
-    private void writeCheckpoint() {
-        if (node.getAppliedIndex() > log.disk.checkpoint.index()) {
+        if (requestedCheckpointIndex == RaftNode.NO_INDEX && node.getAppliedIndex() > log.disk.checkpoint.index()) {
             log.disk.checkpoint = node.getCheckpointMetadata();
+            log.compact(node.getAppliedIndex());
         }
     }
 

@@ -247,6 +247,11 @@ public final class Sequencer {
             store.load(minIndex, this::onStateLoaded);
         }
 
+        @Override
+        public void lowerCheckpointIndex(long minIndex) {
+            store.lowerMinIndex(minIndex);
+        }
+
         private void onStateLoaded(LoadedState state) {
             state.stateMachine().setListener(this);
             applier.installState(state);

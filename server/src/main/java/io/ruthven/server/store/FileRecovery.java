@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class FileRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(FileRecovery.class);
 
-    private record LoadRequest(long minIndex, long logBaseIndex, Consumer<LoadedState> callback) {}
+    private record LoadRequest(long logBaseIndex, Consumer<LoadedState> callback) {}
 
     private final StoreEnvironment environment;
     private final StoreHost host;
@@ -33,6 +33,7 @@ final class FileRecovery {
     private int loadDownloadCount;
     private boolean isStepInProgress;
     private boolean isDamagePersisted;
+    private volatile long minLoadIndex;
     private volatile String statusText = "";
 
     FileRecovery(
@@ -62,12 +63,18 @@ final class FileRecovery {
     }
 
     void requestLoad(long minIndex, long logBaseIndex, Consumer<LoadedState> callback) {
+        setMinLoadIndex(minIndex);
         loader.runAfterHistoryTasks(() -> updateState(() -> {
             catalog.deleteScratchFiles(SealedFileNames.HISTORY);
             catalog.deleteScratchFiles(SealedFileNames.INDEX);
-            loadRequest = new LoadRequest(minIndex, logBaseIndex, callback);
+            loadRequest = new LoadRequest(logBaseIndex, callback);
             loadDownloadCount = 0;
         }));
+    }
+
+    /** Takes effect at the next step or retry of the load. */
+    void setMinLoadIndex(long minIndex) {
+        minLoadIndex = minIndex;
     }
 
     void retainCheckpoint(CheckpointHeader header) {
@@ -141,9 +148,9 @@ final class FileRecovery {
                         header.metadata().index(),
                         unusableNames);
                 persistDamage();
-            } else if (header.metadata().index() < request.minIndex || !unusableNames.isEmpty()) {
+            } else if (header.metadata().index() < minLoadIndex || !unusableNames.isEmpty()) {
                 isStepInProgress = true;
-                long minIndex = Math.max(request.minIndex, header.metadata().index());
+                long minIndex = Math.max(minLoadIndex, header.metadata().index());
                 transfer.collectOffers(offers -> downloadCheckpoint(minIndex, unusableNames, offers));
             } else if (loadDownloadCount == 1) {
                 isStepInProgress = true;

@@ -86,6 +86,11 @@ public final class StateStore {
         });
     }
 
+    /** Lets the load in progress accept an older checkpoint. A download that has started continues. */
+    public void lowerMinIndex(long minIndex) {
+        recovery.setMinLoadIndex(minIndex);
+    }
+
     /**
      * Seals the history at {@code snapshot}, writes the checkpoint and then frees what it supersedes. Takes ownership
      * of {@code snapshot}. {@code callback} receives the checksum, unless a load intervenes.
