@@ -5,12 +5,12 @@ import io.ruthven.loadgen.verify.RowMatcher;
 import io.ruthven.loadgen.verify.VerificationException;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.protocol.command.Instrument;
-import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.protocol.number.Int128;
-import java.util.List;
+import java.util.PrimitiveIterator;
+import java.util.stream.IntStream;
 
 /** Compares a delivered cut with the model. */
 final class CutChecker {
@@ -22,7 +22,7 @@ final class CutChecker {
     /** Checks the marks and every row of this partition's accounts. */
     static void checkCut(Cut cut, ReferenceModel model, boolean hasOtherPartitions) {
         Book book = model.getBook();
-        checkMarks(cut.decodeMarks(), book);
+        checkMarks(cut, book);
         int minAccountId = hasOtherPartitions ? book.getAccountId(0) : 0;
         int maxAccountId =
                 hasOtherPartitions ? book.getAccountId(book.getSize().accountCount() - 1) : Integer.MAX_VALUE;
@@ -42,9 +42,17 @@ final class CutChecker {
         matcher.matchEnd();
     }
 
-    private static void checkMarks(List<Mark> marks, Book book) {
-        if (!marks.equals(ReferenceData.createMarks(book))) {
-            throw new VerificationException("its " + marks.size() + " marks differ from the frozen marks");
+    /** Compares one mark at a time: a million live marks would cause a collection pause that counts as latency. */
+    private static void checkMarks(Cut cut, Book book) {
+        PrimitiveIterator.OfInt indexes =
+                IntStream.range(0, book.getSize().instrumentCount()).iterator();
+        cut.forEachMark(mark -> {
+            if (!indexes.hasNext() || !mark.equals(ReferenceData.createMark(book, indexes.nextInt()))) {
+                throw new VerificationException(mark + " differs from the frozen marks");
+            }
+        });
+        if (indexes.hasNext()) {
+            throw new VerificationException(ReferenceData.createMark(book, indexes.nextInt()) + " is missing");
         }
     }
 

@@ -32,8 +32,13 @@ final class ReferenceData {
 
     static List<Mark> createMarks(Book book) {
         return IntStream.range(0, book.getSize().instrumentCount())
-                .mapToObj(index -> new Mark(
-                        book.getInstrumentId(index), BigDecimal.valueOf(book.getMark(index), Book.PRICE_SCALE)))
+                .mapToObj(index -> createMark(book, index))
                 .toList();
+    }
+
+    static Mark createMark(Book book, int instrumentIndex) {
+        return new Mark(
+                book.getInstrumentId(instrumentIndex),
+                BigDecimal.valueOf(book.getMark(instrumentIndex), Book.PRICE_SCALE));
     }
 }

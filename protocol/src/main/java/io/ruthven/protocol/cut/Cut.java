@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,11 @@ public final class Cut implements AutoCloseable {
         return decodeSection(CutSection.MARKS, Mark::decode);
     }
 
+    /** Passes the marks to {@code consumer} in order, without holding them all in memory. */
+    public void forEachMark(Consumer<Mark> consumer) {
+        forEachEntry(CutSection.MARKS, Mark::decode, consumer);
+    }
+
     public List<ExchangeRate> decodeExchangeRates() {
         return decodeSection(CutSection.EXCHANGE_RATES, ExchangeRate::decode);
     }
@@ -134,14 +140,18 @@ public final class Cut implements AutoCloseable {
 
     private <T> List<T> decodeSection(CutSection section, Function<ByteReader, T> decoder) {
         List<T> entries = new ArrayList<>();
+        forEachEntry(section, decoder, entries::add);
+        return entries;
+    }
+
+    private <T> void forEachEntry(CutSection section, Function<ByteReader, T> decoder, Consumer<T> consumer) {
         for (int index = 0; index < header.countParts(section); index++) {
             ByteReader reader = openPart(section, index);
             for (int remaining = countEntries(section, index); remaining > 0; remaining--) {
-                entries.add(decoder.apply(reader));
+                consumer.accept(decoder.apply(reader));
             }
             reader.requireEnd();
         }
-        return entries;
     }
 
     private ByteReader openPart(CutSection section, int index) {
