@@ -20,8 +20,16 @@ higher: the load made about 6,000 log entries, each near the sequencer's quota o
 file stayed, because it sends exactly what was checked and lets segments be parsed in parallel.
 
 The two phases run in sequence, so each needs over 2 million rows/s. A file without quotation marks or a `group_id`
-column is therefore split at line feeds and parsed on up to 8 threads. `benchmarks/load/run` times the whole command;
-it had not been run with that change when this was written.
+column is therefore split at line feeds and parsed on up to 8 threads. `benchmarks/load/run` times the whole command.
+
+One run each with 7 million rows on a quiet 32-core machine, JVM start included:
+
+| Sequencer | New rows/s | Duplicate rows/s |
+| --- | --- | --- |
+| Quota always applies (93c82a7) | 772,000 | 377,000 |
+| No quota for a connection that is alone, and [cheaper retries](apply-path.md#retries) (6928392) | 1,068,000 | 1,222,000 |
+
+Checking ran at 6.6 million rows/s and sending new rows at 1.5 million.
 
 ## Files as people save them
 

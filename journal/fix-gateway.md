@@ -21,7 +21,8 @@ at which QuickFIX/J alone receives.
 | Queue parsed messages; map in batches on a second thread | 114,000 to 146,000 | 1.13, 0.69, 0.85, 0.65, 0.43 | That thread was the limit, mostly at the first read of each field object. |
 | Queue the text and scan it again; parse dates without a formatter | 143,000 to 148,000 | 0.78, 0.84 | Not profiled. The first two rows ran under the profiler, and a 90 s timeout ended this run after three rounds. |
 
-The last design is in the product. These runs do not establish the 80% target.
+The last design is in the product. On a quiet machine at 6928392 it booked 244,000 and 250,000 reports/s, ratios 0.93 and
+0.83, after a warm-up round at 0.85. A 50 s timeout ended that run after three rounds.
 
 The first benchmark run never ended. It waited for 1 million `applied` results, but a fill that the client retries can be
 acknowledged as `duplicate`; a later run showed 36 of them. It now counts both and checks the cluster's fill count.
