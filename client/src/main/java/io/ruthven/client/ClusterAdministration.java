@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** The operations that address replicas individually instead of the log. */
 final class ClusterAdministration {
@@ -89,7 +90,10 @@ final class ClusterAdministration {
                 throw new RequestFailedException(
                         ErrorCode.FAILED_PRECONDITION,
                         "force-quorum requires a majority of the " + voterCount
-                                + " replicas running and undamaged; found " + memberIds);
+                                + " replicas running and undamaged; found " + memberIds
+                                + status.unreachable().values().stream()
+                                        .map(reason -> "; " + reason)
+                                        .collect(Collectors.joining()));
             }
             Request request = new Request.ForceQuorum(members.stream()
                     .map(member -> new Request.ForceQuorum.Voter(member.replicaId(), member.incarnation()))
