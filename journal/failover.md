@@ -40,3 +40,12 @@ I expected warm replicas to be enough. In the paused run the new leader was elec
 gateway still waited 75 ms more. Timestamps in the client, on the overloaded machine, showed the cause: a closed connection
 deoptimizes the client's event loop, and failing and resending its pending frames took each of the ten clients of a loop
 3 to 6 ms in turn. The leader received its 30th submission 130 ms after its election. Pacing is the response to that.
+Its gain was not measured separately; the current gaps are in docs/performance.md.
+
+## The Aeron peer
+
+One run of `benchmarks/compare --fault kill` gave the peer a gap of 6.2 s, against 0.6 to 0.8 s in the prototype. Its
+election timeouts, term lengths and idle strategies equal the prototype's. That run sent a batch every 100 µs, where the
+prototype used 400 µs, as the peer now does with `--fault`. I suspected one of Aeron's 5 s default timeouts, but on the
+overloaded machine, with a 1 s heartbeat timeout, back-off idle strategies and 50,000 fills/s, the gap was 2.25 s. So the
+harness adds no fixed 5 s; the cause of the 6.2 s is not established.
