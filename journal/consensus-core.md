@@ -43,7 +43,9 @@ Only the last was built; the other verdicts are reasoning.
 - **That assumption was wrong, and the change hid a bug.** Simulator seed 204174, at 603dd47, hung the production replica in
   the same way. The third voter had the checkpoint command in its log, but had restarted before applying it. Committing it
   again needed all voters, including the one that waited for its result. Nothing was lost, but the cluster stayed down. A
-  voter now lowers its request whenever it learns of a leader, and the original test host is back.
+  voter now lowers its request whenever it learns of a leader, and the original test host is back. The first version of
+  the fix let it reload its own older checkpoint at once, which the simulator's check of the applied index refused. The
+  replica now waits up to 10 s for one at or above its applied index. Only the core's tests cover the fallback after that.
 
 Bugs introduced in turn, against up to 10,000 seeds of that test:
 

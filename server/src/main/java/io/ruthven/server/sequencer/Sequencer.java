@@ -236,6 +236,10 @@ public final class Sequencer {
 
     /** Routes the events of Raft, the store and the state machine to each other. */
     private final class Callbacks implements RaftHost, StoreHost, StateListener {
+        private static final long PEER_CHECKPOINT_TIMEOUT_NS = 10_000_000_000L;
+
+        private long loadCount;
+
         @Override
         public void send(int peerId, byte[] frame, int offset, int length) {
             peers.getLink(peerId).sendRaftFrame(frame, offset, length);
@@ -243,13 +247,21 @@ public final class Sequencer {
 
         @Override
         public void loadCheckpoint(long minIndex) {
+            loadCount++;
             applier.discardState();
             store.load(minIndex, this::onStateLoaded);
         }
 
+        /** Prefers a peer's checkpoint to replaying applied entries, unless no peer is able to write one. */
         @Override
         public void lowerCheckpointIndex(long minIndex) {
-            store.lowerMinIndex(minIndex);
+            store.lowerMinIndex(Math.max(minIndex, raft.getAppliedIndex()));
+            long loadNumber = loadCount;
+            environment.loop.schedule(PEER_CHECKPOINT_TIMEOUT_NS, () -> {
+                if (loadCount == loadNumber) {
+                    store.lowerMinIndex(minIndex);
+                }
+            });
         }
 
         private void onStateLoaded(LoadedState state) {
