@@ -46,6 +46,7 @@ public final class PositionReader {
     private final Queue<InFlightRead> inFlight = new ArrayDeque<>();
     private final Timeline timeline = new Timeline();
     private final AtomicLong responseCount = new AtomicLong();
+    private long returnedRowCount;
     private volatile long scheduleEndNs = Long.MAX_VALUE;
     private volatile boolean isDrained;
 
@@ -101,6 +102,7 @@ public final class PositionReader {
 
     private Observation onAnswer(Read read, Versioned<List<PositionRow>> answer) {
         timeline.recordResponse(read.scheduledNs(), System.nanoTime(), 0);
+        returnedRowCount += answer.value().size();
         return new Observation("read", answer.position(), model -> checkAnswer(read, answer, model));
     }
 
@@ -129,6 +131,11 @@ public final class PositionReader {
 
     public long getResponseCount() {
         return responseCount.get();
+    }
+
+    /** Returns the mean number of rows in an answer, which may be read once this reader is drained. */
+    public double getMeanRowsPerRead() {
+        return (double) returnedRowCount / Math.max(1, getResponseCount());
     }
 
     /** Returns the latencies, which may be read once this reader is drained. */

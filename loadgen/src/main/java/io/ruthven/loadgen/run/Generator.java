@@ -108,8 +108,8 @@ public final class Generator implements AutoCloseable {
     public void drainObservations() {
         supervisor.waitUntil(
                 "the verification of cuts and reads",
-                () -> verifier.getUncheckedObservationCount() == 0,
-                verifier::getUncheckedObservationCount);
+                verifier.requestBarrier()::isDone,
+                verifier::getCheckedObservationCount);
     }
 
     public Book getBook() {

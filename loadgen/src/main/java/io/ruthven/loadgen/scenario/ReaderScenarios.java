@@ -38,6 +38,7 @@ public final class ReaderScenarios {
                 .put("row_read_ms", Figures.ofLatency(rows.getTimeline().getLatency(interval)))
                 .put("account_reads_per_second", accounts.getTimeline().getResponsesPerSecond(interval))
                 .put("account_read_ms", Figures.ofLatency(accounts.getTimeline().getLatency(interval)))
+                .put("mean_rows_per_account_read", accounts.getMeanRowsPerRead())
                 .put("reads_verified", rows.getResponseCount() + accounts.getResponseCount());
     }
 

@@ -5,12 +5,14 @@ import io.ruthven.loadgen.traffic.AckRing;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.loadgen.workload.FillSource;
 import io.ruthven.runtime.Agent;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,6 +42,9 @@ public final class Verifier implements Agent {
         }
     }
 
+    /** Completes when no observation at or below {@code position} is unchecked. */
+    private record Barrier(long position, CompletableFuture<Void> completion) {}
+
     /** Below this number of acknowledgements per poll, the verifier is keeping up and its thread may sleep. */
     private static final int BACKLOG_THRESHOLD = 2048;
 
@@ -51,7 +56,9 @@ public final class Verifier implements Agent {
     private final Queue<Observation> inbox = new ConcurrentLinkedQueue<>();
     private final Queue<Observation> observations =
             new PriorityQueue<>(Comparator.comparingLong(Observation::position));
-    private final AtomicLong uncheckedObservationCount = new AtomicLong();
+    private final Queue<CompletableFuture<Void>> barrierRequests = new ConcurrentLinkedQueue<>();
+    private final Queue<Barrier> barriers = new ArrayDeque<>();
+    private final AtomicLong checkedObservationCount = new AtomicLong();
     private final AtomicLong checkedAckCount = new AtomicLong();
     private volatile long fillCount;
     private long highestObservedPosition;
@@ -78,12 +85,18 @@ public final class Verifier implements Agent {
     }
 
     public void addObservation(Observation observation) {
-        uncheckedObservationCount.incrementAndGet();
         inbox.add(observation);
     }
 
-    public long getUncheckedObservationCount() {
-        return uncheckedObservationCount.get();
+    /** Returns a future that completes when all observations added so far are checked, even if more keep arriving. */
+    public CompletableFuture<Void> requestBarrier() {
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        barrierRequests.add(completion);
+        return completion;
+    }
+
+    public long getCheckedObservationCount() {
+        return checkedObservationCount.get();
     }
 
     /** Returns the number of distinct fills acknowledged so far. */
@@ -123,14 +136,28 @@ public final class Verifier implements Agent {
         for (Hold hold : holds) {
             limit = Math.min(limit, hold.position);
         }
+        // A barrier request is read before the inbox too, so the observations that precede it are received below.
+        CompletableFuture<Void> barrierRequest = barrierRequests.poll();
         for (Observation received = inbox.poll(); received != null; received = inbox.poll()) {
             highestObservedPosition = Math.max(highestObservedPosition, received.position());
             observations.add(received);
+        }
+        if (barrierRequest != null) {
+            barriers.add(new Barrier(highestObservedPosition, barrierRequest));
         }
         while (!observations.isEmpty() && observations.element().position() <= limit) {
             checkObservation(observations.remove());
         }
         buffer.applyThrough(limit);
+        completeBarriers();
+    }
+
+    private void completeBarriers() {
+        long firstUncheckedPosition =
+                observations.isEmpty() ? Long.MAX_VALUE : observations.element().position();
+        while (!barriers.isEmpty() && barriers.element().position() < firstUncheckedPosition) {
+            barriers.remove().completion().complete(null);
+        }
     }
 
     private void checkObservation(Observation observation) {
@@ -141,7 +168,7 @@ public final class Verifier implements Agent {
             }
             buffer.applyThrough(observation.position());
             observation.check().accept(model);
-            uncheckedObservationCount.decrementAndGet();
+            checkedObservationCount.incrementAndGet();
         } catch (VerificationException e) {
             throw new VerificationException(
                     observation.kind() + " at position " + observation.position() + ": " + e.getMessage(), e);
