@@ -1,0 +1,28 @@
+# Position reads: the scenario that never finished
+
+**Problem.** `bin/ruthven bench --scenario reads --duration 6s` (100,000 row reads/s and 2,000 account reads/s beside
+250,000 fills/s) did not finish.
+
+**Wrong guesses.** We assumed a read backlog, caused by large accounts and by the cost per row; an earlier change cached
+instrument scales in `QueryService`. But all generated accounts have the same row capacity, an account read returns 50.6
+rows on average (now in the result), and during the hang `top -H` showed no sequencer above 76% of a core, no reader
+above 41% and the verifier at 16%.
+
+**Cause.** Three of three thread dumps had the main thread in `MainJob.warmUp`, in `Generator.drainObservations`. After
+each warm-up cut it waited for the count of unchecked observations to be zero, which continuous reads prevent. The same
+count was the progress indicator, so the timeout never fired. Of two runs, one hung until it was stopped after 70 s and
+one finished, presumably because a stall of the readers let the count reach zero.
+
+**Fix** (3c69546). `Verifier.requestBarrier` waits only for earlier observations, and progress is the count of checked
+ones. The server, the client, the rates, the choice of accounts and the checks are unchanged.
+
+**Runs after the fix.** All three finished and verified, on the shared 32-core machine at a load average of 69 to 80.
+
+| Row reads/s | p50, p99 (ms) | Account reads/s | p50, p99 (ms) | Acknowledgement p99 (ms) | Elections |
+| --- | --- | --- | --- | --- | --- |
+| 99,533 | 16.9, 233 | 2,060 | 6.5, 108 | 500 | 2 |
+| 99,919 | 1.09, 12.9 | 2,023 | 0.51, 5.8 | 19.8 | 0 |
+| 100,038 | 0.36, 6.5 | 1,986 | 0.90, 8.6 | 15.4 | 0 |
+
+**Open.** These runs do not show the target of p99 under 1 ms, and cannot: the machine's own round-trip p99 was 5.0 ms
+in the first. That needs a run on a quiet machine.
