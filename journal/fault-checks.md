@@ -60,3 +60,20 @@ connections) and HTTP. Consensus connections were not tried; `AcceptorTest` cove
 - The second stopped at fault 5 because a paused replica exited through its shutdown hook, at the moment when the shell
   that had started the run exited. The kernel sends SIGHUP to an orphaned process group that has a stopped member, which
   is the likely cause. Start a background run with `setsid`.
+  With that, the same seed passed its 10 faults: 65.9M operations, no violation.
+
+## Can the tests fail?
+
+Six bugs of `experiments/mutations` were put into a clone of 915216b, each against one method of `PromisesTest`.
+
+| Bug | Result |
+| --- | --- |
+| A client forgets its acknowledged position | `STALE_READ` |
+| A timeout is reported as `rejected` | `WRONG_CUT`, `WRONG_READ` |
+| A minority is a quorum | Fails: no progress after the partition |
+| A recovering voter's vote counts | Fails: a replica never rejoins |
+| A cut's pages are not copied on write | Fails: no further cut is delivered |
+| A checkpoint loads without deduplication state | **Passed** |
+
+The last exposed a gap: the test did not wait for a checkpoint before its restarts. Now it does, and that bug fails it with
+a diverged replica.

@@ -14,6 +14,7 @@ import java.time.Duration;
 public final class SmallCluster {
     private static final Script SCRIPT = new Script(1, 6, 1000, 300);
     private static final int OPERATIONS_PER_SECOND = 10_000;
+    private static final int CHECKPOINT_COMMAND_COUNT = 30_000;
 
     private SmallCluster() {}
 
@@ -22,14 +23,16 @@ public final class SmallCluster {
             throws IOException, InterruptedException {
         LocalClusterSettings settings = LocalClusterSettings.DEFAULT
                 .withReplicaCount(replicaCount)
-                .withServerSetting("checkpoint_commands", "30000")
+                .withServerSetting("checkpoint_commands", Integer.toString(CHECKPOINT_COMMAND_COUNT))
                 .withServerSetting("history_cache_mb", "16")
                 .withJvmOptions("-Xms128m", "-Xmx768m", "-XX:TieredStopAtLevel=1");
         try (FaultyCluster cluster = new FaultyCluster(directory, settings);
                 Workload workload = new Workload(cluster.startReplicas(), SCRIPT)) {
             workload.startLoad(OPERATIONS_PER_SECOND, Duration.ofMillis(400));
-            workload.waitForProgress();
-            workload.waitForProgress();
+            // Otherwise the first restarts would only replay the log, and load no checkpoint.
+            do {
+                workload.waitForProgress();
+            } while (workload.getEventCounts().get("applied") < CHECKPOINT_COMMAND_COUNT * 4 / 3);
             for (Fault fault : faults) {
                 cluster.injectFault(fault, 0, Duration.ofSeconds(1), workload::probeMinority);
                 workload.waitForProgress();
