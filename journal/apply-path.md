@@ -58,7 +58,7 @@ commands is not screened. The run predates the client's pacing of small batches.
 
 Saturation is 570 ns a fill. The targets need 400 ns with UUIDs and 125 ns with counters, and deduplication with history
 alone costs 184 ns ([deduplication](deduplication.md)). Apply was 55% of the profile above, about 450 ns, and a follower
-does all of it. The next step is therefore to parse and probe each entry on a helper thread while it waits for its commit.
+does all of it. The next step is therefore to parse and probe each entry on a worker thread while it waits for its commit.
 Counter IDs need a different index, ranges per source, since hashing them discards their order.
 
 ## Retries

@@ -104,11 +104,6 @@ public final class PositionStore {
         return snapshot;
     }
 
-    /** Returns the row count without the rows of queued deltas. May be called on any thread. */
-    public long estimateRowCount() {
-        return Arrays.stream(shards).mapToLong(Shard::getRowCount).sum();
-    }
-
     private Shard getShard(int accountId) {
         return shards[(int) (((long) IdHash.hash(accountId) * shards.length) >>> 31)];
     }

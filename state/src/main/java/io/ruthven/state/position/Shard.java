@@ -31,7 +31,6 @@ final class Shard {
 
     private volatile long publishedCount;
     private volatile long consumedCount;
-    private volatile int rowCount;
 
     Shard(PositionSettings settings, Executor workers) {
         this.workers = workers;
@@ -39,10 +38,6 @@ final class Shard {
         batchSize = settings.batchSize();
         ring = new long[capacity * PositionTable.DELTA_LENGTH];
         batchEnd = batchSize;
-    }
-
-    int getRowCount() {
-        return rowCount;
     }
 
     void addDelta(long key, int tradeDate, long quantity, long cashHigh, long cashLow) {
@@ -127,7 +122,7 @@ final class Shard {
             table.addDeltas(ring, getOffset(next), count);
             next += count;
         }
-        rowCount = table.getRowCount();
+
         consumedCount = endCount;
     }
 

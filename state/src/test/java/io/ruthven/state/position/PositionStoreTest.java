@@ -107,7 +107,7 @@ class PositionStoreTest {
                         new Row(RowKey.pack(7, 654_321), 654_321, 0, 0),
                         new Row(RowKey.pack(7, 654_322), 654_322, 0, 0));
         assertThat(store.findAccounts(3)).containsExactly(7);
-        assertThat(store.estimateRowCount()).isEqualTo(1_000_000);
+        assertThat(store.takeSnapshot().join().getRowCount()).isEqualTo(1_000_000);
         assertThat(empty.getRowCount()).isZero();
     }
 
