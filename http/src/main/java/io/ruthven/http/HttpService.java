@@ -6,7 +6,7 @@ import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.client.config.TlsCredentials;
 import io.ruthven.runtime.nio.Sockets;
-import io.ruthven.server.ReplicaProcess;
+import io.ruthven.server.process.ReplicaProcess;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

@@ -24,7 +24,7 @@ import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
-import io.ruthven.server.ReplicaProcess;
+import io.ruthven.server.process.ReplicaProcess;
 import io.ruthven.server.security.Acceptor;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

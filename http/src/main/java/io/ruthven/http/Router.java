@@ -4,7 +4,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.server.ReplicaProcess;
+import io.ruthven.server.process.ReplicaProcess;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalFile;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import io.ruthven.cli.frame.BaseCommand;
 import io.ruthven.cli.frame.ExitStatus;
 import io.ruthven.http.HttpService;
 import io.ruthven.http.ReplicaMetrics;
-import io.ruthven.server.ReplicaProcess;
+import io.ruthven.server.process.ReplicaProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

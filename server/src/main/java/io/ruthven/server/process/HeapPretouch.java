@@ -1,4 +1,4 @@
-package io.ruthven.server;
+package io.ruthven.server.process;
 
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;

@@ -1,9 +1,10 @@
-package io.ruthven.server;
+package io.ruthven.server.process;
 
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.runtime.Platform;
+import io.ruthven.server.Replica;
 import io.ruthven.server.security.PrincipalFile;
 import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;

@@ -1,4 +1,4 @@
-package io.ruthven.cli.frame;
+package io.ruthven.cli;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;

@@ -1,4 +1,4 @@
-package io.ruthven.server;
+package io.ruthven.server.process;
 
 import io.ruthven.runtime.EventLoop;
 import java.util.function.Consumer;
