@@ -62,58 +62,61 @@ the disk, and the reload deletes the file first. It now allows a reload in any p
 That changes no random draw, and the four seeds pass with the same product code; the others were not run again. That rule
 was looser than necessary, and is now one reload per flipped bit; the four seeds pass with it at e83c6bf.
 
-| Counter, over the 99,996 | Count |
+Seeds 200,000 to 207,999 at 603dd47 then found the lost checkpoint, so 100,000 passing seeds do not exclude a bug. After that
+fix, `bin/simulate 0 100000 12` at f14c931 **passed all 100,000 seeds**, in one run of 775 s on a busy machine.
+
+| Counter, at f14c931 | Count |
 | --- | ---: |
-| `KILL` | 166,563 |
-| `POWER_LOSS` | 167,812 |
-| `POWER_LOSS_OF_ALL` | 168,412 |
-| `PAUSE` | 167,217 |
-| `THREAD_STALL` | 166,978 |
-| `BLOCKED_FSYNC` | 167,372 |
-| `CLOCK_JUMP` | 167,971 |
-| `MINORITY_PARTITION` | 153,497 |
-| `ONE_WAY_PARTITION` | 167,387 |
-| `RANDOM_PARTITION` | 166,026 |
-| `CONNECTION_RESET` | 166,503 |
-| `UNRELIABLE_FRAMES` | 167,249 |
-| `IO_ERROR` | 166,819 |
-| `IO_ERROR_ON_ALL` | 166,876 |
-| `FULL_DISK` | 167,516 |
-| `OLD_DISK` | 86,020 |
-| `EMPTY_DISK` | 85,584 |
-| `BIT_FLIP` | 83,706 |
-| `CLIENT_RESTART` | 165,126 |
-| `LEADERSHIP_TRANSFER` | 166,640 |
-| `FORCE_QUORUM` | 93,748 |
-| `LEADER_ELECTED` | 491,556 |
-| `LEADER_LOST_QUORUM` | 11,550 |
-| `LEADER_RESIGNED_FOR_DISK` | 4,622 |
-| `LEADERSHIP_TRANSFERRED` | 42,377 |
-| `UNSYNCED_WRITE_TORN` | 127,158 |
-| `HALTED_ON_IO_ERROR` | 299,560 |
-| `HALTED_ON_CORRUPT_LOG` | 1,591 |
-| `REJOINED_WITH_INTACT_DISK` | 539,020 |
-| `REJOINED_WITH_OLD_DISK` | 58,169 |
-| `REJOINED_WITH_EMPTY_DISK` | 57,689 |
-| `LOG_CORRUPTION_REPAIRED` | 5,375 |
-| `SEALED_FILE_CORRUPTION_REPAIRED` | 11,260 |
-| `CORRUPTION_FOUND_WHILE_ACTIVE` | 10,418 |
-| `QUORUM_FORCED` | 26,829 |
-| `CHECKPOINT_LOADED_AT_START` | 610,348 |
-| `CHECKPOINT_LOADED_WHILE_RUNNING` | 137,113 |
-| `COMMAND_COMMITTED` | 54,067,812 |
-| `RESULT_APPLIED` | 29,672,129 |
-| `RESULT_PENDING` | 2,024,071 |
-| `RESULT_DUPLICATE` | 21,634,442 |
-| `RESULT_CONFLICT` | 2,421,072 |
-| `RESULT_REJECTED` | 4,114,526 |
-| `RESULT_DATE_CLOSED` | 13,702,138 |
-| `RESULT_DISK_FULL` | 128,037 |
-| `RESULT_UNKNOWN` | 5,741,887 |
-| `MINORITY_REFUSED` | 22,812 |
-| `READ_VERIFIED` | 10,887,894 |
-| `HISTORY_VERIFIED` | 559,529 |
-| `CUT_VERIFIED` | 1,108,939 |
-| `CUT_FETCHED_AGAIN` | 3,192,692 |
-| `CUT_EXPIRED` | 862,877 |
-| `REQUEST_FAILED_VISIBLY` | 1,421,142 |
+| `KILL` | 166,682 |
+| `POWER_LOSS` | 167,984 |
+| `POWER_LOSS_OF_ALL` | 168,221 |
+| `PAUSE` | 167,417 |
+| `THREAD_STALL` | 166,939 |
+| `BLOCKED_FSYNC` | 166,342 |
+| `CLOCK_JUMP` | 167,901 |
+| `MINORITY_PARTITION` | 153,388 |
+| `ONE_WAY_PARTITION` | 168,485 |
+| `RANDOM_PARTITION` | 166,073 |
+| `CONNECTION_RESET` | 167,480 |
+| `UNRELIABLE_FRAMES` | 167,053 |
+| `IO_ERROR` | 166,927 |
+| `IO_ERROR_ON_ALL` | 167,547 |
+| `FULL_DISK` | 168,014 |
+| `OLD_DISK` | 85,531 |
+| `EMPTY_DISK` | 85,194 |
+| `BIT_FLIP` | 83,973 |
+| `CLIENT_RESTART` | 165,469 |
+| `LEADERSHIP_TRANSFER` | 166,357 |
+| `FORCE_QUORUM` | 94,025 |
+| `LEADER_ELECTED` | 490,339 |
+| `LEADER_LOST_QUORUM` | 11,848 |
+| `LEADER_RESIGNED_FOR_DISK` | 4,612 |
+| `LEADERSHIP_TRANSFERRED` | 42,532 |
+| `UNSYNCED_WRITE_TORN` | 127,550 |
+| `HALTED_ON_IO_ERROR` | 297,779 |
+| `HALTED_ON_CORRUPT_LOG` | 1,695 |
+| `REJOINED_WITH_INTACT_DISK` | 536,835 |
+| `REJOINED_WITH_OLD_DISK` | 57,756 |
+| `REJOINED_WITH_EMPTY_DISK` | 57,155 |
+| `LOG_CORRUPTION_REPAIRED` | 5,424 |
+| `SEALED_FILE_CORRUPTION_REPAIRED` | 11,280 |
+| `CORRUPTION_FOUND_WHILE_ACTIVE` | 10,468 |
+| `QUORUM_FORCED` | 27,450 |
+| `CHECKPOINT_LOADED_AT_START` | 615,231 |
+| `CHECKPOINT_LOADED_WHILE_RUNNING` | 129,051 |
+| `COMMAND_COMMITTED` | 54,055,887 |
+| `RESULT_APPLIED` | 29,704,376 |
+| `RESULT_PENDING` | 2,026,990 |
+| `RESULT_DUPLICATE` | 21,528,667 |
+| `RESULT_CONFLICT` | 2,420,184 |
+| `RESULT_REJECTED` | 4,119,881 |
+| `RESULT_DATE_CLOSED` | 13,901,106 |
+| `RESULT_DISK_FULL` | 134,567 |
+| `RESULT_UNKNOWN` | 5,662,792 |
+| `MINORITY_REFUSED` | 23,052 |
+| `READ_VERIFIED` | 10,902,932 |
+| `HISTORY_VERIFIED` | 559,096 |
+| `CUT_VERIFIED` | 1,108,858 |
+| `CUT_FETCHED_AGAIN` | 3,195,089 |
+| `CUT_EXPIRED` | 861,315 |
+| `REQUEST_FAILED_VISIBLY` | 1,401,690 |
