@@ -77,3 +77,27 @@ Six bugs of `experiments/mutations` were put into a clone of 915216b, each again
 
 The last exposed a gap: the test did not wait for a checkpoint before its restarts. Now it does, and that bug fails it with
 a diverged replica.
+
+## Repeat at f14c931, after the last change to the product
+
+| Run | Offered (mean achieved) | Operations | Cuts + refetches | Reads | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 90 faults: `--faults 10`, seeds 5010 to 5018, each on one machine | 250k (172k to 250k) | 527.8M | 558 + 756 | 901k | 0 |
+| 10 faults, seed 5009 | 250k | over 73M | | | **Not checked** |
+| 10 faults, `--replicas 5`, seed 4000 | 50k (50k) | 11.7M | 74 + 137 | 63k | 0 |
+| A, with the same schedule | 250k (249k) | 60.0M | 88 + 107 | 148k | 0 |
+| A, then a follower's machine destroyed and replaced (active after 67 s) | 125k (125k) | 16.3M | 62 + 56 | 52k | 0 |
+| B, without backup and restore | 100k (100k) | 28.0M | 110 + 114 | 93k | 0 |
+
+Seed 5009 filled its machine's disk during the tenth fault, with three data directories of 6 GB and a copy of one. A replica
+exited with "No space left on device", which ends a run before its history is checked. It was not repeated.
+
+The same 35 requests were refused, and `force-quorum` now names the refused certificate.
+
+Open, and a matter of availability only:
+
+- Single restarts in run B took 16, 11, 13 and 27 s. After each power loss of all replicas in run A, acknowledgements paused
+  for 18 and 15 s.
+- **A replica can win an election before it has replayed its log.** After `force-quorum`, the restarted replica, 7 million
+  commands behind in applying, became leader although the other had applied everything. Fills resumed 40 s later. A
+  candidate could defer to a peer with a higher applied index; that is untried.
