@@ -28,3 +28,10 @@ Threads were a wrong guess. NumPy releases the GIL, but a call on 16,384 rows is
 From request to table, `benchmarks/fetch_table.py` took 0.80 to 1.23 s on the same busy machine, of which 0.22 to 0.34 s
 until the cut was verified. The first call of a process took 1.36 s, because pyarrow imports pandas, and 3.6 s when it
 was also the replicas' first HTTP request and first cut. No idle machine was measured, so the target is not yet shown.
+
+## Converting chunks on two threads
+
+On an idle machine, a table of 2 million rows takes about 1.0 s, of which download and verification are 0.2 s. Converting
+chunks on two threads while the next one is decoded gave 0.98 to 1.28 s for the third to fifth call, against 0.92 to
+1.14 s, in two alternating pairs. It was not kept. The profile's largest items are Arrow's `take` for the symbol, currency
+and mark columns, and decoding 12,000 instruments in Python.
