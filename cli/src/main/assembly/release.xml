@@ -24,6 +24,10 @@
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <source>${project.basedir}/../target/ruthven-client-${project.version}-all.jar</source>
+      <outputDirectory>client</outputDirectory>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- The client and the modules that it depends on, as the only jar that a gateway needs. -->
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>all</id>
+  <formats>
+    <format>jar</format>
+  </formats>
+  <includeBaseDirectory>false</includeBaseDirectory>
+  <files>
+    <file>
+      <source>${project.basedir}/../LICENSE</source>
+      <outputDirectory>META-INF</outputDirectory>
+    </file>
+  </files>
+  <dependencySets>
+    <dependencySet>
+      <unpack>true</unpack>
+      <excludes>
+        <!-- Annotations are optional at compile time and at run time, and a gateway may have its own version. -->
+        <exclude>org.jspecify:jspecify</exclude>
+      </excludes>
+    </dependencySet>
+  </dependencySets>
+</assembly>
