@@ -51,8 +51,7 @@ final class ProductDesign implements Deduplicator {
             int offset = i * RECORD_BYTES;
             duplicates[i] = history.find(hashes[i], records, offset, KEY_BYTES) != null;
             if (!duplicates[i]) {
-                history.append(
-                        ++position, 1, hashes[i], records, offset, KEY_BYTES, records, offset + KEY_BYTES, VALUE_BYTES);
+                history.append(++position, 1, hashes[i], records, offset, KEY_BYTES, RECORD_BYTES, records, 0);
             }
         }
         if (position - sealedPosition > 8_000_000) {

@@ -156,17 +156,18 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
             long position,
             int tradeDate,
             long hash,
-            byte[] key,
-            int keyOffset,
+            byte[] head,
+            int headOffset,
             int keyLength,
-            byte[] value,
-            int valueOffset,
-            int valueLength) {
+            int headLength,
+            byte[] tail,
+            int tailLength) {
+        int valueLength = headLength - keyLength + tailLength;
         FillHistory.validateRecord(position, log.getMinNextPosition(), keyLength, valueLength);
         BlockBuilder builder = log.beginRecord(position, keyLength + valueLength);
         builder.writeHeader(position, tradeDate, keyLength, valueLength);
-        builder.writeBytes(key, keyOffset, keyLength);
-        builder.writeBytes(value, valueOffset, valueLength);
+        builder.writeBytes(head, headOffset, headLength);
+        builder.writeBytes(tail, 0, tailLength);
         long block = log.publishRecords();
         if (keyLength > 0) {
             index.insert(hash, block, tradeDate);

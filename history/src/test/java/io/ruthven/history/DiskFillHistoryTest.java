@@ -27,7 +27,7 @@ class DiskFillHistoryTest {
         for (int i = 1; i <= 1500; i++) {
             byte[] key = ("key-" + i).getBytes(US_ASCII);
             assertThat(fixture.history.find(-1, key, 0, key.length)).isNull();
-            fixture.history.append(i, 1, -1, key, 0, key.length, key, 0, key.length);
+            fixture.history.append(i, 1, -1, key, 0, key.length, key.length, key, key.length);
             fixture.scheduler.runTasks(1);
         }
         for (int i = 1; i <= 1500; i += 7) {

@@ -53,9 +53,10 @@ final class HistoryFixture {
     }
 
     static void append(FillHistory history, long position, int tradeDate, String key, String value) {
-        byte[] bytes = ("." + key + "." + value).getBytes(US_ASCII);
-        long hash = history.hashKey(bytes, 1, key.length());
-        history.append(position, tradeDate, hash, bytes, 1, key.length(), bytes, key.length() + 2, value.length());
+        byte[] head = ("." + key + value.substring(0, value.length() / 2)).getBytes(US_ASCII);
+        byte[] tail = value.substring(value.length() / 2).getBytes(US_ASCII);
+        long hash = history.hashKey(head, 1, key.length());
+        history.append(position, tradeDate, hash, head, 1, key.length(), head.length - 1, tail, tail.length);
     }
 
     static Optional<String> find(FillHistory history, String key) {

@@ -60,9 +60,19 @@ public final class HistoryRecorder {
     void recordFill(
             byte[] buffer, FillView fill, int bodyEnd, long hash, long unscaledMultiplier, int multiplierScale) {
         record.clear();
-        record.writeRaw(buffer, fill.getKeyOffset(), bodyEnd - fill.getKeyOffset());
         HistoryEntry.writeFillTrailer(record, unscaledMultiplier, multiplierScale, log.getTimestampMicros());
-        appendRecord(fill.getEpochDay(), fill.getKeyLength(), hash);
+        int keyOffset = fill.getKeyOffset();
+        maxEpochDay = Math.max(maxEpochDay, fill.getEpochDay());
+        history.append(
+                log.getPosition(),
+                fill.getEpochDay(),
+                hash,
+                buffer,
+                keyOffset,
+                fill.getKeyLength(),
+                bodyEnd - keyOffset,
+                record.getArray(),
+                record.getLength());
     }
 
     void recordFill(Fill fill, BigDecimal multiplier) {
@@ -146,21 +156,9 @@ public final class HistoryRecorder {
     }
 
     private void appendRecord(int epochDay, int keyLength) {
-        appendRecord(epochDay, keyLength, keyLength == 0 ? 0 : history.hashKey(record.getArray(), 0, keyLength));
-    }
-
-    private void appendRecord(int epochDay, int keyLength, long hash) {
-        maxEpochDay = Math.max(maxEpochDay, epochDay);
         byte[] bytes = record.getArray();
-        history.append(
-                log.getPosition(),
-                epochDay,
-                hash,
-                bytes,
-                0,
-                keyLength,
-                bytes,
-                keyLength,
-                record.getLength() - keyLength);
+        long hash = keyLength == 0 ? 0 : history.hashKey(bytes, 0, keyLength);
+        maxEpochDay = Math.max(maxEpochDay, epochDay);
+        history.append(log.getPosition(), epochDay, hash, bytes, 0, keyLength, record.getLength(), bytes, 0);
     }
 }

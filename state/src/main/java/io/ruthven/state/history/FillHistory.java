@@ -56,19 +56,20 @@ public interface FillHistory extends KeyFilter {
     CompletableFuture<?> loadIntoCache(long hash);
 
     /**
-     * Appends a record. Positions never decrease and exceed the last sealed one. A key is unique among all records; a
-     * record with {@code keyLength} 0 is not indexed, and its {@code hash} is ignored.
+     * Appends a record. Its key is the first {@code keyLength} bytes of the head, and its value is the rest of the head
+     * followed by the tail. Positions never decrease and exceed the last sealed one. A key is unique among all records;
+     * a record with {@code keyLength} 0 is not indexed, and its {@code hash} is ignored.
      */
     void append(
             long position,
             int tradeDate,
             long hash,
-            byte[] key,
-            int keyOffset,
+            byte[] head,
+            int headOffset,
             int keyLength,
-            byte[] value,
-            int valueOffset,
-            int valueLength);
+            int headLength,
+            byte[] tail,
+            int tailLength);
 
     /** Ends the open segment, which may be empty, at {@code position}. The future completes once it is durable. */
     CompletableFuture<Void> seal(long position);

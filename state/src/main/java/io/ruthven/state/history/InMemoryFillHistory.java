@@ -85,19 +85,20 @@ public final class InMemoryFillHistory implements FillHistory {
             long position,
             int tradeDate,
             long hash,
-            byte[] key,
-            int keyOffset,
+            byte[] head,
+            int headOffset,
             int keyLength,
-            byte[] value,
-            int valueOffset,
-            int valueLength) {
+            int headLength,
+            byte[] tail,
+            int tailLength) {
+        int valueLength = headLength - keyLength + tailLength;
         FillHistory.validateRecord(position, minNextPosition, keyLength, valueLength);
         byte[] bytes = new byte[keyLength + valueLength];
-        System.arraycopy(key, keyOffset, bytes, 0, keyLength);
-        System.arraycopy(value, valueOffset, bytes, keyLength, valueLength);
+        System.arraycopy(head, headOffset, bytes, 0, headLength);
+        System.arraycopy(tail, 0, bytes, headLength, tailLength);
         HistoryRecord record = new HistoryRecord().wrap(position, tradeDate, bytes, 0, keyLength, valueLength);
         if (keyLength > 0) {
-            requireHash(hash, key, keyOffset, keyLength);
+            requireHash(hash, head, headOffset, keyLength);
             if (recordsByKey.putIfAbsent(ByteBuffer.wrap(bytes, 0, keyLength), record) != null) {
                 throw new IllegalArgumentException("the record at position " + position + " repeats a key");
             }
