@@ -2,6 +2,8 @@
 
 import csv
 import random
+import subprocess
+import sys
 from collections.abc import Iterator
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -9,12 +11,14 @@ from pathlib import Path
 from threading import Thread
 
 import numpy as np
+import polars as pl
 import pyarrow as pa
 import pytest
 from local_cluster import LocalCluster, start_cluster
 
-from ruthven import Account, Client, CorruptCutError, Cut
-from ruthven._int128 import FactorTable, Int128Array, Product, sum_products
+from ruthven import Account, Client, CorruptCutError, Cut, Instrument
+from ruthven._columns import Instruments
+from ruthven._int128 import DecimalColumn, FactorTable, Int128Array, Product
 
 DECIMAL_COLUMNS = ("quantity", "cash", "mark", "profit")
 INSTRUMENT_HEADER = "instrument_id,symbol,multiplier,price_scale,quantity_scale"
@@ -70,11 +74,52 @@ def test_table_equals_java_export(
             assert table[column].cast(pa.string()).to_pylist() == texts
 
 
+def test_pandas_and_polars_keep_every_value(cuts: dict[str, Cut]) -> None:
+    table = cuts["ordinary"].to_table()
+    assert pl.DataFrame(table).to_dicts() == table.to_pylist()
+    frame = table.to_pandas()
+    assert frame.to_dict("records") == table.to_pylist()
+    assert list(frame.sort_values("symbol")["symbol"]) == sorted(table["symbol"].to_pylist())
+
+
+def test_widening_keeps_earlier_and_later_rows() -> None:
+    factors = [-7, 10**40, -(10**30), 5]
+    ones = Int128Array.from_zigzag(np.array([2], np.uint64))
+    column = DecimalColumn(len(factors), 0)
+    for index in range(len(factors)):
+        column.store_sums(slice(index, index + 1), [Product(ones, FactorTable(factors), np.array([index]))])
+    assert column.to_array().to_pylist() == factors
+
+
+def test_first_table_does_not_import_pandas(cuts: dict[str, Cut], tmp_path: Path) -> None:
+    cuts["ordinary"].write_file(tmp_path / "book.cut")
+    script = "import ruthven, sys; ruthven.Cut.from_file(sys.argv[1]).to_table(); assert 'pandas' not in sys.modules"
+    subprocess.run(
+        [sys.executable, "-c", script, tmp_path / "book.cut"], cwd=Path(__file__).parents[1] / "src", check=True
+    )
+
+
+def test_decodes_long_symbols_and_refuses_truncated_entries() -> None:
+    first = b"\x01\x80\x02" + "é".encode() * 128 + b"\x03EUR\x01\x32\x09\x02"
+    second = b"\xff\xff\xff\xff\x07\x01X\x03USD\x00\xfe" + b"\xff" * 8 + b"\x01\x00\x00"
+    data = first + second
+    assert Instruments.from_entries(data, 2).to_list() == [
+        Instrument(1, "é" * 128, "EUR", Decimal("2.5"), 9, 2),
+        Instrument(2**31 - 1, "X", "USD", Decimal(2**63 - 1), 0, 0),
+    ]
+    for damaged in [*(data[:length] for length in range(len(data))), data + b"\0"]:
+        with pytest.raises(CorruptCutError):
+            Instruments.from_entries(damaged, 2)
+
+
 def test_decodes_header_and_reference_data(cluster: LocalCluster, cuts: dict[str, Cut]) -> None:
     cut = cuts["ordinary"]
     assert cut.row_count > 16_384
     assert str(cut.cluster_id) == cluster.run_command("status")["cluster_id"]
     assert cut.marks_version == "close"
+    assert cut.instruments[1] == Instrument(16, "S2", "USD", Decimal("2.5"), 4, 2)
+    marked_rows = cut.to_table().drop_null().to_pydict()
+    assert cut.marks == dict(zip(marked_rows["instrument_id"], marked_rows["mark"], strict=True))
     assert cut.accounts[1] == Account(16, "Société 2", "rates")
     assert [(str(source.trade_date), source.fill_count) for source in cut.sources] == [("2027-01-08", 30_002)]
     assert cuts["extreme"].sources[0].quantity_total - cut.sources[0].quantity_total == 2**63 - 1
@@ -127,12 +172,14 @@ def test_sum_of_products_equals_python_integers() -> None:
 
     def create_product(value: int, factor: int) -> Product:
         high, low = divmod(2 * value if value >= 0 else -2 * value - 1, 2**64)
-        values = Int128Array.from_zigzag(np.array([low], np.uint64), np.array([high], np.uint64))
+        values = Int128Array.from_zigzag(np.array([low], np.uint64), np.array([high], np.uint64) if high else None)
         return Product(values, FactorTable([factor]), np.zeros(1, np.int64))
 
     for _ in range(5000):
         pairs = [(draw_integer(), draw_integer() >> 8) for _ in range(2)]
-        total = sum_products([create_product(*pair) for pair in pairs], 0)
+        column = DecimalColumn(1, 0)
+        column.store_sums(slice(0, 1), [create_product(*pair) for pair in pairs])
+        total = column.to_array()
         total.validate(full=True)
         assert total.to_pylist() == [sum(value * factor for value, factor in pairs)]
 

@@ -1,13 +1,13 @@
 """Exact vectorized arithmetic on 128-bit integers, which NumPy lacks."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple, Self
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from ruthven._reader import EXACT
+from ruthven._arrow import wrap_values
 
 Words = NDArray[np.uint64]
 Indices = NDArray[np.int64]
@@ -31,10 +31,14 @@ class Int128Array(NamedTuple):
     magnitude: NDArray[np.float64]
 
     @classmethod
-    def from_zigzag(cls, low: Words, high: Words) -> Self:
+    def from_zigzag(cls, low: Words, high: Words | None = None) -> Self:
         sign = np.negative(low & _ONE)
+        half = low >> _ONE
+        if high is None:
+            half ^= sign
+            return cls(half, sign, np.abs(half.view(np.int64).astype(np.float64)))
         magnitude = high.astype(np.float64) * 2.0**63 + low.astype(np.float64)
-        return cls(((low >> _ONE) | (high << np.uint64(63))) ^ sign, (high >> _ONE) ^ sign, magnitude)
+        return cls((half | (high << np.uint64(63))) ^ sign, (high >> _ONE) ^ sign, magnitude)
 
     def to_objects(self) -> NDArray[np.object_]:
         return np.asarray(self.high.view(np.int64).astype(object) * 2**64 + self.low.astype(object))
@@ -43,14 +47,11 @@ class Int128Array(NamedTuple):
 class FactorTable:
     """Integers of any size that rows select by index."""
 
-    def __init__(self, values: Sequence[int]) -> None:
+    def __init__(self, values: Sequence[int] | NDArray[np.object_]) -> None:
         self.exact = np.array(values, dtype=object)
-        self._low = (self.exact % 2**64).astype(np.uint64)
-        self._high = (self.exact // 2**64 % 2**64).astype(np.uint64)
-        self._magnitude = np.abs(self.exact).astype(np.float64)
-
-    def select_factors(self, indices: Indices) -> Int128Array:
-        return Int128Array(self._low[indices], self._high[indices], self._magnitude[indices])
+        self.low = (self.exact & (2**64 - 1)).astype(np.uint64)
+        self.high = (self.exact >> 64 & (2**64 - 1)).astype(np.uint64)
+        self.magnitude = np.abs(self.exact.astype(np.float64))
 
 
 class Product(NamedTuple):
@@ -60,37 +61,70 @@ class Product(NamedTuple):
     table: FactorTable
     indices: Indices
 
+    def estimate_magnitudes(self) -> NDArray[np.float64]:
+        return self.values.magnitude * self.table.magnitude.take(self.indices)
 
-def sum_products(products: Sequence[Product], scale: int) -> pa.Array:
-    """Returns the elementwise sum divided by 10^``scale``: as decimal128 if that is certain to fit, else decimal256."""
-    pairs = [(values, table.select_factors(indices)) for values, table, indices in products]
-    bound = np.sum([left.magnitude * right.magnitude for left, right in pairs], axis=0).max(initial=0)
-    if scale <= NARROW_PRECISION and bound < _NARROW_LIMIT:
-        words = np.column_stack(_sum_in_one_word(pairs) if bound < _WORD_LIMIT else _sum_in_two_words(pairs))
-        return pa.Array.from_buffers(pa.decimal128(NARROW_PRECISION, scale), len(words), [None, pa.py_buffer(words)])
-    totals = np.sum([values.to_objects() * table.exact[indices] for values, table, indices in products], axis=0)
-    return pa.array([EXACT.scaleb(total, -scale) for total in totals], pa.decimal256(WIDE_PRECISION, scale))
+    def compute_low_words(self) -> Words:
+        return self.values.low * self.table.low.take(self.indices)
 
+    def compute_both_words(self) -> tuple[Words, Words]:
+        left, right = self.values.low, self.table.low.take(self.indices)
+        left_lower, left_upper = left & _HALF_MASK, left >> _HALF_BITS
+        right_lower, right_upper = right & _HALF_MASK, right >> _HALF_BITS
+        first = left_upper * right_lower + ((left_lower * right_lower) >> _HALF_BITS)
+        second = left_lower * right_upper + (first & _HALF_MASK)
+        carry = left_upper * right_upper + (first >> _HALF_BITS) + (second >> _HALF_BITS)
+        return left * right, carry + left * self.table.high.take(self.indices) + self.values.high * right
 
-def _sum_in_one_word(pairs: Sequence[tuple[Int128Array, Int128Array]]) -> tuple[Words, Words]:
-    low = np.sum([left.low * right.low for left, right in pairs], axis=0)
-    return low, np.negative(low >> np.uint64(63))
-
-
-def _sum_in_two_words(pairs: Sequence[tuple[Int128Array, Int128Array]]) -> tuple[Words, Words]:
-    low, high = _multiply_arrays(*pairs[0])
-    for left, right in pairs[1:]:
-        term_low, term_high = _multiply_arrays(left, right)
-        low += term_low
-        high += term_high + (low < term_low)
-    return low, high
+    def compute_objects(self) -> NDArray[np.object_]:
+        return np.asarray(self.values.to_objects() * self.table.exact[self.indices])
 
 
-def _multiply_arrays(left: Int128Array, right: Int128Array) -> tuple[Words, Words]:
-    left_lower, left_upper = left.low & _HALF_MASK, left.low >> _HALF_BITS
-    right_lower, right_upper = right.low & _HALF_MASK, right.low >> _HALF_BITS
-    first = left_upper * right_lower + ((left_lower * right_lower) >> _HALF_BITS)
-    second = left_lower * right_upper + (first & _HALF_MASK)
-    carry = left_upper * right_upper + (first >> _HALF_BITS) + (second >> _HALF_BITS)
-    high = carry + left.low * right.high + left.high * right.low
-    return left.low * right.low, high
+class DecimalColumn:
+    """The buffer of an Arrow column: decimal128 while every value is certain to fit, else decimal256."""
+
+    def __init__(self, row_count: int, scale: int) -> None:
+        self.scale = scale
+        self._is_wide = scale > NARROW_PRECISION
+        self._words: Words = np.empty((row_count, 4 if self._is_wide else 2), np.uint64)
+
+    def store_sums(self, rows: slice, products: Sequence[Product]) -> None:
+        """Sets the unscaled values of ``rows`` to the elementwise sum of ``products``."""
+        first, *others = products
+        bound = sum(map(Product.estimate_magnitudes, others), first.estimate_magnitudes()).max()
+        if bound >= _NARROW_LIMIT:
+            self._widen_words()
+            self._words[rows] = _split_words(sum(map(Product.compute_objects, others), first.compute_objects()))
+            return
+        if bound < _WORD_LIMIT:
+            low = sum(map(Product.compute_low_words, others), first.compute_low_words())
+            high = _extend_signs(low)
+        else:
+            low, high = first.compute_both_words()
+            for term_low, term_high in map(Product.compute_both_words, others):
+                low += term_low
+                high += term_high + (low < term_low)
+        self._words[rows, 0] = low
+        self._words[rows, 1] = high
+        if self._is_wide:
+            self._words[rows, 2:] = _extend_signs(high)[:, np.newaxis]
+
+    def to_array(self, is_valid: NDArray[np.bool_] | None = None) -> pa.Array:
+        if self._is_wide:
+            return wrap_values(pa.decimal256(WIDE_PRECISION, self.scale), self._words, is_valid)
+        return wrap_values(pa.decimal128(NARROW_PRECISION, self.scale), self._words, is_valid)
+
+    def _widen_words(self) -> None:
+        if not self._is_wide:
+            self._is_wide = True
+            signs = _extend_signs(self._words[:, 1])
+            self._words = np.column_stack([self._words, signs, signs])
+
+
+def _extend_signs(words: Words) -> Words:
+    return (words.view(np.int64) >> 63).view(np.uint64)
+
+
+def _split_words(values: Iterable[int]) -> Words:
+    data = b"".join(value.to_bytes(32, "little", signed=True) for value in values)
+    return np.frombuffer(data, np.uint64).reshape(-1, 4)

@@ -1,94 +1,109 @@
 """Values decoded rows at their marks and assembles the Arrow table."""
 
-from collections.abc import Iterable, Mapping, Sequence
-from decimal import Decimal
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from ruthven._int128 import NARROW_PRECISION, FactorTable, Indices, Product, sum_products
-from ruthven._reader import EXACT
+from ruthven._arrow import wrap_values
+from ruthven._columns import Instruments, Marks
+from ruthven._int128 import NARROW_PRECISION, DecimalColumn, FactorTable, Indices, Product
 from ruthven._rows import Rows
 from ruthven.errors import CorruptCutError
-from ruthven.records import Instrument
 
 # A cash exponent is at most 15, and a profit has at most 3 x 18 decimals.
 _POWERS_OF_TEN = FactorTable([10**exponent for exponent in range(15 + 54 + 1)])
 
 
 class TableBuilder:
-    """An Arrow column has one scale, so each value is rescaled to the highest that any instrument needs."""
+    """Fills one buffer per column, a chunk at a time, so the intermediate arrays stay in the CPU cache.
 
-    def __init__(self, instruments: Sequence[Instrument], marks_by_id: Mapping[int, Decimal]) -> None:
-        marks = [marks_by_id.get(instrument.instrument_id) for instrument in instruments]
-        mark_scales = _get_scales(mark or Decimal(0) for mark in marks)
-        multiplier_scales = _get_scales(instrument.multiplier for instrument in instruments)
-        price_scales = np.array([instrument.price_scale for instrument in instruments], np.int64)
-        self._quantity_scales = np.array([instrument.quantity_scale for instrument in instruments], np.int64)
-        self._cash_scales = self._quantity_scales + multiplier_scales + price_scales
-        value_scales = self._quantity_scales + multiplier_scales + mark_scales
-        self._quantity_scale = int(self._quantity_scales.max(initial=0))
-        self._cash_scale = int(self._cash_scales.max(initial=0))
-        self._profit_scale = int(value_scales.max(initial=self._cash_scale))
+    An Arrow column has one scale, so each value is rescaled to the highest that any instrument needs.
+    """
 
-        self._ids = np.array([instrument.instrument_id for instrument in instruments], np.int64)
-        self._index_hints = np.zeros(1 << (16 * len(instruments)).bit_length(), np.int32)
-        self._index_hints[self._ids & (len(self._index_hints) - 1)] = np.arange(len(instruments))
-        self._symbols = pa.array([instrument.symbol for instrument in instruments], pa.string())
-        self._currencies = pa.array([instrument.currency for instrument in instruments], pa.string())
-        self._marks = pa.array(marks, pa.decimal128(NARROW_PRECISION, int(mark_scales.max(initial=0))))
-        self._unit_values = FactorTable(
-            [
-                int(
-                    EXACT.scaleb(
-                        EXACT.multiply(mark or 0, instrument.multiplier), self._profit_scale - instrument.quantity_scale
-                    )
-                )
-                for instrument, mark in zip(instruments, marks, strict=True)
-            ]
+    def __init__(self, instruments: Instruments, marks: Marks, row_count: int) -> None:
+        self._instruments = instruments
+        self._lookup = _InstrumentLookup(instruments.ids)
+        marked_indices = self._lookup.find_indices(marks.instrument_ids)
+        self._has_mark = np.zeros(len(instruments.ids), np.bool_)
+        self._has_mark[marked_indices] = True
+        prices, mark_scales = np.zeros(len(instruments.ids), object), np.zeros(len(instruments.ids), np.int64)
+        prices[marked_indices], mark_scales[marked_indices] = marks.prices
+        unit_scales = instruments.quantity_scales + instruments.multipliers.scales
+        cash_scales = unit_scales + instruments.price_scales
+        value_scales = unit_scales + mark_scales
+
+        self._row_count = 0
+        self._account_ids = np.empty(row_count, np.int32)
+        self._instrument_ids = np.empty(row_count, np.int32)
+        self._instrument_indices = np.empty(row_count, np.int32)
+        self._is_flat = np.empty(row_count, np.bool_)
+        self._quantity = DecimalColumn(row_count, int(instruments.quantity_scales.max(initial=0)))
+        self._cash = DecimalColumn(row_count, int(cash_scales.max(initial=0)))
+        self._profit = DecimalColumn(row_count, int(value_scales.max(initial=self._cash.scale)))
+
+        self._quantity_exponents = self._quantity.scale - instruments.quantity_scales
+        self._cash_exponents = self._cash.scale - cash_scales
+        unit_values = prices * instruments.multipliers.unscaled.astype(object)
+        self._unit_values = FactorTable(unit_values * _POWERS_OF_TEN.exact[self._profit.scale - value_scales])
+        mark_scale = int(mark_scales.max(initial=0))
+        rescaled = FactorTable(prices * _POWERS_OF_TEN.exact[mark_scale - mark_scales])
+        self._marks = wrap_values(
+            pa.decimal128(NARROW_PRECISION, mark_scale), np.column_stack([rescaled.low, rescaled.high]), self._has_mark
         )
 
-    def build_table(self, chunks: Iterable[Rows]) -> pa.Table:
-        """Converts one chunk at a time, so the intermediate arrays stay in the CPU cache."""
-        return pa.concat_tables(map(self._convert_chunk, chunks), promote_options="permissive")
+    def append_rows(self, rows: Rows) -> None:
+        target = slice(self._row_count, self._row_count + len(rows.account_ids))
+        self._row_count = target.stop
+        indices = self._lookup.find_indices(rows.instrument_ids)
+        self._account_ids[target] = rows.account_ids
+        self._instrument_ids[target] = rows.instrument_ids
+        self._instrument_indices[target] = indices
+        self._is_flat[target] = rows.quantities.low == 0
 
-    def _convert_chunk(self, rows: Rows) -> pa.Table:
-        indices = self._find_instruments(rows.instrument_ids)
-        cash_exponents = rows.cash_exponents - self._cash_scales[indices]
-        quantity = Product(rows.quantities, _POWERS_OF_TEN, self._quantity_scale - self._quantity_scales[indices])
-        cash = Product(rows.cash_mantissas, _POWERS_OF_TEN, cash_exponents + self._cash_scale)
-        rescaled_cash = Product(rows.cash_mantissas, _POWERS_OF_TEN, cash_exponents + self._profit_scale)
-        market_value = Product(rows.quantities, self._unit_values, indices)
+        quantity = Product(rows.quantities, _POWERS_OF_TEN, self._quantity_exponents.take(indices))
+        cash = Product(rows.cash_mantissas, _POWERS_OF_TEN, rows.cash_exponents + self._cash_exponents.take(indices))
+        rescaled_cash = cash._replace(indices=cash.indices + (self._profit.scale - self._cash.scale))
+        self._quantity.store_sums(target, [quantity])
+        self._cash.store_sums(target, [cash])
+        self._profit.store_sums(target, [rescaled_cash, Product(rows.quantities, self._unit_values, indices)])
 
-        marks = self._marks.take(indices)
-        profits = sum_products([rescaled_cash, market_value], self._profit_scale)
-        if marks.null_count:
-            profits = pc.if_else(
-                pc.or_(marks.is_valid(), rows.quantities.low == 0), profits, pa.scalar(None, profits.type)
+    def build_table(self) -> pa.Table:
+        indices = wrap_values(pa.int32(), self._instrument_indices)
+        # Arrow releases the GIL for a whole column.
+        with ThreadPoolExecutor() as executor:
+            symbols, currencies, marks = executor.map(
+                lambda values: pc.take(values, indices),
+                [self._instruments.symbols, self._instruments.currencies, self._marks],
             )
-        return pa.table(
-            {
-                "account_id": rows.account_ids.astype(np.int32),
-                "instrument_id": rows.instrument_ids.astype(np.int32),
-                "symbol": self._symbols.take(indices),
-                "currency": self._currencies.take(indices),
-                "quantity": sum_products([quantity], self._quantity_scale),
-                "cash": sum_products([cash], self._cash_scale),
-                "mark": marks,
-                "profit": profits,
-            }
-        )
+        has_profit = self._has_mark[self._instrument_indices] | self._is_flat if marks.null_count else None
+        columns = {
+            "account_id": wrap_values(pa.int32(), self._account_ids),
+            "instrument_id": wrap_values(pa.int32(), self._instrument_ids),
+            "symbol": symbols,
+            "currency": currencies,
+            "quantity": self._quantity.to_array(),
+            "cash": self._cash.to_array(),
+            "mark": marks,
+            "profit": self._profit.to_array(has_profit),
+        }
+        return pa.Table.from_arrays(list(columns.values()), list(columns))
 
-    def _find_instruments(self, instrument_ids: Indices) -> Indices:
-        """Looks in a direct-mapped table first, because a binary search per row would dominate the conversion."""
-        indices: Indices = self._index_hints[instrument_ids & (len(self._index_hints) - 1)].astype(np.int64)
-        misses = np.flatnonzero(self._ids[indices] != instrument_ids)
+
+class _InstrumentLookup:
+    """Looks in a direct-mapped table first, because a binary search per row would dominate the conversion."""
+
+    def __init__(self, ascending_ids: Indices) -> None:
+        # The sentinel is above every ID, so a binary search never returns an index out of range.
+        self._ids = np.append(ascending_ids, 2**63 - 1)
+        self._slots = np.zeros(1 << (16 * len(self._ids)).bit_length(), np.min_scalar_type(len(self._ids)))
+        self._slots[self._ids[:-1] & (len(self._slots) - 1)] = np.arange(len(ascending_ids))
+
+    def find_indices(self, instrument_ids: Indices) -> Indices:
+        indices: Indices = self._slots.take(instrument_ids & (len(self._slots) - 1)).astype(np.int64)
+        misses = np.flatnonzero(self._ids.take(indices) != instrument_ids)
         indices[misses] = np.searchsorted(self._ids, instrument_ids[misses])
-        if np.any(self._ids.take(indices[misses], mode="clip") != instrument_ids[misses]):
-            raise CorruptCutError("a row refers to an instrument that the cut does not define")
+        if np.any(self._ids[indices[misses]] != instrument_ids[misses]):
+            raise CorruptCutError("a row or mark refers to an instrument that the cut does not define")
         return indices
-
-
-def _get_scales(values: Iterable[Decimal]) -> Indices:
-    return np.array([-int(value.as_tuple().exponent) for value in values], np.int64)

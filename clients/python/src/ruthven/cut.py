@@ -12,6 +12,7 @@ from uuid import UUID, uuid4
 
 import pyarrow as pa
 
+from ruthven._columns import Instruments, Marks
 from ruthven._reader import Reader
 from ruthven._rows import decode_rows
 from ruthven._table import TableBuilder
@@ -84,8 +85,10 @@ class Cut:
 
     def to_table(self) -> pa.Table:
         """Returns the rows in key order, with exact decimals. ``profit`` is null if an open position has no mark."""
-        parts = self._sections[_Section.ROWS] or [_Part(memoryview(b""), 0)]
-        return TableBuilder(self.instruments, self.marks).build_table(decode_rows(*part) for part in parts)
+        builder = TableBuilder(self._decode_instruments(), self._decode_marks(), self.row_count)
+        for part in self._sections[_Section.ROWS]:
+            builder.append_rows(decode_rows(*part))
+        return builder.build_table()
 
     @cached_property
     def sources(self) -> list[Source]:
@@ -93,7 +96,7 @@ class Cut:
 
     @cached_property
     def instruments(self) -> list[Instrument]:
-        return self._decode_section(_Section.INSTRUMENTS, Instrument.from_reader)
+        return self._decode_instruments().to_list()
 
     @cached_property
     def accounts(self) -> list[Account]:
@@ -102,7 +105,7 @@ class Cut:
     @cached_property
     def marks(self) -> dict[int, Decimal]:
         """The marks by instrument ID."""
-        return dict(self._decode_section(_Section.MARKS, lambda reader: (reader.read_varint(), reader.read_decimal())))
+        return self._decode_marks().to_dict()
 
     @cached_property
     def exchange_rates(self) -> list[ExchangeRate]:
@@ -110,6 +113,16 @@ class Cut:
 
     def __repr__(self) -> str:
         return f"Cut(position={self.position}, row_count={self.row_count}, checksum={self.checksum!r})"
+
+    def _decode_instruments(self) -> Instruments:
+        return Instruments.from_entries(*self._join_parts(_Section.INSTRUMENTS))
+
+    def _decode_marks(self) -> Marks:
+        return Marks.from_entries(*self._join_parts(_Section.MARKS))
+
+    def _join_parts(self, section: _Section) -> tuple[bytes, int]:
+        parts = self._sections[section]
+        return b"".join(part.entries for part in parts), sum(part.entry_count for part in parts)
 
     def _decode_section(self, section: _Section, read_entry: Callable[[Reader], _Entry]) -> list[_Entry]:
         entries: list[_Entry] = []

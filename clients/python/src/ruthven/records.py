@@ -39,17 +39,6 @@ class Instrument(NamedTuple):
     price_scale: int
     quantity_scale: int
 
-    @classmethod
-    def from_reader(cls, reader: Reader) -> Self:
-        return cls(
-            instrument_id=reader.read_varint(),
-            symbol=reader.read_string(),
-            currency=reader.read_string(),
-            multiplier=reader.read_decimal(),
-            price_scale=reader.read_varint(),
-            quantity_scale=reader.read_varint(),
-        )
-
 
 class Account(NamedTuple):
     account_id: int

@@ -1,0 +1,124 @@
+"""Decodes the instruments and marks of a cut one field at a time, for all entries at once."""
+
+from collections.abc import Sequence
+from decimal import Decimal
+from typing import Literal, NamedTuple, Self
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from ruthven._arrow import wrap_values
+from ruthven._int128 import Indices, Int128Array, Words
+from ruthven._reader import EXACT
+from ruthven.errors import CorruptCutError
+from ruthven.records import Instrument
+
+_FieldType = Literal["varint", "string"]
+
+
+class Decimals(NamedTuple):
+    unscaled: Indices
+    scales: Indices
+
+    def to_list(self) -> list[Decimal]:
+        return list(map(EXACT.scaleb, self.unscaled.tolist(), (-self.scales).tolist()))
+
+
+class Instruments(NamedTuple):
+    ids: Indices
+    symbols: pa.Array
+    currencies: pa.Array
+    multipliers: Decimals
+    price_scales: Indices
+    quantity_scales: Indices
+
+    @classmethod
+    def from_entries(cls, data: bytes, entry_count: int) -> Self:
+        reader = _ColumnReader(
+            data, entry_count, ["varint", "string", "string", "varint", "varint", "varint", "varint"]
+        )
+        return cls(
+            ids=reader.read_integers(),
+            symbols=reader.read_strings(),
+            currencies=reader.read_strings(),
+            multipliers=reader.read_decimals(),
+            price_scales=reader.read_integers(),
+            quantity_scales=reader.read_integers(),
+        )
+
+    def to_list(self) -> list[Instrument]:
+        names = self.symbols.to_pylist(), self.currencies.to_pylist()
+        scales = self.price_scales.tolist(), self.quantity_scales.tolist()
+        return list(map(Instrument, self.ids.tolist(), *names, self.multipliers.to_list(), *scales))
+
+
+class Marks(NamedTuple):
+    instrument_ids: Indices
+    prices: Decimals
+
+    @classmethod
+    def from_entries(cls, data: bytes, entry_count: int) -> Self:
+        reader = _ColumnReader(data, entry_count, ["varint", "varint", "varint"])
+        return cls(reader.read_integers(), reader.read_decimals())
+
+    def to_dict(self) -> dict[int, Decimal]:
+        return dict(zip(self.instrument_ids.tolist(), self.prices.to_list(), strict=True))
+
+
+class _ColumnReader:
+    """One cursor per entry. In ``layout``, a decimal is two varints."""
+
+    def __init__(self, data: bytes, entry_count: int, layout: Sequence[_FieldType]) -> None:
+        # A field that exceeds the data ends in the padding.
+        self._bytes = np.frombuffer(data + bytes(2), np.uint8)
+        entry_ends = self._find_entry_ends(layout).data
+        offsets = [0]
+        for _ in range(entry_count):
+            offsets.append(entry_ends[offsets[-1]])
+        if offsets.pop() != len(data):
+            raise CorruptCutError(f"a section of {len(data)} bytes does not hold exactly {entry_count} entries")
+        self._offsets = np.array(offsets, np.int64)
+
+    def read_integers(self) -> Indices:
+        return self._read_varints().view(np.int64)
+
+    def read_decimals(self) -> Decimals:
+        scales = self.read_integers()
+        return Decimals(Int128Array.from_zigzag(self._read_varints()).low.view(np.int64), scales)
+
+    def read_strings(self) -> pa.Array:
+        lengths = self.read_integers()
+        boundaries = np.append(0, np.column_stack([self._offsets, self._offsets + lengths])).astype(np.int32)
+        self._offsets += lengths
+        # The ranges between the boundaries are alternately other fields and a string.
+        buffers = [None, pa.py_buffer(boundaries), pa.py_buffer(self._bytes)]
+        ranges = pa.Array.from_buffers(pa.binary(), len(boundaries) - 1, buffers)
+        return pc.take(ranges, wrap_values(pa.int64(), np.arange(1, len(ranges), 2, dtype=np.int64))).cast(pa.string())
+
+    def _read_varints(self) -> Words:
+        values = np.zeros(len(self._offsets), np.uint64)
+        unfinished = np.arange(len(self._offsets))
+        for shift in range(0, 64, 7):
+            next_bytes = self._bytes[self._offsets[unfinished]]
+            values[unfinished] |= (next_bytes & 0x7F).astype(np.uint64) << np.uint64(shift)
+            self._offsets[unfinished] += 1
+            unfinished = unfinished[next_bytes >= 0x80]
+        if len(unfinished):
+            raise CorruptCutError("varint exceeds 64 bits")
+        return values
+
+    def _find_entry_ends(self, layout: Sequence[_FieldType]) -> Indices:
+        """Returns, for every byte offset, where an entry would end if it started there."""
+        last_offset = len(self._bytes) - 1
+        is_final = self._bytes < 0x80
+        final_offsets = np.flatnonzero(is_final)
+        varint_ends = (final_offsets + 1).repeat(np.diff(final_offsets, prepend=-1))
+        # A name has at most 256 bytes, so its length has at most two.
+        string_ends = varint_ends + (self._bytes & 0x7F)
+        string_ends[:-1] += (self._bytes[1:] * ~is_final[:-1]).astype(np.int32) << 7
+        field_ends = {"varint": varint_ends.clip(max=last_offset), "string": string_ends.clip(max=last_offset)}
+        ends: Indices = field_ends[layout[0]]
+        for field_type in layout[1:]:
+            ends = field_ends[field_type].take(ends)
+        return ends
