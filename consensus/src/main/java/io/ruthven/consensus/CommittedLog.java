@@ -21,10 +21,12 @@ final class CommittedLog {
     private long commitIndex;
     private long appliedIndex;
     private long appliedTerm;
-    private long ownJoinIndex;
-    private long highestDiscardedIndex;
     private boolean loaded;
+    private boolean current;
     private long requestedCheckpointIndex = RaftNode.NO_INDEX;
+
+    /** The index of this incarnation's first JOIN in the log, or of a checkpoint that includes it; otherwise 0. */
+    private long ownJoinIndex;
 
     CommittedLog(RaftLog log, RaftHost host, Incarnation self) {
         this.log = log;
@@ -41,18 +43,18 @@ final class CommittedLog {
         return appliedIndex;
     }
 
-    /** Returns an applied index at or above this incarnation's JOIN, or 0 if that has not been applied. */
-    long getOwnJoinIndex() {
-        return ownJoinIndex;
+    /** Returns a committed index at or above this incarnation's JOIN, or 0 if that is not known to be committed. */
+    long getCommittedJoinIndex() {
+        return ownJoinIndex <= commitIndex ? ownJoinIndex : 0;
     }
 
     boolean isLoaded() {
         return loaded;
     }
 
-    /** Returns whether the state includes this incarnation's JOIN and everything that it applied before a reload. */
+    /** Returns whether the state has reached the commit index, at or after this incarnation's JOIN, since its load. */
     boolean isCurrent() {
-        return loaded && ownJoinIndex > 0 && appliedIndex >= highestDiscardedIndex;
+        return current;
     }
 
     long getRequestedCheckpointIndex() {
@@ -63,11 +65,31 @@ final class CommittedLog {
         commitIndex = Math.max(commitIndex, index);
     }
 
+    /** Replaces the entries from the index of {@code entry}, none of which may be committed, with {@code entry}. */
+    void storeEntry(LogEntry entry) {
+        if (entry.index() <= log.getLastIndex()) {
+            log.truncateAfter(entry.index() - 1);
+            ownJoinIndex = ownJoinIndex < entry.index() ? ownJoinIndex : 0;
+        }
+        log.append(entry);
+        if (ownJoinIndex == 0
+                && entry.type() == EntryType.JOIN
+                && decodeJoin(entry).equals(self)) {
+            ownJoinIndex = entry.index();
+        }
+    }
+
     @Nullable
     LogEntry pollEntry() {
-        if (!loaded || appliedIndex == commitIndex) {
+        if (!loaded) {
             return null;
         }
+        LogEntry entry = appliedIndex < commitIndex ? readNextEntry() : null;
+        current |= appliedIndex == commitIndex && getCommittedJoinIndex() > 0;
+        return entry;
+    }
+
+    private @Nullable LogEntry readNextEntry() {
         if (!readBatch.hasNext()) {
             readBatch = log.getEntries(appliedIndex + 1, commitIndex, READ_BATCH_BYTES)
                     .iterator();
@@ -79,7 +101,7 @@ final class CommittedLog {
         appliedIndex = entry.index();
         appliedTerm = entry.term();
         if (entry.type() == EntryType.JOIN) {
-            recordJoin(Incarnation.decode(new ByteReader(entry.payload())));
+            recordJoin(decodeJoin(entry));
         }
         return entry;
     }
@@ -93,7 +115,7 @@ final class CommittedLog {
         if (requestedCheckpointIndex == RaftNode.NO_INDEX) {
             requestedCheckpointIndex = minIndex;
             loaded = false;
-            highestDiscardedIndex = Math.max(highestDiscardedIndex, appliedIndex);
+            current = false;
             host.loadCheckpoint(minIndex);
         }
     }
@@ -129,6 +151,7 @@ final class CommittedLog {
             throw new ContradictionException("the checkpoint at index " + checkpoint.index() + " has term "
                     + checkpoint.term() + ", but the committed entry has term " + log.getTermAt(checkpoint.index()));
         }
+        ownJoinIndex = getCommittedJoinIndex();
         log.reset(checkpoint.index(), checkpoint.term());
     }
 
@@ -140,12 +163,16 @@ final class CommittedLog {
         advanceCommitIndex(appliedIndex);
         latestJoins.clear();
         checkpoint.joins().forEach(this::recordJoin);
+        if (ownJoinIndex == 0 && checkpoint.joins().contains(self)) {
+            ownJoinIndex = checkpoint.index();
+        }
     }
 
     private void recordJoin(Incarnation join) {
         latestJoins.put(join.nodeId(), join);
-        if (ownJoinIndex == 0 && join.equals(self)) {
-            ownJoinIndex = appliedIndex;
-        }
+    }
+
+    private static Incarnation decodeJoin(LogEntry entry) {
+        return Incarnation.decode(new ByteReader(entry.payload()));
     }
 }

@@ -23,6 +23,7 @@ final class Follower implements Role {
     private long acknowledgedRound;
     private long acknowledgedIndex;
     private VoterState acknowledgedState;
+    private boolean acknowledgedServing;
 
     Follower(RaftContext context) {
         this.context = context;
@@ -47,12 +48,17 @@ final class Follower implements Role {
     public void tick() {
         long durableIndex = Math.min(matchIndex, log.getDurableIndex());
         VoterState state = context.getVoterState();
-        boolean changed = round > acknowledgedRound || durableIndex > acknowledgedIndex || state != acknowledgedState;
+        boolean serving = context.isServing();
+        boolean changed = round > acknowledgedRound
+                || durableIndex > acknowledgedIndex
+                || state != acknowledgedState
+                || serving != acknowledgedServing;
         if (changed && getLeaderSlot() != NO_SLOT) {
             acknowledgedState = state;
+            acknowledgedServing = serving;
             acknowledgedRound = round;
             acknowledgedIndex = durableIndex;
-            context.send(leaderSlot, new AppendAccepted(round, matchIndex, durableIndex));
+            context.send(leaderSlot, new AppendAccepted(round, matchIndex, durableIndex, serving));
         }
         if (!context.persistent.isDurable()) {
             // The candidate or leader has not received this voter's response yet, so its silence means nothing.
@@ -115,7 +121,7 @@ final class Follower implements Role {
         if (!leaderDisconnected && voters.getCount() > 1) {
             delayNs += settings.electionTimeoutNs() + jitterNs;
         }
-        return context.committed.isLoaded() ? delayNs : delayNs + settings.electionTimeoutNs();
+        return context.isRestoringState() ? delayNs + settings.electionTimeoutNs() : delayNs;
     }
 
     private void startPreVote(String cause) {
@@ -155,10 +161,7 @@ final class Follower implements Role {
             if (!isReplaceable(entry.index(), request)) {
                 return;
             }
-            if (entry.index() <= log.getLastIndex()) {
-                log.truncateAfter(entry.index() - 1);
-            }
-            log.append(entry);
+            context.committed.storeEntry(entry);
         }
         round = Math.max(round, request.round());
         matchIndex =

@@ -71,7 +71,7 @@ final class Leader implements Role {
 
     long appendEntry(EntryType type, byte[] payload) {
         long index = log.getLastIndex() + 1;
-        log.append(new LogEntry(index, context.persistent.getTerm(), type, payload));
+        context.committed.storeEntry(new LogEntry(index, context.persistent.getTerm(), type, payload));
         return index;
     }
 
@@ -117,7 +117,7 @@ final class Leader implements Role {
             resignForStalledDisk();
         } else if (isTransferring()) {
             continueTransfer();
-        } else if (!context.committed.isLoaded()) {
+        } else if (!context.committed.isCurrent()) {
             startTransfer(NO_SLOT);
         }
     }
@@ -254,6 +254,6 @@ final class Leader implements Role {
     }
 
     private boolean isEligibleSuccessor(int slot) {
-        return slot != ownSlot && context.messenger.isConnected(slot) && durableIndexes.getActiveValue(slot) > 0;
+        return replicators[slot].isFollowerServing() && context.messenger.isConnected(slot);
     }
 }

@@ -81,6 +81,15 @@ final class RaftContext {
         return persistent.isDamaged() ? VoterState.DAMAGED : VoterState.RECOVERING;
     }
 
+    boolean isServing() {
+        return active && committed.isCurrent();
+    }
+
+    /** Returns whether clients would wait for a load or a replay if this voter won an election. */
+    boolean isRestoringState() {
+        return active ? !committed.isCurrent() : !committed.isLoaded();
+    }
+
     void becomeActive(String cause) {
         active = true;
         host.onStatusChanged("ACTIVE: " + cause);

@@ -125,7 +125,7 @@ public final class RaftNode {
 
     /**
      * Starts to transfer leadership to {@code targetId}, or to the most current follower if that is {@link #NO_NODE}.
-     * Returns false if this voter does not lead or the target is not a connected, ACTIVE follower.
+     * Returns false if this voter does not lead or the target is not a connected, serving follower.
      */
     public boolean transferLeadership(int targetId) {
         int targetSlot = targetId == NO_NODE ? VoterSet.NO_SLOT : voters.getSlot(targetId);
@@ -190,9 +190,9 @@ public final class RaftNode {
         recovery.forceQuorum(members);
     }
 
-    /** Returns whether this voter may answer clients: it is ACTIVE, has its state and has applied its own JOIN. */
+    /** Returns whether this voter may answer clients: it is ACTIVE and has replayed its log, its own JOIN included. */
     public boolean isServing() {
-        return recovery.isServing();
+        return context.isServing();
     }
 
     public boolean isLeader() {
@@ -231,6 +231,7 @@ public final class RaftNode {
                 getClusterId(),
                 context.getRole().getKind(),
                 context.getVoterState(),
+                isServing(),
                 recovery.isDamaged(),
                 getTerm(),
                 getLeaderId(),

@@ -24,10 +24,6 @@ final class Recovery {
         committed = context.committed;
     }
 
-    boolean isServing() {
-        return isActive() && committed.isCurrent();
-    }
-
     boolean isDamaged() {
         return persistent.isDamaged() || clearingDamagedFlag;
     }
@@ -106,13 +102,14 @@ final class Recovery {
             return "a checkpoint at or above log index " + committed.getRequestedCheckpointIndex()
                     + ", from this disk or a peer";
         }
-        if (isServing()) {
+        if (context.isServing()) {
             return "";
         }
         if (repairPending) {
             return "the repair of corrupt files from a peer";
         }
-        return "its JOIN entry: applied " + committed.getAppliedIndex() + " of " + committed.getCommitIndex()
+        String goal = isActive() ? "the replay of its log" : "its JOIN entry";
+        return goal + ": applied " + committed.getAppliedIndex() + " of " + committed.getCommitIndex()
                 + " committed entries";
     }
 
@@ -130,7 +127,7 @@ final class Recovery {
     }
 
     private void continueJoin() {
-        long joinIndex = committed.getOwnJoinIndex();
+        long joinIndex = committed.getCommittedJoinIndex();
         if (joinIndex == 0) {
             requestJoin();
         } else if (!isActive() && context.log.getDurableIndex() >= joinIndex) {

@@ -182,7 +182,7 @@ class RecoveryTest extends ThreeVoterFixture {
                 .withMessageContaining("voters [0, 1, 2]");
     }
 
-    private static void forceQuorum(TestVoter... members) {
+    static void forceQuorum(TestVoter... members) {
         for (TestVoter member : members) {
             member.node.forceQuorum(getIncarnations(members));
         }

@@ -12,6 +12,7 @@ final class TestVoter implements RaftHost {
     boolean paused;
     boolean diskBlocked;
     boolean checkpointLoadBlocked;
+    boolean applyBlocked;
     int checkpointLoadCount;
 
     private final TestCluster cluster;
@@ -56,8 +57,8 @@ final class TestVoter implements RaftHost {
         if (requestedCheckpointIndex != RaftNode.NO_INDEX && !checkpointLoadBlocked) {
             tryLoadCheckpoint();
         }
-        for (LogEntry entry = node.pollCommittedEntry(); entry != null; entry = node.pollCommittedEntry()) {
-            cluster.invariants.checkAppliedEntry(this, entry);
+        if (!applyBlocked) {
+            applyCommittedEntries();
         }
         node.tick(cluster.nowNs);
     }
@@ -66,6 +67,12 @@ final class TestVoter implements RaftHost {
         if (requestedCheckpointIndex == RaftNode.NO_INDEX && node.getAppliedIndex() > log.disk.checkpoint.index()) {
             log.disk.checkpoint = node.getCheckpointMetadata();
             log.compact(node.getAppliedIndex());
+        }
+    }
+
+    private void applyCommittedEntries() {
+        for (LogEntry entry = node.pollCommittedEntry(); entry != null; entry = node.pollCommittedEntry()) {
+            cluster.invariants.checkAppliedEntry(this, entry);
         }
     }
 

@@ -93,7 +93,7 @@ record MetricsEndpoint(ReplicaProcess process, ReplicaMetrics metrics, Path data
 
     /** Returns nothing while the replica recovers, or for a role that may not read the ledger. */
     private static List<MetricSnapshot> collectLedgerMetrics(ApiCall call) {
-        if (call.getStatus().role() == ReplicaStatus.Role.RECOVERING) {
+        if (!call.getStatus().isServing()) {
             return List.of();
         }
         try {

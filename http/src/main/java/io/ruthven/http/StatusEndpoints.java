@@ -59,7 +59,7 @@ final class StatusEndpoints {
     }
 
     static boolean isReady(ReplicaStatus status) {
-        return status.role() != ReplicaStatus.Role.RECOVERING && status.leaderId() != 0;
+        return status.isServing() && status.leaderId() != 0;
     }
 
     static @Nullable String formatUrl(ClusterConfig config, int replicaId) {

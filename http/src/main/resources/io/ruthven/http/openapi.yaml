@@ -190,7 +190,7 @@ components:
             properties:
               id: {type: integer}
               url: {type: [string, "null"]}
-              role: {enum: [leader, follower, candidate, recovering, unreachable]}
+              role: {enum: [leader, follower, candidate, recovering, replaying, unreachable]}
               term: {type: [integer, "null"]}
               applied_position: {type: [integer, "null"]}
               detail: {type: string}

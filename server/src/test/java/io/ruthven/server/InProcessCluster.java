@@ -18,7 +18,6 @@ import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.handshake.Token;
-import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
@@ -108,7 +107,7 @@ final class InProcessCluster implements AutoCloseable {
     void waitUntilActive(int id) {
         waitUntil(
                 "replica " + id + " is active",
-                () -> getReplica(id).getStatus().join().role() != ReplicaStatus.Role.RECOVERING);
+                () -> getReplica(id).getStatus().join().isServing());
     }
 
     /** Returns the error that stops replica {@code id}. {@link #close} fails on any error that is not awaited. */

@@ -136,7 +136,7 @@ public final class LocalCluster implements AutoCloseable {
         waitForStatus(
                 replicas,
                 status -> hasQuorum(status)
-                        && status.replicas().stream().allMatch(LocalCluster::isActive)
+                        && status.replicas().stream().allMatch(ReplicaStatus::isServing)
                         && areActive(status, started.keySet()));
     }
 
@@ -196,21 +196,17 @@ public final class LocalCluster implements AutoCloseable {
     private boolean hasQuorum(ClusterStatus status) {
         int leaderId = status.findLeaderId().orElse(-1);
         return status.replicas().stream()
-                        .filter(replica -> isActive(replica) && replica.leaderId() == leaderId)
+                        .filter(replica -> replica.isServing() && replica.leaderId() == leaderId)
                         .count()
                 > replicas.size() / 2;
     }
 
     private static boolean areActive(ClusterStatus status, Collection<LocalReplica> expected) {
         return status.replicas().stream()
-                .filter(LocalCluster::isActive)
+                .filter(ReplicaStatus::isServing)
                 .map(ReplicaStatus::replicaId)
                 .toList()
                 .containsAll(expected.stream().map(LocalReplica::getId).toList());
-    }
-
-    private static boolean isActive(ReplicaStatus replica) {
-        return replica.role() != ReplicaStatus.Role.RECOVERING;
     }
 
     private static String describeStatus(ClusterStatus status) {

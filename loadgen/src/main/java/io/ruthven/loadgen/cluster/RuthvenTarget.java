@@ -146,9 +146,11 @@ public final class RuthvenTarget implements Target, AutoCloseable {
         return leader.get();
     }
 
-    public boolean isActive(int replicaId) {
+    /** Returns nothing if the replica does not answer. */
+    public Optional<ReplicaStatus> findStatus(int replicaId) {
         return client.getStatus().join().replicas().stream()
-                .anyMatch(status -> status.replicaId() == replicaId && status.role() != ReplicaStatus.Role.RECOVERING);
+                .filter(status -> status.replicaId() == replicaId)
+                .findFirst();
     }
 
     @Override

@@ -34,11 +34,18 @@ public record ReplicaStatus(
         LEADER,
         FOLLOWER,
         CANDIDATE,
-        RECOVERING;
+        /** Counts toward no majority and answers no client. */
+        RECOVERING,
+        /** Counts toward a majority, but answers no client until its state has caught up with the log. */
+        REPLAYING;
 
         public String getLabel() {
             return name().toLowerCase(Locale.ROOT);
         }
+    }
+
+    public boolean isServing() {
+        return role != Role.RECOVERING && role != Role.REPLAYING;
     }
 
     @Override

@@ -67,6 +67,9 @@ record ControlService(RaftNode raft, Applier applier, LeaderDuties duties, State
         if (status.voterState() != VoterState.ACTIVE) {
             return Role.RECOVERING;
         }
+        if (!status.serving()) {
+            return Role.REPLAYING;
+        }
         return switch (status.role()) {
             case LEADER -> Role.LEADER;
             case FOLLOWER -> Role.FOLLOWER;

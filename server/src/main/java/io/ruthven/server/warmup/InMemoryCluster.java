@@ -6,7 +6,6 @@ import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.handshake.Token;
-import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
 import io.ruthven.server.Replica;
@@ -117,7 +116,7 @@ final class InMemoryCluster implements AutoCloseable {
 
     void awaitActiveReplicas() throws InterruptedException, ExecutionException {
         for (RunningReplica running : replicas.values()) {
-            while (awaitResult(running.replica().getStatus()).role() == ReplicaStatus.Role.RECOVERING) {
+            while (!awaitResult(running.replica().getStatus()).isServing()) {
                 Thread.sleep(POLL_INTERVAL_MS);
             }
         }
