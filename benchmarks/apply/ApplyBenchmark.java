@@ -5,8 +5,12 @@ import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillEncoder;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Instrument;
@@ -16,6 +20,9 @@ import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.Trade;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.booking.PreparedRun;
+import io.ruthven.state.booking.RunParser;
+import io.ruthven.state.booking.RunResolver;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.storage.file.DiskDirectory;
 import io.ruthven.storage.file.IoPacer;
@@ -29,12 +36,13 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 
-/** Times the sequencer's share of a new fill, with the real fill history and shards. Argument: an empty directory. */
+/** Times each stage of new trades, with the real fill history and shards. Argument: an empty directory. */
 public final class ApplyBenchmark {
     private static final int ACCOUNT_COUNT = 40_000;
     private static final int INSTRUMENT_COUNT = 12_000;
     private static final int ROWS_PER_ACCOUNT = 50;
-    private static final int RUN_LENGTH = 500;
+    private static final int RUN_LENGTH = 100;
+    private static final int FILLS_PER_FRAME = 20;
     private static final int EPOCH_DAY = 20_000;
     private static final ResultSink REQUIRE_APPLIED = (status, position, reason) -> {
         if (status != Status.APPLIED) {
@@ -46,8 +54,22 @@ public final class ApplyBenchmark {
     private final Queue<Runnable> ownerTasks = new ConcurrentLinkedQueue<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private final FillEncoder encoder = new FillEncoder();
-    private final ByteWriter run = new ByteWriter();
+    private final ByteWriter commands = new ByteWriter();
     private final StateMachine machine;
+    private long fillCount;
+
+    private enum Traffic {
+        FILL(4_000_000),
+        GROUP_OF_TWO(500_000),
+        CANCEL(300_000),
+        CORRECTION(300_000);
+
+        final int commandCount;
+
+        Traffic(int commandCount) {
+            this.commandCount = commandCount;
+        }
+    }
 
     private ApplyBenchmark(Path directory) throws Exception {
         DiskFillHistory history = DiskFillHistory.create(new HistoryEnvironment(
@@ -72,58 +94,87 @@ public final class ApplyBenchmark {
 
     public static void main(String[] arguments) throws Exception {
         ApplyBenchmark benchmark = new ApplyBenchmark(Path.of(arguments[0]));
-        for (int round = 0; round < 5; round++) {
-            benchmark.measureFills(4_000_000, false);
-        }
-        for (int round = 0; round < 3; round++) {
-            benchmark.measureFills(1_000_000, true);
+        for (Traffic traffic : Traffic.values()) {
+            for (int round = 0; round < 4; round++) {
+                benchmark.measureCommands(traffic);
+            }
         }
         System.exit(0);
     }
 
-    private void measureFills(int fillCount, boolean asGroups) {
-        long admissionNs = 0;
-        long applyNs = 0;
+    private void measureCommands(Traffic traffic) {
+        RunParser parser = new RunParser();
+        RunResolver resolver = machine.createResolver();
+        PreparedRun run = new PreparedRun();
+        List<Runnable> stages = List.of(
+                () -> parser.parseRun(new ByteReader(commands.getArray(), 0, commands.getLength()), run),
+                () -> resolver.resolveRun(run),
+                () -> machine.findRepeats(run),
+                () -> machine.applyRun(run, "gateway"));
+        long[] stageNs = new long[stages.size()];
         long allocatedBytes = 0;
-        for (int done = 0; done < fillCount; done += RUN_LENGTH) {
-            generateRun(asGroups);
+        for (int done = 0; done < traffic.commandCount; done += RUN_LENGTH) {
+            generateRun(traffic);
             allocatedBytes -= threads.getCurrentThreadAllocatedBytes();
-            long startNs = System.nanoTime();
-            machine.findRepeats(run.getArray(), 0, run.getLength(), (index, result) -> {});
-            long admittedNs = System.nanoTime();
-            machine.apply(run.getArray(), 0, run.getLength(), "gateway", REQUIRE_APPLIED);
-            applyNs += System.nanoTime() - admittedNs;
-            admissionNs += admittedNs - startNs;
-            allocatedBytes += threads.getCurrentThreadAllocatedBytes();
-            for (Runnable task = ownerTasks.poll(); task != null; task = ownerTasks.poll()) {
-                task.run();
+            for (int stage = 0; stage < stageNs.length; stage++) {
+                stageNs[stage] -= System.nanoTime();
+                stages.get(stage).run();
+                runOwnerTasks();
+                stageNs[stage] += System.nanoTime();
             }
+            allocatedBytes += threads.getCurrentThreadAllocatedBytes();
+            run.emitResults(REQUIRE_APPLIED);
         }
         System.out.printf(
-                "%s: admission %d ns, apply %d ns, allocated %.1f bytes%n",
-                asGroups ? "group of one" : "plain fill",
-                admissionNs / fillCount,
-                applyNs / fillCount,
-                (double) allocatedBytes / fillCount);
+                "%s: parse %d ns, resolve %d ns; on the sequencer: admit %d ns, apply %d ns; allocated %d bytes%n",
+                traffic,
+                stageNs[0] / traffic.commandCount,
+                stageNs[1] / traffic.commandCount,
+                stageNs[2] / traffic.commandCount,
+                stageNs[3] / traffic.commandCount,
+                allocatedBytes / traffic.commandCount);
     }
 
-    private void generateRun(boolean asGroups) {
-        run.clear();
+    private void runOwnerTasks() {
+        for (Runnable task = ownerTasks.poll(); task != null; task = ownerTasks.poll()) {
+            task.run();
+        }
+    }
+
+    private void generateRun(Traffic traffic) {
+        commands.clear();
         for (int index = 0; index < RUN_LENGTH; index++) {
-            int start = run.getLength();
-            int accountId = drawSkewed(ACCOUNT_COUNT);
-            encoder.setUuid(EPOCH_DAY, 1 + random.nextInt(30), random.nextLong(), random.nextLong())
-                    .setRow(accountId, 1 + (accountId * 7 + drawSkewed(ROWS_PER_ACCOUNT) * 131) % INSTRUMENT_COUNT)
-                    .setQuantity((random.nextBoolean() ? 1L : -1L) * drawSkewed(5000), 0)
-                    .setPrice(100 + random.nextInt(50_000), 2)
-                    .setTimeMicros(EPOCH_DAY * 86_400_000_000L + random.nextLong(86_400_000_000L))
-                    .encode(run);
-            if (asGroups) {
-                Command fill = Command.decode(new ByteReader(run.getArray(), start, run.getLength() - start));
-                run.setLength(start);
-                Group.of((Trade) fill).encode(run);
+            switch (traffic) {
+                case FILL -> encodeFill(commands);
+                case GROUP_OF_TWO -> Group.of(createFill(), createFill()).encode(commands);
+                case CANCEL -> new Cancel(createFill().id(), applyNewFill()).encode(commands);
+                case CORRECTION ->
+                    new Correction(createFill().id(), applyNewFill(), createFill().execution()).encode(commands);
             }
         }
+    }
+
+    private FillId applyNewFill() {
+        Fill fill = createFill();
+        applyCommand(fill);
+        return fill.id();
+    }
+
+    private Fill createFill() {
+        ByteWriter writer = new ByteWriter();
+        encodeFill(writer);
+        return (Fill) Command.decode(new ByteReader(writer.toByteArray()));
+    }
+
+    private void encodeFill(ByteWriter writer) {
+        int accountId = drawSkewed(ACCOUNT_COUNT);
+        int source = 1 + (int) (fillCount++ / FILLS_PER_FRAME % 30);
+        encoder.setUuid(EPOCH_DAY, source, random.nextLong(), random.nextLong())
+                .setRow(accountId, 1 + (accountId * 7 + drawSkewed(ROWS_PER_ACCOUNT) * 131) % INSTRUMENT_COUNT)
+                .setQuantity((random.nextBoolean() ? 1L : -1L) * drawSkewed(5000), 0)
+                .setPrice(100 + random.nextInt(50_000), 2)
+                .setTimeMicros(EPOCH_DAY * 86_400_000_000L + random.nextLong(86_400_000_000L))
+                .encode(writer);
     }
 
     /** Draws from 1 to {@code max} with a probability of about 1 / value. */

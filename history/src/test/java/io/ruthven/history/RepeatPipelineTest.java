@@ -3,6 +3,7 @@ package io.ruthven.history;
 import static java.math.BigDecimal.ONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
@@ -15,14 +16,15 @@ import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.state.StateMachine;
-import io.ruthven.state.booking.RepeatScreen;
-import io.ruthven.state.booking.ScreenedRun;
-import io.ruthven.state.history.KeyFilter;
+import io.ruthven.state.booking.PreparedRun;
+import io.ruthven.state.booking.RunParser;
+import io.ruthven.state.booking.RunResolver;
 import io.ruthven.state.position.PositionSettings;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -31,7 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Screening, admission and apply each probe a part of the index, while other fills arrive and memtables freeze. */
+/** The resolver, admission and apply each probe a part of the index, while other fills arrive and memtables freeze. */
 class RepeatPipelineTest {
     private static final int RUN_LENGTH = 8;
 
@@ -48,38 +50,38 @@ class RepeatPipelineTest {
         applyCommand(new Genesis(new UUID(1, 1), 42, StateMachine.VERSION));
         applyCommand(new PutAccount(new Account(1, "A", "")));
         applyCommand(new PutInstrument(new Instrument(1, "S", ONE)));
-        RepeatScreen screen = new RepeatScreen(fixture.history);
+        RunResolver resolver = machine.createResolver();
 
         for (int round = 0; round < 3000; round++) {
-            submitRun(screen, Stream.generate(this::drawFill).limit(RUN_LENGTH).toList());
+            submitRun(
+                    resolver, Stream.generate(this::drawFill).limit(RUN_LENGTH).toList());
         }
 
         assertThat(originals).hasSizeGreaterThan(5000);
     }
 
-    private void submitRun(RepeatScreen screen, List<Fill> fills) {
-        ByteWriter run = new ByteWriter();
-        fills.forEach(fill -> fill.encode(run));
-        ScreenedRun screened = screen.screenRun(run.getArray(), 0, run.getLength(), RUN_LENGTH);
+    private void submitRun(RunResolver resolver, List<Fill> fills) {
+        ByteWriter bytes = new ByteWriter();
+        fills.forEach(fill -> fill.encode(bytes));
+        PreparedRun run = new PreparedRun();
+        new RunParser().parseRun(new ByteReader(bytes.toByteArray()), run);
+        resolver.resolveRun(run);
         applyCompetingFill(fills);
 
-        KeyFilter newKeys = machine.getNewKeyFilter();
-        Map<Integer, Result> earlyResults = new HashMap<>();
-        CompletableFuture<Void> check =
-                machine.findRepeats(run.getArray(), 0, run.getLength(), screened, earlyResults::put);
+        CompletableFuture<Void> check = machine.findRepeats(run);
         fixture.scheduler.runUntilIdle();
         assertThat(check).isCompleted();
         for (int index = 0; index < RUN_LENGTH; index++) {
-            assertThat(earlyResults.containsKey(index))
+            assertThat(run.hasEarlyResult(index))
                     .isEqualTo(originals.containsKey(fills.get(index).id()));
         }
         applyCompetingFill(fills);
 
-        machine.beginEntry(1, 0, newKeys);
-        for (int index = 0; index < RUN_LENGTH; index++) {
-            Result early = earlyResults.get(index);
-            checkResult(fills.get(index), early != null ? early : applyCommand(fills.get(index)));
-        }
+        machine.applyRun(run, "");
+        Iterator<Fill> remaining = fills.iterator();
+        run.emitResults(
+                (status, position, reason) -> checkResult(remaining.next(), new Result(status, position, reason)));
+        assertThat(remaining).isExhausted();
     }
 
     private void applyCompetingFill(List<Fill> fills) {

@@ -19,7 +19,9 @@ final class ReplicatedState {
     private final FillHistory history;
     private final PositionStore positions;
     private final HistoryRecorder recorder;
-    private Ledger ledger;
+
+    /** Volatile for the threads that resolve runs. */
+    private volatile Ledger ledger;
 
     ReplicatedState(
             Catalogs catalogs, FillHistory history, PositionStore positions, List<SourceStatistics> statistics) {

@@ -1,5 +1,6 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.Command;
@@ -13,10 +14,10 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.Status;
-import io.ruthven.state.booking.CommandBatch;
-import io.ruthven.state.booking.RepeatFinder;
-import io.ruthven.state.booking.RepeatHandler;
-import io.ruthven.state.booking.ScreenedRun;
+import io.ruthven.state.booking.Ledger;
+import io.ruthven.state.booking.PreparedRun;
+import io.ruthven.state.booking.RunParser;
+import io.ruthven.state.booking.RunResolver;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
@@ -25,7 +26,6 @@ import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistorySegment;
-import io.ruthven.state.history.KeyFilter;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
 import java.io.IOException;
@@ -51,9 +51,9 @@ public final class StateMachine {
     private final LogState log;
     private final Administration administration;
     private final FillHistory history;
-    private final CommandBatch batch;
-    private final RepeatFinder repeatFinder;
-    private KeyFilter uncheckedKeys;
+    private final RunParser parser = new RunParser();
+    private final RunResolver resolver;
+    private final PreparedRun inlineRun = new PreparedRun();
     private StateListener listener = StateListener.NONE;
 
     /**
@@ -75,9 +75,7 @@ public final class StateMachine {
         this.log = catalogs.getLog();
         this.administration = new Administration(state, requiredReportCount);
         this.history = history;
-        this.uncheckedKeys = history;
-        this.batch = new CommandBatch(history);
-        this.repeatFinder = new RepeatFinder(history, catalogs);
+        this.resolver = createResolver();
     }
 
     /** Loads what {@link StateSnapshot#writeTo} wrote, and sets the hash seed and closed dates of {@code history}. */
@@ -98,54 +96,51 @@ public final class StateMachine {
 
     /** Sets the term and the leader's time for the commands that follow. */
     public void beginEntry(long term, long timestampMicros) {
-        beginEntry(term, timestampMicros, null);
-    }
-
-    /**
-     * Also spares the fills of the entry most of their index probe, which changes no result.
-     *
-     * @param newKeys null, or the value of {@link #getNewKeyFilter} at a {@link #findRepeats} that succeeded without
-     *     reporting a fill as a repeat; it must hold for every fill of the entry
-     */
-    public void beginEntry(long term, long timestampMicros, @Nullable KeyFilter newKeys) {
         log.beginEntry(term, timestampMicros);
-        // Any other filter is outdated, or belongs to a history that has since been reloaded.
-        uncheckedKeys = newKeys == getNewKeyFilter() ? getNewKeyFilter() : history;
     }
 
-    public KeyFilter getNewKeyFilter() {
-        return history.getNewKeyFilter();
+    /** Returns a resolver through which another thread takes work from {@link #findRepeats} and {@link #applyRun}. */
+    public RunResolver createResolver() {
+        return new RunResolver(history, state::getLedger);
+    }
+
+    /** Does {@link Ledger#findRepeats} for a parsed run that is not yet logged. Changes no state. */
+    public CompletableFuture<Void> findRepeats(PreparedRun run) {
+        resolver.resolveRun(run);
+        return state.getLedger().findRepeats(run);
     }
 
     /**
-     * Applies a run of length-prefixed commands. Each takes one log position and gets one result, also if malformed.
+     * Applies the commands of a parsed run that have no early result. Each takes one log position and gets one result,
+     * also if malformed.
      *
      * @throws UnsupportedOperationException at a {@link Genesis} with a newer version, whose rules this replica lacks
      */
-    public void apply(byte[] buffer, int offset, int length, String principal, ResultSink results) {
-        batch.beginRun(buffer, offset, length, uncheckedKeys);
-        for (int count = batch.parseNext(false); count > 0; count = batch.parseNext(false)) {
-            state.getLedger().prefetchFills(batch, count);
-            for (int index = 0; index < count; index++) {
-                log.advancePosition();
-                if (state.getLedger().tryApplyFill(batch, index)) {
-                    results.onResult(Status.APPLIED, log.getPosition(), Reason.NONE);
-                } else {
-                    Result result = applyCommand(batch.decodeCommand(index), principal);
-                    results.onResult(result.status(), result.position(), result.reason());
-                }
+    public void applyRun(PreparedRun run, String principal) {
+        resolver.resolveRun(run);
+        state.getLedger().prefetchRun(run);
+        run.setFirstPosition(log.getPosition() + 1);
+        for (int index = 0; index < run.getCommandCount(); index++) {
+            if (run.hasEarlyResult(index)) {
+                continue;
+            }
+            log.advancePosition();
+            if (!state.getLedger().tryApplyPlain(run, index)) {
+                run.setResult(index, applyCommand(run.getCommand(index), principal));
+                // The first genesis replaces the ledger and the hash seed.
+                resolver.resolveRun(run);
             }
         }
     }
 
-    /** Does {@link RepeatFinder#findRepeats} for commands that are not yet logged. Changes no state. */
-    public CompletableFuture<Void> findRepeats(byte[] buffer, int offset, int length, RepeatHandler handler) {
-        return repeatFinder.findRepeats(buffer, offset, length, handler);
-    }
-
-    public CompletableFuture<Void> findRepeats(
-            byte[] buffer, int offset, int length, @Nullable ScreenedRun screened, RepeatHandler handler) {
-        return repeatFinder.findRepeats(buffer, offset, length, screened, handler);
+    /** Takes length-prefixed commands through every stage of the pipeline, on the calling thread. */
+    public void apply(byte[] buffer, int offset, int length, String principal, ResultSink results) {
+        ByteReader commands = new ByteReader(buffer, offset, length);
+        while (commands.hasRemaining()) {
+            parser.parseRun(commands, inlineRun);
+            applyRun(inlineRun, principal);
+            inlineRun.emitResults(results);
+        }
     }
 
     /**

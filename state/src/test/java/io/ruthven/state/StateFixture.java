@@ -2,6 +2,7 @@ package io.ruthven.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.ChecksumReport;
@@ -19,6 +20,8 @@ import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Int128;
 import io.ruthven.state.booking.HistoryRecorder;
+import io.ruthven.state.booking.PreparedRun;
+import io.ruthven.state.booking.RunParser;
 import io.ruthven.state.cut.CutRenderer;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.cut.RenderedCut;
@@ -88,11 +91,21 @@ final class StateFixture implements StateListener {
 
     /** Returns the answer that admission gives without logging the command. */
     Optional<Result> admitCommand(Command command) {
-        byte[] bytes = command.toBytes();
-        List<Result> answers = new ArrayList<>();
-        machine.findRepeats(bytes, 0, bytes.length, (index, result) -> answers.add(result))
-                .join();
-        return answers.stream().findFirst();
+        PreparedRun run = parseRun(command.toBytes());
+        machine.findRepeats(run).join();
+        return run.hasEarlyResult(0) ? Optional.of(getResults(run).get(0)) : Optional.empty();
+    }
+
+    static PreparedRun parseRun(byte[] commands) {
+        PreparedRun run = new PreparedRun();
+        new RunParser().parseRun(new ByteReader(commands), run);
+        return run;
+    }
+
+    static List<Result> getResults(PreparedRun run) {
+        List<Result> results = new ArrayList<>();
+        run.emitResults((status, position, reason) -> results.add(new Result(status, position, reason)));
+        return results;
     }
 
     /** Takes a checkpoint and continues from its bytes. */

@@ -3,11 +3,13 @@ package io.ruthven.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CutInfo;
-import io.ruthven.state.booking.CommandBatch;
+import io.ruthven.state.booking.PreparedRun;
+import io.ruthven.state.booking.RunParser;
 import io.ruthven.state.history.InMemoryFillHistory;
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +42,7 @@ class StateFuzzTest {
             return;
         }
         StateFixture state = new StateFixture();
-        state.machine.findRepeats(bytes, 0, bytes.length, (index, result) -> {}).join();
+        state.machine.findRepeats(StateFixture.parseRun(bytes)).join();
         try {
             assertThat(state.applyBytes(bytes)).hasSize(countCommands(bytes));
         } catch (UnsupportedOperationException e) {
@@ -98,11 +100,13 @@ class StateFuzzTest {
     }
 
     private static int countCommands(byte[] bytes) {
-        InMemoryFillHistory history = new InMemoryFillHistory();
-        CommandBatch batch = new CommandBatch(history);
-        batch.beginRun(bytes, 0, bytes.length, history);
-        return IntStream.generate(() -> batch.parseNext(true))
-                .takeWhile(count -> count > 0)
-                .sum();
+        ByteReader commands = new ByteReader(bytes);
+        PreparedRun run = new PreparedRun();
+        int count = 0;
+        while (commands.hasRemaining()) {
+            new RunParser().parseRun(commands, run);
+            count += run.getCommandCount();
+        }
+        return count;
     }
 }

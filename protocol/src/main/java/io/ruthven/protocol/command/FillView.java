@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 public final class FillView {
     private int keyOffset;
     private int keyLength;
+    private int bodyLength;
     private int epochDay;
     private int source;
     private int accountId;
@@ -19,19 +20,15 @@ public final class FillView {
     private int priceScale;
     private long timeOffset;
 
-    /** Reads only the identity at the start of a fill's body. */
-    public void readKey(ByteReader reader) {
+    public void readBody(ByteReader reader) {
         keyOffset = reader.getOffset();
         int dateAndSource = reader.readInt();
         epochDay = dateAndSource & 0xFFFF;
         source = dateAndSource >>> Short.SIZE;
         FillIdCodec.skipText(reader);
         keyLength = reader.getOffset() - keyOffset;
-    }
-
-    public void readBody(ByteReader reader) {
-        readKey(reader);
         readExecution(reader);
+        bodyLength = reader.getOffset() - keyOffset;
         if (source == FillId.BACK_OFFICE_SOURCE) {
             throw new MalformedDataException("source of a fill is 0");
         }
@@ -70,6 +67,11 @@ public final class FillView {
 
     public int getKeyLength() {
         return keyLength;
+    }
+
+    /** Returns the length of the body, which starts with the key. */
+    public int getBodyLength() {
+        return bodyLength;
     }
 
     public int getEpochDay() {

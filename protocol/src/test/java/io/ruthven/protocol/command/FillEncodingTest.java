@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -82,22 +83,20 @@ class FillEncodingTest {
     void unpackedUuidIsMalformedBecauseItWouldBeASecondIdentity() {
         byte[] bytes = createFill(1, UUID_TEXT.replace('a', 'g'), "1").toBytes();
         bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf("g456")] = 'a';
-        assertThat(new CommandValidator(category -> true, source -> true).validateNext(new ByteReader(bytes)))
-                .isEqualTo(Reason.MALFORMED);
+        assertThatThrownBy(() -> Command.decode(new ByteReader(bytes))).isInstanceOf(MalformedDataException.class);
     }
 
     @Test
-    void validatorChecksCategoryAndEverySource() {
-        CommandValidator validator =
-                new CommandValidator(category -> category == CommandType.Category.TRADE, source -> source == 1);
+    void permissionsCoverCategoryAndEverySource() {
+        CommandPermissions permissions =
+                new CommandPermissions(category -> category == CommandType.Category.TRADE, source -> source == 1);
         Fill allowed = createFill(1, "a", "1");
         Fill forbidden = createFill(2, "a", "1");
         Cancel forbiddenCancel = new Cancel(new FillId(DATE, 2, "b"), forbidden.id());
 
-        assertThat(Stream.of(allowed, Group.of(allowed)))
-                .allMatch(command -> validator.validateNext(new ByteReader(command.toBytes())) == Reason.NONE);
+        assertThat(Stream.of(allowed, Group.of(allowed))).allMatch(permissions::allowsCommand);
         assertThat(Stream.of(forbidden, forbiddenCancel, Group.of(allowed, forbidden), new Checkpoint()))
-                .allMatch(command -> validator.validateNext(new ByteReader(command.toBytes())) == Reason.FORBIDDEN);
+                .noneMatch(permissions::allowsCommand);
     }
 
     @Test

@@ -5,10 +5,11 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
-import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.StateMachine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,8 @@ final class Admission {
     private final Proposals proposals;
     private final Function<CommandRun, @Nullable Failure> resourceCheck;
     private final ArrayDeque<SubmissionQueue> activeQueues = new ArrayDeque<>();
-    private final List<SubmissionScreen> screens = new ArrayList<>();
-    private @Nullable FillHistory screenedHistory;
+    private final List<SubmissionCodec> codecs = new ArrayList<>();
+    private @Nullable StateMachine resolvedState;
     private @Nullable SubmissionQueue lastSubmitter;
     private long lastSubmitterBytes;
     private boolean hasStartedCheck;
@@ -57,10 +58,10 @@ final class Admission {
         this.resourceCheck = resourceCheck;
     }
 
-    SubmissionScreen addScreen() {
-        SubmissionScreen screen = new SubmissionScreen();
-        screens.add(screen);
-        return screen;
+    SubmissionCodec addCodec(Executor sessionLoop) {
+        SubmissionCodec codec = new SubmissionCodec(sessionLoop);
+        codecs.add(codec);
+        return codec;
     }
 
     void addSubmission(Submission submission) {
@@ -75,7 +76,7 @@ final class Admission {
 
     /** Gives each connection one turn. Returns whether any run left its queue or started its lookups. */
     boolean admitRuns() {
-        updateScreens();
+        updateResolvers();
         hasStartedCheck = false;
         int byteCount = 0;
         for (int turn = activeQueues.size(); turn > 0 && byteCount < MAX_BYTES_PER_POLL; turn--) {
@@ -88,11 +89,11 @@ final class Admission {
         return byteCount > 0 || hasStartedCheck;
     }
 
-    private void updateScreens() {
-        FillHistory history = applier.isReadyToLead() ? applier.getHistory() : null;
-        if (history != screenedHistory) {
-            screenedHistory = history;
-            screens.forEach(screen -> screen.setHistory(history));
+    private void updateResolvers() {
+        StateMachine state = applier.isLoaded() ? applier.getState() : null;
+        if (state != resolvedState) {
+            resolvedState = state;
+            codecs.forEach(codec -> codec.setResolver(state == null ? null : state.createResolver()));
         }
     }
 

@@ -3,7 +3,6 @@ package io.ruthven.server.sequencer;
 import io.ruthven.consensus.EntryType;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftNode;
-import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
@@ -11,6 +10,7 @@ import io.ruthven.server.store.LoadedState;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.storage.file.CorruptFileException;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,23 +26,28 @@ final class Applier {
     private final RaftNode raft;
     private final Proposals proposals;
     private final ReplicaListener listener;
+    private final EntryPreparer.Environment preparation;
     private @Nullable LoadedState loaded;
+    private @Nullable EntryPreparer preparer;
     private long appliedTerm;
     private Watermark watermark = Watermark.NONE;
 
-    Applier(RaftNode raft, Proposals proposals, ReplicaListener listener) {
+    Applier(RaftNode raft, Proposals proposals, ReplicaListener listener, EntryPreparer.Environment preparation) {
         this.raft = raft;
         this.proposals = proposals;
         this.listener = listener;
+        this.preparation = preparation;
     }
 
     void discardState() {
         loaded = null;
+        preparer = null;
         proposals.failAll(new Failure(ErrorCode.UNAVAILABLE, "the replica is loading a checkpoint"));
     }
 
     void installState(LoadedState state) {
         loaded = state;
+        preparer = new EntryPreparer(preparation, state.stateMachine());
         appliedTerm = state.metadata().term();
         updateWatermark();
         listener.onCheckpointLoaded(state.metadata());
@@ -82,7 +87,7 @@ final class Applier {
         long startIndex = raft.getAppliedIndex();
         int byteCount = 0;
         while (loaded != null && !loaded.history().isBacklogged() && byteCount < MAX_BYTES_PER_POLL) {
-            LogEntry entry = raft.pollCommittedEntry();
+            LogEntry entry = pollPreparedEntry();
             if (entry == null) {
                 break;
             }
@@ -97,20 +102,33 @@ final class Applier {
         return raft.getAppliedIndex() != startIndex;
     }
 
+    private @Nullable LogEntry pollPreparedEntry() {
+        // The session loops have already prepared the entries that this leader proposed.
+        if (!proposals.hasOutstandingEntries()) {
+            getPreparer().prepareEntries(raft.getAppliedIndex(), raft.getCommitIndex());
+        }
+        return getPreparer().isPreparing(raft.getAppliedIndex() + 1) ? null : raft.pollCommittedEntry();
+    }
+
     private void applyEntry(LogEntry entry) {
         appliedTerm = entry.term();
         if (entry.type() == EntryType.COMMAND) {
-            StateMachine state = getState();
-            ResultSink results = proposals.getResultSink(entry);
-            state.beginEntry(
-                    entry.term(), EntryPayload.readTimestampMicros(entry.payload()), proposals.getUncheckedKeys(entry));
-            EntryPayload.readSections(
-                    entry.payload(),
-                    (buffer, offset, length, principal) -> state.apply(buffer, offset, length, principal, results));
-            updateWatermark();
-            proposals.completeDecided(watermark);
+            getState().beginEntry(entry.term(), EntryPayload.readTimestampMicros(entry.payload()));
         }
+        List<CommandRun> ownRuns = proposals.decideEntry(entry);
+        if (ownRuns.isEmpty()) {
+            getPreparer().applyEntry(entry);
+        }
+        for (CommandRun run : ownRuns) {
+            getState().applyRun(run.commands, run.getLoggedPrincipal());
+        }
+        updateWatermark();
+        proposals.completeDecided(watermark);
         listener.onEntryApplied(entry, watermark.position());
+    }
+
+    private EntryPreparer getPreparer() {
+        return Objects.requireNonNull(preparer);
     }
 
     private void updateWatermark() {

@@ -1,16 +1,14 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.protocol.ByteReader;
-import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.command.CommandType;
-import io.ruthven.protocol.command.CommandValidator;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.state.StateMachine;
-import io.ruthven.state.booking.RepeatScreen;
-import io.ruthven.state.booking.ScreenedRun;
-import io.ruthven.state.history.KeyFilter;
+import io.ruthven.state.booking.PreparedRun;
+import io.ruthven.state.booking.RunParser;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,42 +17,35 @@ import org.jspecify.annotations.Nullable;
  * command whose result is known beforehand, because it is invalid or already applied, is left out of the entry.
  */
 final class CommandRun {
-    private static final int MAX_COMMAND_COUNT = 128;
-
-    /** A shorter run would save the sequencer too little to justify the allocation. */
-    private static final int MIN_SCREENED_COMMAND_COUNT = 12;
-
     final Submission submission;
-    final byte[] buffer;
-    final int offset;
+    final PreparedRun commands;
     final int length;
 
-    private int commandCount;
-    private int resultCount;
     private boolean hasTrade;
     private boolean hasCut;
     private boolean needsPrincipal;
     private boolean endsEntry;
-    private @Nullable Result @Nullable [] earlyResults;
     private @Nullable CompletableFuture<Void> repeatCheck;
-    private @Nullable KeyFilter newKeys;
-    private @Nullable ScreenedRun screened;
 
-    /** Takes the next run from {@code commands}. */
-    CommandRun(Submission submission, ByteReader commands, CommandValidator validator) {
+    /** Takes the next run from {@code input} and parses it into {@code commands}. */
+    CommandRun(Submission submission, ByteReader input, RunParser parser, PreparedRun commands) {
         this.submission = submission;
-        buffer = commands.getArray();
-        offset = commands.getOffset();
-        while (commands.hasRemaining() && commandCount < MAX_COMMAND_COUNT && !endsEntry && !hasCut) {
-            Reason reason = validator.validateNext(commands);
-            if (reason == Reason.NONE) {
-                recordType(validator.getLastType());
+        this.commands = commands;
+        CommandPermissions permissions = submission.queue.permissions;
+        int offset = input.getOffset();
+        commands.reset(input.getArray(), offset);
+        for (int index = 0;
+                index < PreparedRun.MAX_COMMAND_COUNT && input.hasRemaining() && !endsEntry && !hasCut;
+                index++) {
+            CommandType type = parser.parseCommand(input, commands);
+            Reason reason = commands.validateCommand(index, permissions);
+            if (type != null && reason == Reason.NONE) {
+                recordType(type);
             } else {
-                setEarlyResult(commandCount, Result.ofRejected(reason));
+                commands.setEarlyResult(index, Result.ofRejected(reason));
             }
-            commandCount++;
         }
-        length = commands.getOffset() - offset;
+        length = input.getOffset() - offset;
     }
 
     private void recordType(CommandType type) {
@@ -76,25 +67,14 @@ final class CommandRun {
         return endsEntry;
     }
 
-    int getCommandCount() {
-        return commandCount;
-    }
-
     /** A fill's source identifies its issuer, so only other commands pay for the principal's name in the log. */
     String getLoggedPrincipal() {
         return needsPrincipal ? submission.queue.principal : "";
     }
 
-    void screenRepeats(RepeatScreen screen) {
-        if (commandCount >= MIN_SCREENED_COMMAND_COUNT) {
-            screened = screen.screenRun(buffer, offset, length, commandCount);
-        }
-    }
-
     /** Starts to give each repeat its early result. */
     void checkRepeats(StateMachine state) {
-        newKeys = state.getNewKeyFilter();
-        repeatCheck = state.findRepeats(buffer, offset, length, screened, this::setEarlyResult);
+        repeatCheck = state.findRepeats(commands);
     }
 
     /** A failed check counts too: it leaves the command to apply, which looks it up again. */
@@ -102,53 +82,13 @@ final class CommandRun {
         return repeatCheck != null && repeatCheck.isDone();
     }
 
-    /** Returns the only keys that a logged fill of this run can repeat, or null if it can repeat any. */
-    @Nullable
-    KeyFilter getUncheckedKeys() {
-        return repeatCheck == null || repeatCheck.isCompletedExceptionally() ? null : newKeys;
-    }
-
-    /** The first result stands, so a forbidden command never learns whether its identity is booked. */
-    private void setEarlyResult(int commandIndex, Result result) {
-        if (earlyResults == null) {
-            earlyResults = new Result[MAX_COMMAND_COUNT];
+    /** Reports the run as decided, which answers its submission if it is the last. */
+    void complete(Watermark applied, long nowNs, ReplicaListener listener) {
+        for (int index = 0; index < commands.getCommandCount(); index++) {
+            listener.onResult(commands.getStatus(index));
         }
-        if (earlyResults[commandIndex] == null) {
-            earlyResults[commandIndex] = result;
+        if (submission.completeRun(applied)) {
+            listener.onSubmissionAnswered(submission.getCommandCount(), nowNs - submission.arrivalNs);
         }
-    }
-
-    /** Copies the commands that have no early result. */
-    void copyLoggedCommands(ByteWriter entry) {
-        if (earlyResults == null) {
-            entry.writeRaw(buffer, offset, length);
-            return;
-        }
-        ByteReader commands = new ByteReader(buffer, offset, length);
-        for (int index = 0; index < commandCount; index++) {
-            int start = commands.getOffset();
-            commands.skip(commands.readVarInt(length));
-            if (earlyResults[index] == null) {
-                entry.writeRaw(buffer, start, commands.getOffset() - start);
-            }
-        }
-    }
-
-    /** Emits the early results up to the next logged command. Returns false once every command has its result. */
-    boolean advanceToLoggedCommand(ReplicaListener listener) {
-        while (resultCount < commandCount) {
-            Result result = earlyResults == null ? null : earlyResults[resultCount];
-            if (result == null) {
-                return true;
-            }
-            addResult(result.status(), result.position(), result.reason(), listener);
-        }
-        return false;
-    }
-
-    void addResult(Status status, long position, Reason reason, ReplicaListener listener) {
-        resultCount++;
-        new Result(status, position, reason).encode(submission.results);
-        listener.onResult(status);
     }
 }

@@ -3,17 +3,12 @@ package io.ruthven.server.sequencer;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.command.Reason;
-import io.ruthven.protocol.command.ResultSink;
-import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.Clock;
-import io.ruthven.state.history.KeyFilter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Batches admitted commands into log entries and returns each result to its submission.
@@ -24,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class Proposals {
     private static final int FULL_ENTRY_BYTES = 128 << 10;
     private static final int MAX_OUTSTANDING_BYTES = 8 << 20;
-    private static final ResultSink DISCARD_RESULTS = (status, position, reason) -> {};
 
     private final RaftNode raft;
     private final Clock clock;
@@ -50,6 +44,10 @@ final class Proposals {
         return openEntryNumber;
     }
 
+    boolean hasOutstandingEntries() {
+        return !outstanding.isEmpty();
+    }
+
     /** A cut waits until the previous one has applied, because only then does that count as being in progress. */
     boolean hasCapacityFor(CommandRun run) {
         return outstandingBytes < MAX_OUTSTANDING_BYTES && !(run.hasCut() && hasUndecidedCut);
@@ -59,9 +57,7 @@ final class Proposals {
     void addRun(CommandRun run) {
         ByteWriter entry = payload.openSection(run.getLoggedPrincipal());
         int start = entry.getLength();
-        run.copyLoggedCommands(entry);
-        KeyFilter uncheckedKeys = run.getUncheckedKeys();
-        open.uncheckedKeys = open.runs.isEmpty() || uncheckedKeys == open.uncheckedKeys ? uncheckedKeys : null;
+        run.commands.copyLoggedCommands(entry);
         open.runs.add(run);
         hasUndecidedCut |= run.hasCut();
         open.byteCount += entry.getLength() - start;
@@ -77,21 +73,14 @@ final class Proposals {
         }
     }
 
-    /** Returns the receiver of the results of the next committed entry. */
-    ResultSink getResultSink(LogEntry entry) {
-        Proposal first = findProposal(entry);
-        if (first == null) {
-            return DISCARD_RESULTS;
+    /** Returns the runs from which the next committed entry was made, for the caller to apply, or else none. */
+    List<CommandRun> decideEntry(LogEntry entry) {
+        Proposal first = outstanding.peek();
+        if (first == null || first.index != entry.index() || first.term != entry.term()) {
+            return List.of();
         }
         first.isDecided = true;
-        return first;
-    }
-
-    /** Returns the {@link CommandRun#getUncheckedKeys} that all runs of the next committed entry share, or null. */
-    @Nullable
-    KeyFilter getUncheckedKeys(LogEntry entry) {
-        Proposal proposal = findProposal(entry);
-        return proposal == null ? null : proposal.uncheckedKeys;
+        return first.runs;
     }
 
     /** Answers, in order, the submissions whose commands are all decided. */
@@ -102,10 +91,7 @@ final class Proposals {
             long nowNs = clock.getMonotonicNs();
             for (CommandRun run : proposal.runs) {
                 hasUndecidedCut &= !run.hasCut();
-                run.advanceToLoggedCommand(listener);
-                if (run.submission.completeRun(applied)) {
-                    listener.onSubmissionAnswered(run.submission.getCommandCount(), nowNs - run.submission.arrivalNs);
-                }
+                run.complete(applied, nowNs, listener);
             }
         }
     }
@@ -119,11 +105,6 @@ final class Proposals {
         hasUndecidedCut = false;
         payload.finishEntry(0);
         openNextEntry();
-    }
-
-    private @Nullable Proposal findProposal(LogEntry entry) {
-        Proposal first = outstanding.peek();
-        return first != null && first.index == entry.index() && first.term == entry.term() ? first : null;
     }
 
     private void proposeOpenEntry() {
@@ -145,24 +126,11 @@ final class Proposals {
         openEntryNumber++;
     }
 
-    private final class Proposal implements ResultSink {
+    private static final class Proposal {
         final List<CommandRun> runs = new ArrayList<>();
         long index;
         long term;
         int byteCount;
         boolean isDecided;
-
-        @Nullable
-        KeyFilter uncheckedKeys;
-
-        private int runIndex;
-
-        @Override
-        public void onResult(Status status, long position, Reason reason) {
-            while (!runs.get(runIndex).advanceToLoggedCommand(listener)) {
-                runIndex++;
-            }
-            runs.get(runIndex).addResult(status, position, reason, listener);
-        }
     }
 }

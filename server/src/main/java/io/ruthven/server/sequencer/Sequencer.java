@@ -91,7 +91,15 @@ public final class Sequencer {
         peers = new Peers(environment, raft, this::measurePressure);
         proposals = new Proposals(
                 raft, clock, environment.listener, settings.sequencer().pipelineIntervalNs());
-        applier = new Applier(raft, proposals, environment.listener);
+        applier = new Applier(
+                raft,
+                proposals,
+                environment.listener,
+                new EntryPreparer.Environment(
+                        environment.log,
+                        environment.loop,
+                        platform.startWorkerPool("prepare", 2),
+                        settings.sequencer().prepareBatchBytes()));
         barriers = new ReadBarriers(raft, applier, clock);
         admission = new Admission(raft, applier, barriers, proposals, this::checkResources);
         duties = new LeaderDuties(raft, environment.log, applier, settings.sequencer(), platform.getRandom());
@@ -118,9 +126,9 @@ public final class Sequencer {
         return outbox;
     }
 
-    /** Returns a screen for one session loop, before {@link #start}. */
-    public SubmissionScreen addSubmissionScreen() {
-        return admission.addScreen();
+    /** Returns a codec for the result of {@link #addSessionLoop}, before {@link #start}. */
+    public SubmissionCodec addSubmissionCodec(Executor sessionLoop) {
+        return admission.addCodec(sessionLoop);
     }
 
     public void start() {

@@ -1,9 +1,5 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.protocol.ByteReader;
-import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.MalformedDataException;
-import io.ruthven.protocol.command.CommandValidator;
 import io.ruthven.protocol.wire.Request.Submit;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
@@ -11,75 +7,60 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** One validated {@link Submit}. A session loop creates it; afterwards only the sequencer uses it. */
+/** One validated {@link Submit}. A session loop creates it; until it is answered, only the sequencer uses it. */
 public final class Submission {
-    private static final int TYPICAL_RESULT_BYTES = 7;
-    private static final int RESULT_SLACK_BYTES = 10;
-
     final Submit request;
     final SubmissionQueue queue;
     final long arrivalNs;
     final List<CommandRun> runs = new ArrayList<>(1);
-    final ByteWriter results;
 
+    private final SubmissionCodec codec;
     private final Consumer<Response> responder;
     private int commandCount;
     private int completedRunCount;
     private boolean answered;
 
-    /**
-     * Validates the commands. An invalid one is rejected on its own.
-     *
-     * @param responder called once, on the sequencer
-     * @throws MalformedDataException if the boundaries between the commands cannot be determined
-     */
-    public Submission(
+    Submission(
+            SubmissionCodec codec,
             Submit request,
             SubmissionQueue queue,
-            CommandValidator validator,
             long arrivalNs,
             Consumer<Response> responder) {
-        int byteCount = request.commands().length;
-        if (byteCount == 0 || byteCount > Submit.MAX_COMMAND_BYTES) {
-            throw new MalformedDataException(
-                    "a submission has " + byteCount + " bytes of commands; expected 1 to " + Submit.MAX_COMMAND_BYTES);
-        }
+        this.codec = codec;
         this.request = request;
         this.queue = queue;
         this.arrivalNs = arrivalNs;
         this.responder = responder;
-        ByteReader commands = new ByteReader(request.commands());
-        while (commands.hasRemaining()) {
-            CommandRun run = new CommandRun(this, commands, validator);
-            commandCount += run.getCommandCount();
-            runs.add(run);
-        }
-        results = new ByteWriter(commandCount * TYPICAL_RESULT_BYTES + RESULT_SLACK_BYTES);
+    }
+
+    void addRun(CommandRun run) {
+        runs.add(run);
+        commandCount += run.commands.getCommandCount();
     }
 
     int getCommandCount() {
         return commandCount;
     }
 
-    /** Counts one run as decided. After the last, sends the results and returns true. */
+    /** Counts one run as decided. After the last, returns true and passes the runs back to the session loop. */
     boolean completeRun(Watermark applied) {
         if (++completedRunCount < runs.size()) {
             return false;
         }
-        sendResponse(new Response.Results(applied, results.toByteArray()));
+        answerOnce(() -> responder.accept(new Response.Results(applied, codec.encodeResults(this))));
         return true;
     }
 
     /** Fails this submission and the rest of its attempt, which must not overtake it. */
     void fail(Response.Failure failure) {
         queue.refuseAttempt(request.attempt(), failure);
-        sendResponse(failure);
+        answerOnce(() -> responder.accept(failure));
     }
 
-    private void sendResponse(Response response) {
+    private void answerOnce(Runnable answer) {
         if (!answered) {
             answered = true;
-            responder.accept(response);
+            codec.sessionLoop.execute(answer);
         }
     }
 }

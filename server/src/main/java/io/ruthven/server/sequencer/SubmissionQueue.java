@@ -1,12 +1,14 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.wire.Response.Failure;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** One connection's commands that wait for {@link Admission}, in order. Only the sequencer uses it. */
+/** One connection's commands that wait for {@link Admission}, in order. Only the sequencer changes it. */
 public final class SubmissionQueue {
     final String principal;
+    final CommandPermissions permissions;
 
     /** Whether the first run has started the check of its watermark, and whether that check is incomplete. */
     boolean watermarkChecked;
@@ -23,8 +25,9 @@ public final class SubmissionQueue {
     private long refusedAttempt = -1;
     private @Nullable Failure refusal;
 
-    public SubmissionQueue(String principal) {
+    public SubmissionQueue(String principal, CommandPermissions permissions) {
         this.principal = principal;
+        this.permissions = permissions;
     }
 
     /** Returns the failure of an earlier submission of {@code attempt}, or null. */

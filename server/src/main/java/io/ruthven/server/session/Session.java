@@ -1,7 +1,7 @@
 package io.ruthven.server.session;
 
 import io.ruthven.protocol.MalformedDataException;
-import io.ruthven.protocol.command.CommandValidator;
+import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.Query;
@@ -38,7 +38,6 @@ final class Session implements ConnectionHandler {
     private final Sequencer sequencer;
     private final Connection connection;
     private final Principal principal;
-    private final CommandValidator validator;
     private final SubmissionQueue submissions;
     private int outstandingCost;
     private boolean isReading = true;
@@ -48,9 +47,9 @@ final class Session implements ConnectionHandler {
         this.sequencer = owner.sequencer;
         this.connection = connection;
         this.principal = principal;
-        validator = new CommandValidator(
+        CommandPermissions permissions = new CommandPermissions(
                 category -> AccessRules.allowsCategory(principal.role(), category), principal::maySubmitFor);
-        submissions = new SubmissionQueue(principal.name());
+        submissions = new SubmissionQueue(principal.name(), permissions);
         connection.setFrameLimit(MAX_REQUEST_BYTES);
     }
 
@@ -86,13 +85,11 @@ final class Session implements ConnectionHandler {
     private void handleRequest(long requestId, Request request, int cost) {
         outstandingCost += cost;
         if (request instanceof Request.Submit submit) {
-            Submission submission = new Submission(
+            Submission submission = owner.codec.decodeSubmission(
                     submit,
                     submissions,
-                    validator,
                     owner.clock.getMonotonicNs(),
-                    response -> owner.fromSequencer.execute(() -> completeRequest(requestId, cost, response)));
-            owner.screen.screenSubmission(submission);
+                    response -> completeRequest(requestId, cost, response));
             owner.toSequencer.execute(() -> sequencer.addSubmission(submission));
         } else if (AccessRules.allowsRequest(principal.role(), request)) {
             routeRequest(

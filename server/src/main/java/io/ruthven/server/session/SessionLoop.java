@@ -10,10 +10,9 @@ import io.ruthven.runtime.EventLoop;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.sequencer.Outbox;
 import io.ruthven.server.sequencer.Sequencer;
-import io.ruthven.server.sequencer.SubmissionScreen;
+import io.ruthven.server.sequencer.SubmissionCodec;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.concurrent.Executor;
 
 /** An event loop with its client connections, and what they share. */
 public final class SessionLoop {
@@ -21,8 +20,7 @@ public final class SessionLoop {
     final Clock clock;
     final Sequencer sequencer;
     final Outbox toSequencer;
-    final Executor fromSequencer;
-    final SubmissionScreen screen;
+    final SubmissionCodec codec;
 
     private final ByteWriter frameWriter = new ByteWriter();
     private final Set<Connection> noticeReceivers = new LinkedHashSet<>();
@@ -33,8 +31,7 @@ public final class SessionLoop {
         this.clock = clock;
         this.sequencer = sequencer;
         toSequencer = new Outbox(sequencer.getLoop());
-        fromSequencer = sequencer.addSessionLoop(loop, this::broadcastNotice);
-        screen = sequencer.addSubmissionScreen();
+        codec = sequencer.addSubmissionCodec(sequencer.addSessionLoop(loop, this::broadcastNotice));
         loop.execute(() -> loop.addAgent(() -> {
             toSequencer.flush();
             return false;

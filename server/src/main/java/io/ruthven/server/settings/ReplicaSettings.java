@@ -40,7 +40,8 @@ public record ReplicaSettings(
                                 "pipeline_interval_us", coreCount >= MIN_CORES_TO_SPIN ? 75 : 500, 0, 100_000)),
                         values.takeInt("checkpoint_commands", 8_000_000, 100, 16_000_000),
                         1L << 30,
-                        values.takeMebibytes("disk_reserve_mb", 1024, 0)),
+                        values.takeMebibytes("disk_reserve_mb", 1024, 0),
+                        32 << 10),
                 parseThreads(values, coreCount),
                 LogSettings.DEFAULT,
                 parseStore(values),
@@ -59,7 +60,7 @@ public record ReplicaSettings(
     public static ReplicaSettings createSmall(RaftSettings raft, int shardCount, long checkpointCommandCount) {
         return new ReplicaSettings(
                 raft,
-                new SequencerSettings(MICROSECONDS.toNanos(500), checkpointCommandCount, 4 << 20, 256 << 10),
+                new SequencerSettings(MICROSECONDS.toNanos(500), checkpointCommandCount, 4 << 20, 256 << 10, 512),
                 new ThreadSettings(1, 1, 0, 0, 0),
                 LogSettings.TINY,
                 StoreSettings.TINY,

@@ -7,6 +7,11 @@ package io.ruthven.server.settings;
  * @param checkpointCommandCount the commands after which a checkpoint is due; it bounds the replay at a restart
  * @param checkpointLogBytes the log size after which a checkpoint is due, since a small entry still takes a block
  * @param diskReserveBytes the free disk space below which fills are refused
+ * @param prepareBatchBytes the committed entries that one worker parses and resolves at a time
  */
 public record SequencerSettings(
-        long pipelineIntervalNs, long checkpointCommandCount, long checkpointLogBytes, long diskReserveBytes) {}
+        long pipelineIntervalNs,
+        long checkpointCommandCount,
+        long checkpointLogBytes,
+        long diskReserveBytes,
+        int prepareBatchBytes) {}

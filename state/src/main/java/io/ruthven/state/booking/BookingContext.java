@@ -7,6 +7,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.history.KeyFilter;
 
 /** The state that bookings read and change. */
 record BookingContext(
@@ -16,6 +17,21 @@ record BookingContext(
         PositionBook book,
         SourceCounters counters,
         PendingFilter pendingFilter) {
+    /** Loads the memory that {@link #mayBeBooked} reads for a resolved run. */
+    void prefetchKeys(PreparedRun run) {
+        if (run.fills.getCount() > 1) {
+            getUncheckedKeys(run).prefetch(run.fills.getHashes(), run.fills.getCount());
+        }
+    }
+
+    /** Returns false if no booking has the identity of the fill at {@code index} of a resolved run. */
+    boolean mayBeBooked(PreparedRun run, int index) {
+        long hash = run.fills.getHash(index);
+        return run.fills.mayBeOld(index)
+                ? history.mayContain(hash)
+                : getUncheckedKeys(run).mayContain(hash);
+    }
+
     Instrument requireInstrument(int instrumentId) {
         Instrument instrument = catalogs.getReference().findInstrument(instrumentId);
         if (instrument == null) {
@@ -39,5 +55,10 @@ record BookingContext(
 
     Delta convertToDelta(RowChange change, Booking booking) {
         return Delta.of(change, requireInstrument(change.instrumentId()), booking);
+    }
+
+    private KeyFilter getUncheckedKeys(PreparedRun run) {
+        KeyFilter newKeys = history.getNewKeyFilter();
+        return run.uncheckedKeys == newKeys ? newKeys : history;
     }
 }

@@ -6,7 +6,6 @@ import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
-import io.ruthven.protocol.command.FillView;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.history.HistoryEntry;
@@ -56,21 +55,19 @@ public final class HistoryRecorder {
         return epochDay;
     }
 
-    /** Records an applied fill whose body is in {@code buffer} from its key to {@code bodyEnd}. Allocates nothing. */
-    void recordFill(
-            byte[] buffer, FillView fill, int bodyEnd, long hash, long unscaledMultiplier, int multiplierScale) {
+    /** Records the applied fill at {@code index}, whose body is in {@code buffer}. Allocates nothing. */
+    void recordFill(byte[] buffer, FillList fills, int index, long unscaledMultiplier, int multiplierScale) {
         record.clear();
         HistoryEntry.writeFillTrailer(record, unscaledMultiplier, multiplierScale, log.getTimestampMicros());
-        int keyOffset = fill.getKeyOffset();
-        maxEpochDay = Math.max(maxEpochDay, fill.getEpochDay());
+        maxEpochDay = Math.max(maxEpochDay, fills.getEpochDay(index));
         history.append(
                 log.getPosition(),
-                fill.getEpochDay(),
-                hash,
+                fills.getEpochDay(index),
+                fills.getHash(index),
                 buffer,
-                keyOffset,
-                fill.getKeyLength(),
-                bodyEnd - keyOffset,
+                fills.getKeyOffset(index),
+                fills.getKeyLength(index),
+                fills.getBodyLength(index),
                 record.getArray(),
                 record.getLength());
     }

@@ -17,6 +17,7 @@ import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.Closure;
+import io.ruthven.state.collection.KeyIndexer;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.position.PositionStore;
 import java.util.ArrayList;
@@ -24,12 +25,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** The entry point for everything that changes positions, and for the reference data that bookings are checked against. */
 public final class Ledger {
     private final BookingContext context;
     private final Catalogs catalogs;
     private final FillFastPath fastPath;
+    private final FillList replayedFill = new FillList();
 
     /** Builds the primitive tables from {@code catalogs} and {@code positions}, in time linear in their size. */
     public Ledger(
@@ -42,7 +45,7 @@ public final class Ledger {
         long hashSeed = genesis == null ? 0 : genesis.hashSeed();
         PositionBook book = new PositionBook(positions, hashSeed);
         catalogs.getReference().getAccounts().forEach(book::defineAccount);
-        catalogs.getReference().getInstruments().forEach(book::defineInstrument);
+        catalogs.getReference().getInstruments().forEach(book.getInstruments()::defineInstrument);
         book.recomputeBounds();
         PendingFilter pendingFilter = new PendingFilter(history);
         catalogs.getPending().getAll().forEach(pending -> pendingFilter.addAmendment(pending.amendment()));
@@ -52,16 +55,22 @@ public final class Ledger {
         this.fastPath = new FillFastPath(context);
     }
 
-    /** Loads the memory that the batch's first {@code commandCount} commands will need. */
-    public void prefetchFills(CommandBatch batch, int commandCount) {
-        context.book().prefetchSlots(batch, commandCount);
+    /**
+     * Gives each repeat in a resolved run its early result. The future completes on the sequencer, perhaps at once,
+     * after the last. It fails if a lookup did, which leaves that command to apply.
+     */
+    public CompletableFuture<Void> findRepeats(PreparedRun run) {
+        return RepeatFinder.findRepeats(context, run);
     }
 
-    /** Applies the command at {@code index} if it is a fill that certainly succeeds. Allocates nothing. */
-    public boolean tryApplyFill(CommandBatch batch, int index) {
-        return batch.isNewFill(index)
-                && fastPath.tryApplyFill(
-                        batch.getBuffer(), batch.getFill(index), batch.getEndOffset(index), batch.getHash(index));
+    /** Loads the memory that {@link #tryApplyPlain} needs for a resolved run. */
+    public void prefetchRun(PreparedRun run) {
+        context.prefetchKeys(run);
+    }
+
+    /** Applies the command at {@code index} of a resolved run if it is plain and certainly succeeds. */
+    public boolean tryApplyPlain(PreparedRun run, int index) {
+        return fastPath.tryApplyCommand(run, index);
     }
 
     /** Decides, applies and records a booking or a group. */
@@ -88,7 +97,7 @@ public final class Ledger {
             return false;
         }
         catalogs.getReference().putInstrument(instrument);
-        context.book().defineInstrument(instrument);
+        context.book().getInstruments().defineInstrument(instrument);
         return true;
     }
 
@@ -120,8 +129,10 @@ public final class Ledger {
 
     /** Repeats the effect of a recorded fill without allocation. Returns false if it needs {@link #replayBooking}. */
     public boolean tryReplayFill(FillView fill, long position, long timestampMicros) {
-        return fastPath.tryAddToRow(
-                context.book().findInstrumentSlot(fill.getInstrumentId()), fill, position, timestampMicros);
+        replayedFill.clear();
+        replayedFill.addFill(fill);
+        replayedFill.setHints(0, false, KeyIndexer.NO_INDEX);
+        return fastPath.tryReplayFill(replayedFill, position, timestampMicros);
     }
 
     /** Repeats the effect that an applied booking had on positions and statistics. */
@@ -132,6 +143,10 @@ public final class Ledger {
         if (!entry.continuation()) {
             context.counters().countBooking(booking, entry.position(), entry.timestampMicros());
         }
+    }
+
+    PositionBook getBook() {
+        return context.book();
     }
 
     private Result applyNewBookings(List<? extends Booking> bookings, String principal) {

@@ -37,6 +37,6 @@ final class PendingFilter {
     }
 
     private static int getIndex(long hash) {
-        return (int) hash & (COUNTER_COUNT - 1);
+        return Long.hashCode(hash) & (COUNTER_COUNT - 1);
     }
 }

@@ -4,16 +4,12 @@ import static io.ruthven.state.booking.RejectionException.rejectIf;
 
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.FillView;
-import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.cut.RowKey;
-import io.ruthven.protocol.number.Decimals;
 import io.ruthven.protocol.number.Int128;
-import io.ruthven.state.collection.IntKeyTable;
+import io.ruthven.state.collection.KeyIndexer;
 import io.ruthven.state.position.Balance;
 import io.ruthven.state.position.PositionStore;
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
@@ -26,21 +22,10 @@ import org.jspecify.annotations.Nullable;
  * its outcome, so replicas may hold different bounds: a restore recomputes them from the rows.
  */
 final class PositionBook {
-    private static final int SCALES = 0;
-    private static final int MULTIPLIER = 1;
-    private static final int QUANTITY_BOUND = 2;
-
-    /** In units of 2^64. Positive if and only if the instrument has a row. */
-    private static final int CASH_BOUND = 3;
-
-    private static final int FIELD_COUNT = 4;
-
     private final PositionStore positions;
-    private final IntKeyTable accounts;
-    private final IntKeyTable instruments;
-
-    /** Keeps the compiler from removing prefetching loads. */
-    private long prefetchSink;
+    private final KeyIndexer accountIds;
+    private final InstrumentTable instruments;
+    private final KeyIndexer instrumentIds;
 
     private record Total(BigInteger quantity, BigInteger cash) {
         Total(long quantity, Int128 cash) {
@@ -54,88 +39,82 @@ final class PositionBook {
 
     PositionBook(PositionStore positions, long hashSeed) {
         this.positions = positions;
-        this.accounts = new IntKeyTable(0, hashSeed);
-        this.instruments = new IntKeyTable(FIELD_COUNT, hashSeed);
+        this.accountIds = new KeyIndexer(hashSeed);
+        this.instruments = new InstrumentTable(hashSeed);
+        this.instrumentIds = instruments.getIds();
+    }
+
+    InstrumentTable getInstruments() {
+        return instruments;
     }
 
     void defineAccount(Account account) {
-        accounts.insertKey(account.id());
-    }
-
-    void defineInstrument(Instrument instrument) {
-        int slot = instruments.insertKey(instrument.id());
-        BigDecimal multiplier = instrument.multiplier();
-        instruments.setField(
-                slot, SCALES, instrument.quantityScale() | (instrument.priceScale() << 8) | (multiplier.scale() << 16));
-        instruments.setField(slot, MULTIPLIER, Decimals.getUnscaledLong(multiplier));
+        accountIds.addKey(account.id());
     }
 
     /** Sets each instrument's bounds to the largest magnitudes among its rows. */
     void recomputeBounds() {
         positions.scanRows(rows -> {
             for (int row = 0; row < rows.getRowCount(); row++) {
-                int slot = findInstrumentSlot(rows.getInstrumentId(row));
-                if (slot == IntKeyTable.NO_SLOT) {
+                int index = instrumentIds.findIndex(rows.getInstrumentId(row));
+                if (index == KeyIndexer.NO_INDEX) {
                     throw new MalformedDataException("row of unknown instrument " + rows.getInstrumentId(row));
                 }
-                raiseBound(slot, QUANTITY_BOUND, getMagnitude(rows.getQuantity(row)));
-                raiseBound(slot, CASH_BOUND, getMagnitude(rows.getCashHigh(row)));
+                instruments.markHasRows(index);
+                instruments.setBounds(
+                        index,
+                        Math.max(instruments.getQuantityBound(index), getMagnitude(rows.getQuantity(row))),
+                        Math.max(instruments.getCashBound(index), getMagnitude(rows.getCashHigh(row))));
             }
         });
     }
 
-    /** Loads the table slots of the batch's fills in a loop without dependent branches, so that the misses overlap. */
-    void prefetchSlots(CommandBatch batch, int commandCount) {
-        long sum = prefetchSink;
-        for (int index = 0; index < commandCount; index++) {
-            if (batch.isFill(index)) {
-                FillView fill = batch.getFill(index);
-                sum += accounts.prefetchKey(fill.getAccountId()) + instruments.prefetchKey(fill.getInstrumentId());
-            }
+    /** Loads the table slots of {@code fills} with overlapping misses. The caller must use the result. Thread-safe. */
+    long prefetchIds(FillList fills) {
+        long sum = 0;
+        for (int index = 0; index < fills.getCount(); index++) {
+            sum += accountIds.prefetchKey(fills.getAccountId(index))
+                    + instrumentIds.prefetchKey(fills.getInstrumentId(index));
         }
-        prefetchSink = sum;
+        return sum;
+    }
+
+    /**
+     * Returns the instrument's index if both IDs are defined, and otherwise {@link KeyIndexer#NO_INDEX}. A thread other
+     * than the sequencer may get the latter for defined IDs too.
+     */
+    int findInstrumentIndex(int accountId, int instrumentId) {
+        return hasAccount(accountId) ? instrumentIds.findIndex(instrumentId) : KeyIndexer.NO_INDEX;
     }
 
     boolean hasAccount(int accountId) {
-        return accounts.findSlot(accountId) != IntKeyTable.NO_SLOT;
+        return accountIds.findIndex(accountId) != KeyIndexer.NO_INDEX;
     }
 
     boolean hasRows(int instrumentId) {
-        return instruments.getField(findInstrumentSlot(instrumentId), CASH_BOUND) > 0;
+        return instruments.hasRows(instrumentIds.findIndex(instrumentId));
     }
 
-    int findInstrumentSlot(int instrumentId) {
-        return instruments.findSlot(instrumentId);
-    }
-
-    int getQuantityScale(int slot) {
-        return (byte) instruments.getField(slot, SCALES);
-    }
-
-    int getPriceScale(int slot) {
-        return (byte) (instruments.getField(slot, SCALES) >> 8);
-    }
-
-    int getMultiplierScale(int slot) {
-        return (byte) (instruments.getField(slot, SCALES) >> 16);
-    }
-
-    long getUnscaledMultiplier(int slot) {
-        return instruments.getField(slot, MULTIPLIER);
-    }
-
-    /** Adds the amounts to the row of {@code fill} if the bounds in {@code slot} exclude overflow. */
-    boolean tryAddFill(int slot, FillView fill, long quantity, long cashHigh, long cashLow) {
-        long quantityBound = instruments.getField(slot, QUANTITY_BOUND) + getMagnitude(quantity);
-        long cashBound = instruments.getField(slot, CASH_BOUND) + getMagnitude(cashHigh);
+    /** Adds the amounts to the bounds of an instrument, unless these would then no longer exclude overflow. */
+    boolean tryRaiseBounds(int instrumentIndex, long quantity, long cashHigh) {
+        long quantityBound = instruments.getQuantityBound(instrumentIndex) + getMagnitude(quantity);
+        long cashBound = instruments.getCashBound(instrumentIndex) + getMagnitude(cashHigh);
         if ((quantityBound | cashBound) < 0) {
             return false;
         }
-        instruments.setField(slot, QUANTITY_BOUND, quantityBound);
-        instruments.setField(slot, CASH_BOUND, cashBound);
-        positions.addDelta(
-                fill.getAccountId(), fill.getInstrumentId(), fill.getEpochDay(), quantity, cashHigh, cashLow);
+        instruments.setBounds(instrumentIndex, quantityBound, cashBound);
         return true;
+    }
+
+    /** Adds amounts that {@link #tryRaiseBounds} has accepted to the row of the fill at {@code index}. */
+    void addFill(FillList fills, int index, long quantity, long cashHigh, long cashLow) {
+        positions.addDelta(
+                fills.getAccountId(index),
+                fills.getInstrumentId(index),
+                fills.getEpochDay(index),
+                quantity,
+                cashHigh,
+                cashLow);
     }
 
     /** Throws {@link RejectionException} if a row would be out of range after all of {@code deltas}. */
@@ -156,10 +135,13 @@ final class PositionBook {
 
     /** Adds a checked delta. Shards add modulo 2^64 and 2^128, so only the net effect of a command must be in range. */
     void addDelta(Delta delta) {
-        int slot = findInstrumentSlot(delta.instrumentId());
+        int index = instrumentIds.findIndex(delta.instrumentId());
         Int128 cash = delta.cash();
-        increaseBound(slot, QUANTITY_BOUND, getMagnitude(delta.quantity()));
-        increaseBound(slot, CASH_BOUND, getMagnitude(cash.high()));
+        instruments.markHasRows(index);
+        instruments.setBounds(
+                index,
+                addSaturated(instruments.getQuantityBound(index), getMagnitude(delta.quantity())),
+                addSaturated(instruments.getCashBound(index), getMagnitude(cash.high())));
         positions.addDelta(
                 delta.accountId(), delta.instrumentId(), delta.epochDay(), delta.quantity(), cash.high(), cash.low());
     }
@@ -178,11 +160,11 @@ final class PositionBook {
         long quantitySum = 0;
         long cashSum = 0;
         for (Delta delta : deltas) {
-            int slot = findInstrumentSlot(delta.instrumentId());
+            int index = instrumentIds.findIndex(delta.instrumentId());
             quantitySum += getMagnitude(delta.quantity());
             cashSum += getMagnitude(delta.cash().high());
-            long quantityBound = instruments.getField(slot, QUANTITY_BOUND) + quantitySum;
-            long cashBound = instruments.getField(slot, CASH_BOUND) + cashSum;
+            long quantityBound = instruments.getQuantityBound(index) + quantitySum;
+            long cashBound = instruments.getCashBound(index) + cashSum;
             if ((quantitySum | cashSum | quantityBound | cashBound) < 0) {
                 return false;
             }
@@ -197,13 +179,9 @@ final class PositionBook {
                 : new Total(balance.quantity(), new Int128(balance.cashHigh(), balance.cashLow()));
     }
 
-    private void increaseBound(int slot, int field, long magnitude) {
-        long sum = instruments.getField(slot, field) + magnitude;
-        instruments.setField(slot, field, sum < 0 ? Long.MAX_VALUE : sum);
-    }
-
-    private void raiseBound(int slot, int field, long magnitude) {
-        instruments.setField(slot, field, Math.max(magnitude, instruments.getField(slot, field)));
+    private static long addSaturated(long bound, long magnitude) {
+        long sum = bound + magnitude;
+        return sum < 0 ? Long.MAX_VALUE : sum;
     }
 
     /**

@@ -5,7 +5,7 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.number.Decimals;
-import io.ruthven.state.collection.IntKeyTable;
+import io.ruthven.state.collection.KeyIndexer;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -18,7 +18,11 @@ final class SourceCounters {
     private final List<Counter> counters = new ArrayList<>();
 
     /** Maps (epoch day, source) to an index of {@code counters}. */
-    private IntKeyTable indexes;
+    private KeyIndexer indexes;
+
+    // The latest lookup. The fills of a run mostly have one date and source.
+    private int lastKey;
+    private int lastIndex = KeyIndexer.NO_INDEX;
 
     private static final class Counter {
         final int epochDay;
@@ -59,7 +63,7 @@ final class SourceCounters {
 
     SourceCounters(List<SourceStatistics> initialStatistics, long hashSeed) {
         this.hashSeed = hashSeed;
-        this.indexes = new IntKeyTable(1, hashSeed);
+        this.indexes = new KeyIndexer(hashSeed);
         initialStatistics.forEach(this::restoreCounter);
     }
 
@@ -103,7 +107,8 @@ final class SourceCounters {
                 .filter(counter -> counter.epochDay >= epochDay)
                 .toList();
         counters.clear();
-        indexes = new IntKeyTable(1, hashSeed);
+        lastIndex = KeyIndexer.NO_INDEX;
+        indexes = new KeyIndexer(hashSeed);
         remaining.forEach(this::addCounter);
     }
 
@@ -117,14 +122,18 @@ final class SourceCounters {
     }
 
     private Counter getCounter(int epochDay, int source, long position) {
-        int slot = indexes.findSlot(packKey(epochDay, source));
-        return slot == IntKeyTable.NO_SLOT
+        int key = packKey(epochDay, source);
+        if (lastIndex == KeyIndexer.NO_INDEX || key != lastKey) {
+            lastKey = key;
+            lastIndex = indexes.findIndex(key);
+        }
+        return lastIndex == KeyIndexer.NO_INDEX
                 ? addCounter(new Counter(epochDay, source, position))
-                : counters.get((int) indexes.getField(slot, 0));
+                : counters.get(lastIndex);
     }
 
     private Counter addCounter(Counter counter) {
-        indexes.setField(indexes.insertKey(packKey(counter.epochDay, counter.source)), 0, counters.size());
+        indexes.addKey(packKey(counter.epochDay, counter.source));
         counters.add(counter);
         return counter;
     }

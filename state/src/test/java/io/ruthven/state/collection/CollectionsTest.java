@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -31,14 +32,26 @@ class CollectionsTest {
     }
 
     @Test
-    void tableHoldsAMillionKeysWithEqualLowBits() {
-        IntKeyTable table = new IntKeyTable(1, 7);
-        for (int index = 0; index < 1 << 20; index++) {
-            table.setField(table.insertKey(index << 12), 0, index);
-        }
-        assertThat(IntStream.range(0, 1 << 20)
-                        .filter(index -> table.getField(table.findSlot(index << 12), 0) != index
-                                || table.findSlot((index << 12) + 1) != IntKeyTable.NO_SLOT))
+    void indexerHoldsAMillionKeysWithEqualLowBits() {
+        KeyIndexer indexer = new KeyIndexer(7);
+        assertThat(IntStream.range(0, 1 << 20).filter(index -> indexer.addKey(index << 12) != index))
                 .isEmpty();
+        assertThat(IntStream.range(0, 1 << 20)
+                        .filter(index -> indexer.findIndex(index << 12) != index
+                                || indexer.addKey(index << 12) != index
+                                || indexer.findIndex((index << 12) + 1) != KeyIndexer.NO_INDEX))
+                .isEmpty();
+    }
+
+    @Test
+    void lookupDuringGrowthNeverReturnsAWrongIndex() {
+        KeyIndexer indexer = new KeyIndexer(7);
+        CompletableFuture<Void> writer = CompletableFuture.runAsync(
+                () -> IntStream.range(0, 1 << 20).forEach(index -> indexer.addKey(3 * index)));
+        for (int index = 0; !writer.isDone(); index = (index + 1) % 5000) {
+            assertThat(indexer.findIndex(3 * index)).isIn(index, KeyIndexer.NO_INDEX);
+            assertThat(indexer.findIndex(3 * index + 1)).isEqualTo(KeyIndexer.NO_INDEX);
+        }
+        assertThat(writer).isCompleted();
     }
 }

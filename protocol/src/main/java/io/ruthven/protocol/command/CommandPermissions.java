@@ -1,0 +1,29 @@
+package io.ruthven.protocol.command;
+
+import io.ruthven.protocol.command.CommandType.Category;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/** The commands that one principal may submit. */
+public final class CommandPermissions {
+    private final Predicate<Category> allowedCategories;
+    private final IntPredicate allowedSources;
+
+    public CommandPermissions(Predicate<Category> allowedCategories, IntPredicate allowedSources) {
+        this.allowedCategories = allowedCategories;
+        this.allowedSources = allowedSources;
+    }
+
+    public boolean allowsTrade(int source) {
+        return allowedCategories.test(Category.TRADE) && allowedSources.test(source);
+    }
+
+    public boolean allowsCommand(Command command) {
+        if (command instanceof Group group) {
+            return group.members().stream().allMatch(this::allowsCommand);
+        }
+        return command instanceof Trade trade
+                ? allowsTrade(trade.id().source())
+                : allowedCategories.test(command.getType().getCategory());
+    }
+}

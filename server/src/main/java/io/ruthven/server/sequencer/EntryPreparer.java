@@ -1,0 +1,154 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.consensus.EntryType;
+import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.RaftLog;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.command.ResultSink;
+import io.ruthven.state.StateMachine;
+import io.ruthven.state.booking.PreparedRun;
+import io.ruthven.state.booking.RunParser;
+import io.ruthven.state.booking.RunResolver;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * Has workers parse and resolve committed entries ahead of apply, as the session loops do for a leader's own entries.
+ * It serves one state machine, on a follower and during replay. A backlog too small to repay the hand-off stays on the
+ * sequencer.
+ */
+final class EntryPreparer {
+    private static final int MAX_BATCH_COUNT = 8;
+    private static final ResultSink DISCARD_RESULTS = (status, position, reason) -> {};
+
+    /**
+     * What a preparer needs besides its state machine.
+     *
+     * @param batchBytes the size of one task for {@code workers}; a backlog below half of it is not handed off
+     */
+    record Environment(RaftLog log, Executor sequencer, Executor workers, int batchBytes) {}
+
+    private final Environment environment;
+    private final StateMachine state;
+    private final ArrayDeque<Batch> startedBatches = new ArrayDeque<>();
+    private final ArrayDeque<Batch> spareBatches = new ArrayDeque<>();
+
+    /** Each entry up to this index is either in a batch or left to the sequencer. */
+    private long assignedIndex;
+
+    EntryPreparer(Environment environment, StateMachine state) {
+        this.environment = environment;
+        this.state = state;
+    }
+
+    /** Starts on the entries above {@code appliedIndex} through {@code commitIndex}, as far as they are in memory. */
+    void prepareEntries(long appliedIndex, long commitIndex) {
+        assignedIndex = Math.max(assignedIndex, appliedIndex);
+        while (assignedIndex < commitIndex && startedBatches.size() < MAX_BATCH_COUNT) {
+            List<LogEntry> entries = environment.log.getEntries(assignedIndex + 1, commitIndex, environment.batchBytes);
+            assignedIndex += entries.size();
+            boolean isWholeBacklog = startedBatches.isEmpty() && assignedIndex == commitIndex;
+            if (entries.isEmpty() || (isWholeBacklog && countBytes(entries) < environment.batchBytes / 2)) {
+                return;
+            }
+            Batch batch = spareBatches.isEmpty() ? new Batch() : spareBatches.pop();
+            startedBatches.add(batch);
+            batch.start(entries);
+        }
+    }
+
+    /** Returns true while a worker has the next entry to apply, which is at {@code index}. */
+    boolean isPreparing(long index) {
+        return isInBatch(index) && !startedBatches.element().isPrepared;
+    }
+
+    /** Applies the commands of the next entry, which no worker has. Must be called for entries of every type. */
+    void applyEntry(LogEntry entry) {
+        if (isInBatch(entry.index())) {
+            Batch batch = startedBatches.element();
+            batch.applyRuns(entry.index());
+            if (entry.index() == batch.lastIndex) {
+                spareBatches.push(startedBatches.remove());
+            }
+        } else if (entry.type() == EntryType.COMMAND) {
+            EntryPayload.readSections(
+                    entry.payload(),
+                    (buffer, offset, length, principal) ->
+                            state.apply(buffer, offset, length, principal, DISCARD_RESULTS));
+        }
+    }
+
+    private boolean isInBatch(long nextIndex) {
+        return !startedBatches.isEmpty() && startedBatches.element().firstIndex <= nextIndex;
+    }
+
+    private static int countBytes(List<LogEntry> entries) {
+        int byteCount = 0;
+        for (LogEntry entry : entries) {
+            byteCount += entry.payload().length;
+        }
+        return byteCount;
+    }
+
+    private static final class LoggedRun {
+        final PreparedRun commands = new PreparedRun();
+        long entryIndex;
+        String principal = "";
+    }
+
+    /** Consecutive entries that one worker prepares. Reusable. */
+    private final class Batch {
+        private final RunParser parser = new RunParser();
+        private final RunResolver resolver = state.createResolver();
+        private final List<LoggedRun> runs = new ArrayList<>();
+        private int runCount;
+        private int appliedRunCount;
+        long firstIndex;
+        long lastIndex;
+        boolean isPrepared;
+
+        void start(List<LogEntry> entries) {
+            firstIndex = entries.get(0).index();
+            lastIndex = firstIndex + entries.size() - 1;
+            runCount = 0;
+            appliedRunCount = 0;
+            isPrepared = false;
+            environment.workers.execute(() -> {
+                entries.forEach(this::prepareEntry);
+                environment.sequencer.execute(() -> isPrepared = true);
+            });
+        }
+
+        void applyRuns(long entryIndex) {
+            while (appliedRunCount < runCount && runs.get(appliedRunCount).entryIndex == entryIndex) {
+                LoggedRun run = runs.get(appliedRunCount++);
+                state.applyRun(run.commands, run.principal);
+                run.commands.clear();
+            }
+        }
+
+        private void prepareEntry(LogEntry entry) {
+            if (entry.type() == EntryType.COMMAND) {
+                EntryPayload.readSections(
+                        entry.payload(),
+                        (buffer, offset, length, principal) ->
+                                prepareSection(entry.index(), new ByteReader(buffer, offset, length), principal));
+            }
+        }
+
+        private void prepareSection(long entryIndex, ByteReader commands, String principal) {
+            while (commands.hasRemaining()) {
+                if (runCount == runs.size()) {
+                    runs.add(new LoggedRun());
+                }
+                LoggedRun run = runs.get(runCount++);
+                run.entryIndex = entryIndex;
+                run.principal = principal;
+                parser.parseRun(commands, run.commands);
+                resolver.resolveRun(run.commands);
+            }
+        }
+    }
+}

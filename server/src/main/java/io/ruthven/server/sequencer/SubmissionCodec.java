@@ -1,0 +1,80 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.ResultSink;
+import io.ruthven.protocol.wire.Request.Submit;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.state.booking.PreparedRun;
+import io.ruthven.state.booking.RunParser;
+import io.ruthven.state.booking.RunResolver;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The share of one session loop in a submission: it prepares the commands for the sequencer and encodes the results. */
+public final class SubmissionCodec {
+    private static final int MAX_SPARE_RUN_COUNT = 1024;
+
+    /** Reaches the session loop from the sequencer. */
+    final Executor sessionLoop;
+
+    private final RunParser parser = new RunParser();
+    private final ArrayDeque<PreparedRun> spareRuns = new ArrayDeque<>();
+    private final ByteWriter results = new ByteWriter();
+    private final ResultSink resultEncoder =
+            (status, position, reason) -> new Result(status, position, reason).encode(results);
+    private volatile @Nullable RunResolver resolver;
+
+    SubmissionCodec(Executor sessionLoop) {
+        this.sessionLoop = sessionLoop;
+    }
+
+    /**
+     * Validates and prepares the commands. An invalid one is rejected on its own.
+     *
+     * @param responder called once, on the session loop
+     * @throws MalformedDataException if the boundaries between the commands cannot be determined
+     */
+    public Submission decodeSubmission(
+            Submit request, SubmissionQueue queue, long arrivalNs, Consumer<Response> responder) {
+        int byteCount = request.commands().length;
+        if (byteCount == 0 || byteCount > Submit.MAX_COMMAND_BYTES) {
+            throw new MalformedDataException(
+                    "a submission has " + byteCount + " bytes of commands; expected 1 to " + Submit.MAX_COMMAND_BYTES);
+        }
+        Submission submission = new Submission(this, request, queue, arrivalNs, responder);
+        RunResolver currentResolver = resolver;
+        ByteReader input = new ByteReader(request.commands());
+        while (input.hasRemaining()) {
+            PreparedRun commands = spareRuns.isEmpty() ? new PreparedRun() : spareRuns.pop();
+            submission.addRun(new CommandRun(submission, input, parser, commands));
+            if (currentResolver != null) {
+                currentResolver.resolveRun(commands);
+            }
+        }
+        return submission;
+    }
+
+    /** Also recycles the runs of {@code submission}, all of which are decided. */
+    byte[] encodeResults(Submission submission) {
+        results.clear();
+        for (int index = 0; index < submission.runs.size(); index++) {
+            PreparedRun commands = submission.runs.get(index).commands;
+            commands.emitResults(resultEncoder);
+            if (spareRuns.size() < MAX_SPARE_RUN_COUNT) {
+                commands.clear();
+                spareRuns.push(commands);
+            }
+        }
+        return results.toByteArray();
+    }
+
+    /** Runs on the sequencer, which itself resolves the runs that arrive while {@code newResolver} is null. */
+    void setResolver(@Nullable RunResolver newResolver) {
+        resolver = newResolver;
+    }
+}

@@ -1,0 +1,206 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandPermissions;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.ResultSink;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.state.history.KeyFilter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive commands on their way through the pipeline, with what each stage has found out: {@link RunParser} and
+ * {@link RunResolver} on any thread, then {@link RepeatFinder} and apply on the sequencer. One thread uses it at a time.
+ *
+ * <p>A <em>plain</em> command is a fill or a group of fills. It is never decoded into objects unless it fails or repeats.
+ */
+public final class PreparedRun {
+    public static final int MAX_COMMAND_COUNT = 128;
+
+    private static final byte[] NO_BYTES = {};
+
+    /** What is known about a command, unless it is plain and simply applies. */
+    private static final class Detail {
+        @Nullable
+        Command command;
+
+        @Nullable
+        Result result;
+
+        boolean isResultEarly;
+    }
+
+    final FillList fills = new FillList();
+
+    /** The ledger for which the hashes and hints of {@link #fills} are valid, or null before they are set. */
+    @Nullable
+    Ledger resolvedLedger;
+
+    /** Covers the keys with which the fills were not compared when they were resolved. */
+    @Nullable
+    KeyFilter uncheckedKeys;
+
+    private byte[] buffer = NO_BYTES;
+
+    /** For each command and for the end of the run: the offset in {@link #buffer}, and the index in {@link #fills}. */
+    private int[] starts = new int[8];
+
+    private int commandCount;
+    private @Nullable Detail @Nullable [] details;
+    private long firstPosition;
+
+    /** Empties the run, whose first command will be at {@code offset}. */
+    public void reset(byte[] newBuffer, int offset) {
+        buffer = newBuffer;
+        starts[0] = offset;
+        commandCount = 0;
+        fills.clear();
+        details = null;
+        resolvedLedger = null;
+        uncheckedKeys = null;
+    }
+
+    /** Drops every reference, so that an idle run retains neither its buffer nor a discarded state. */
+    public void clear() {
+        reset(NO_BYTES, 0);
+    }
+
+    public int getCommandCount() {
+        return commandCount;
+    }
+
+    public boolean isPlain(int index) {
+        return getFirstFill(index) < getFirstFill(index + 1);
+    }
+
+    /** Returns the command, or null if it is malformed. Decodes it if it is plain. */
+    public @Nullable Command getCommand(int index) {
+        if (isPlain(index)) {
+            return Command.decode(new ByteReader(buffer, getOffset(index), getOffset(index + 1) - getOffset(index)));
+        }
+        Detail detail = findDetail(index);
+        return detail == null ? null : detail.command;
+    }
+
+    /** Returns {@link Reason#NONE}, {@link Reason#MALFORMED} or {@link Reason#FORBIDDEN}. */
+    public Reason validateCommand(int index, CommandPermissions permissions) {
+        boolean isAllowed = true;
+        if (isPlain(index)) {
+            for (int fill = getFirstFill(index); fill < getFirstFill(index + 1); fill++) {
+                isAllowed &= permissions.allowsTrade(fills.getSource(fill));
+            }
+        } else {
+            Command command = getCommand(index);
+            if (command == null) {
+                return Reason.MALFORMED;
+            }
+            isAllowed = permissions.allowsCommand(command);
+        }
+        return isAllowed ? Reason.NONE : Reason.FORBIDDEN;
+    }
+
+    /** Answers a command that is then neither logged nor applied. */
+    public void setEarlyResult(int index, Result result) {
+        Detail detail = getOrAddDetail(index);
+        detail.result = result;
+        detail.isResultEarly = true;
+    }
+
+    public boolean hasEarlyResult(int index) {
+        Detail detail = findDetail(index);
+        return detail != null && detail.isResultEarly;
+    }
+
+    /** Copies the commands that have no early result. */
+    public void copyLoggedCommands(ByteWriter target) {
+        int start = getOffset(0);
+        for (int index = 0; details != null && index < commandCount; index++) {
+            if (hasEarlyResult(index)) {
+                target.writeRaw(buffer, start, getOffset(index) - start);
+                start = getOffset(index + 1);
+            }
+        }
+        target.writeRaw(buffer, start, getOffset(commandCount) - start);
+    }
+
+    /** Sets the log position of the first command without an early result. */
+    public void setFirstPosition(long position) {
+        firstPosition = position;
+    }
+
+    /** Sets the result of a logged command. Without one, it counts as applied at its own position. */
+    public void setResult(int index, Result result) {
+        getOrAddDetail(index).result = result;
+    }
+
+    /** Requires that the run has been applied. */
+    public Status getStatus(int index) {
+        Result result = findResult(index);
+        return result == null ? Status.APPLIED : result.status();
+    }
+
+    /** Passes the result of every command to {@code sink}, in order. Requires that the run has been applied. */
+    public void emitResults(ResultSink sink) {
+        long position = firstPosition;
+        for (int index = 0; index < commandCount; index++) {
+            Result result = findResult(index);
+            if (result == null) {
+                sink.onResult(Status.APPLIED, position++, Reason.NONE);
+            } else {
+                sink.onResult(result.status(), result.position(), result.reason());
+                position += hasEarlyResult(index) ? 0 : 1;
+            }
+        }
+    }
+
+    byte[] getBuffer() {
+        return buffer;
+    }
+
+    /** Returns the number of fills in the commands before {@code index}, which may be the command count. */
+    int getFirstFill(int index) {
+        return starts[2 * index + 1];
+    }
+
+    /** Appends a command that consists of the fills added since the previous one, or else of {@code decoded}. */
+    void addCommand(int endOffset, @Nullable Command decoded) {
+        if (decoded != null) {
+            getOrAddDetail(commandCount).command = decoded;
+        }
+        int next = 2 * ++commandCount;
+        if (next == starts.length) {
+            starts = Arrays.copyOf(starts, 2 * next);
+        }
+        starts[next] = endOffset;
+        starts[next + 1] = fills.getCount();
+    }
+
+    private int getOffset(int index) {
+        return starts[2 * index];
+    }
+
+    private @Nullable Result findResult(int index) {
+        Detail detail = findDetail(index);
+        return detail == null ? null : detail.result;
+    }
+
+    private @Nullable Detail findDetail(int index) {
+        return details == null ? null : details[index];
+    }
+
+    private Detail getOrAddDetail(int index) {
+        if (details == null) {
+            details = new Detail[MAX_COMMAND_COUNT];
+        }
+        Detail detail = details[index];
+        if (detail == null) {
+            detail = new Detail();
+            details[index] = detail;
+        }
+        return detail;
+    }
+}

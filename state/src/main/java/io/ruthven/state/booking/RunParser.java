@@ -1,0 +1,78 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.FillView;
+import io.ruthven.protocol.command.Group;
+import org.jspecify.annotations.Nullable;
+
+/** The first stage of the pipeline, which needs no state. Allocates nothing for plain commands. Not thread-safe. */
+public final class RunParser {
+    private final ByteReader body = new ByteReader(new byte[0]);
+    private final FillView fill = new FillView();
+
+    /**
+     * Replaces the contents of {@code run} with the next of {@code commands}. Accepts any bytes: a broken length prefix
+     * makes the remainder one malformed command.
+     */
+    public void parseRun(ByteReader commands, PreparedRun run) {
+        run.reset(commands.getArray(), commands.getOffset());
+        try {
+            while (commands.hasRemaining() && run.getCommandCount() < PreparedRun.MAX_COMMAND_COUNT) {
+                parseCommand(commands, run);
+            }
+        } catch (MalformedDataException e) {
+            commands.skip(commands.getRemaining());
+            run.addCommand(commands.getOffset(), null);
+        }
+    }
+
+    /**
+     * Appends one length-prefixed command to {@code run}. Returns its type, or null if it is malformed.
+     *
+     * @throws MalformedDataException if the length prefix is invalid, so that the next command cannot be located
+     */
+    public @Nullable CommandType parseCommand(ByteReader commands, PreparedRun run) {
+        int length = commands.readVarInt(commands.getRemaining());
+        int typeOffset = commands.skip(length);
+        int firstFill = run.fills.getCount();
+        Command command;
+        try {
+            body.wrap(commands.getArray(), typeOffset, length);
+            CommandType type = CommandType.fromCode(body.readUnsignedByte());
+            if (tryParsePlain(type, run.fills)) {
+                body.requireEnd();
+                run.addCommand(commands.getOffset(), null);
+                return type;
+            }
+            command = Command.decodeUnframed(commands.getArray(), typeOffset, length);
+        } catch (MalformedDataException e) {
+            command = null;
+        }
+        run.fills.truncate(firstFill);
+        run.addCommand(commands.getOffset(), command);
+        return command == null ? null : command.getType();
+    }
+
+    private boolean tryParsePlain(CommandType type, FillList fills) {
+        if (type == CommandType.FILL) {
+            parseFill(fills);
+            return true;
+        }
+        int memberCount = type == CommandType.GROUP ? body.readVarInt(Group.MAX_MEMBER_COUNT) : 0;
+        for (int member = 0; member < memberCount; member++) {
+            if (body.readUnsignedByte() != CommandType.FILL.getCode()) {
+                return false;
+            }
+            parseFill(fills);
+        }
+        return memberCount > 0;
+    }
+
+    private void parseFill(FillList fills) {
+        fill.readBody(body);
+        fills.addFill(fill);
+    }
+}

@@ -1,0 +1,57 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.history.KeyFilter;
+import java.util.function.Supplier;
+
+/**
+ * The second stage of the pipeline. It hashes each fill's key, compares it with all but the newest keys, and looks up
+ * the account and the instrument. One thread uses an instance at a time, while the sequencer goes on applying.
+ *
+ * <p>No finding becomes wrong later: an account or instrument is never removed, and the run records which keys remain
+ * to be checked. Whatever was not found, the sequencer looks up again. Results therefore do not depend on timing.
+ */
+public final class RunResolver {
+    private final FillHistory history;
+    private final KeyFilter oldKeys;
+    private final Supplier<Ledger> currentLedger;
+
+    /** Keeps the compiler from removing prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
+    /** {@code currentLedger} is thread-safe, and returns another ledger after the hash seed has changed. */
+    public RunResolver(FillHistory history, Supplier<Ledger> currentLedger) {
+        this.history = history;
+        this.oldKeys = history.createOldKeyFilter();
+        this.currentLedger = currentLedger;
+    }
+
+    /** Does nothing if {@code run} is already resolved for the current ledger. */
+    public void resolveRun(PreparedRun run) {
+        Ledger ledger = currentLedger.get();
+        if (run.resolvedLedger != ledger) {
+            run.resolvedLedger = ledger;
+            run.uncheckedKeys = history.getNewKeyFilter();
+            resolveFills(run.getBuffer(), run.fills, ledger.getBook());
+        }
+    }
+
+    private void resolveFills(byte[] buffer, FillList fills, PositionBook book) {
+        long[] hashes = fills.getHashes();
+        int count = fills.getCount();
+        for (int index = 0; index < count; index++) {
+            hashes[index] = history.hashKey(buffer, fills.getKeyOffset(index), fills.getKeyLength(index));
+        }
+        if (count > 1) {
+            oldKeys.prefetch(hashes, count);
+            prefetchSink = book.prefetchIds(fills);
+        }
+        for (int index = 0; index < count; index++) {
+            fills.setHints(
+                    index,
+                    oldKeys.mayContain(hashes[index]),
+                    book.findInstrumentIndex(fills.getAccountId(index), fills.getInstrumentId(index)));
+        }
+    }
+}

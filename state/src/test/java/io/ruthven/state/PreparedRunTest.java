@@ -1,0 +1,134 @@
+package io.ruthven.state;
+
+import static io.ruthven.state.Commands.DATE;
+import static io.ruthven.state.Commands.STOCK;
+import static io.ruthven.state.Commands.createFill;
+import static io.ruthven.state.Commands.createId;
+import static io.ruthven.state.Commands.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandPermissions;
+import io.ruthven.protocol.command.CommandType.Category;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.state.booking.PreparedRun;
+import io.ruthven.state.history.InMemoryFillHistory;
+import io.ruthven.state.position.PositionSettings;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The state changes between the preparation of a run and its apply. */
+class PreparedRunTest {
+    private static final Fill FILL = createFill("a", "2", "3");
+
+    private final StateFixture state = new StateFixture();
+
+    @Test
+    void fillUsesTheInstrumentAsDefinedAtApply() {
+        PreparedRun run = prepareRun(FILL, createFill(createId("b"), 99, "1", "5"));
+        state.requireApplied(
+                new PutInstrument(new Instrument(STOCK, "STOCK", BigDecimal.TEN)),
+                new PutInstrument(new Instrument(99, "NEW", BigDecimal.ONE)));
+
+        assertThat(applyRun(run)).allMatch(Result::isSuccess);
+        assertThat(state.getRows()).containsExactlyInAnyOrder(createRow(STOCK, "2", "-60"), createRow(99, "1", "-5"));
+    }
+
+    @Test
+    void runOfADiscardedStateIsResolvedAgain() {
+        state.requireApplied(new PutInstrument(new Instrument(2, "LATE", BigDecimal.TEN)));
+        PreparedRun run = prepareRun(createFill(createId("a"), 2, "1", "1"));
+        state.restartMachine(1);
+
+        applyRun(run);
+
+        assertThat(state.getRows()).containsExactly(createRow(2, "1", "-10"));
+    }
+
+    @Test
+    void fillAfterTheGenesisOfItsRunIsHashedWithTheNewSeed() {
+        state.machine = new StateMachine(new InMemoryFillHistory(), PositionSettings.createSmall(1), Runnable::run, 1);
+        applyRun(prepareRun(
+                new Genesis(new UUID(1, 1), 42, StateMachine.VERSION),
+                new PutAccount(new Account(1, "A", "")),
+                new PutInstrument(Commands.INSTRUMENTS.get(0)),
+                FILL));
+
+        assertThat(state.applyCommand(FILL)).isEqualTo(Result.ofDuplicate(4));
+    }
+
+    @Test
+    void commandWithAnEarlyResultIsNotLoggedAndTakesNoPosition() {
+        long position = state.requireApplied(FILL);
+        Fill first = createFill("b", "1", "1");
+        Fill invalid = createFill("c", "0", "1");
+        Group last = Group.of(createFill("d", "1", "1"), createFill("e", "1", "1"));
+        PreparedRun run = prepareRun(first, FILL, invalid, last);
+
+        state.machine.findRepeats(run).join();
+        ByteWriter logged = new ByteWriter();
+        run.copyLoggedCommands(logged);
+
+        assertThat(logged.toByteArray()).isEqualTo(encodeCommands(first, invalid, last));
+        assertThat(applyRun(run))
+                .containsExactly(
+                        Result.ofApplied(position + 1),
+                        Result.ofDuplicate(position),
+                        Result.ofRejected(Reason.ZERO_QUANTITY),
+                        Result.ofApplied(position + 3));
+    }
+
+    @Test
+    void rejectedGroupLeavesTheInstrumentUnused() {
+        state.requireRejected(Group.of(FILL, FILL), Reason.REPEATED_GROUP_MEMBER);
+
+        assertThat(state.getRows()).isEmpty();
+        state.requireApplied(new PutInstrument(new Instrument(STOCK, "STOCK", BigDecimal.TEN)));
+    }
+
+    @Test
+    void validationChecksTheSourceOfEveryFill() {
+        CommandPermissions permissions =
+                new CommandPermissions(category -> category == Category.TRADE, source -> source == 1);
+        Fill forbidden = createFill(new FillId(DATE, 2, "a"), STOCK, "1", "1");
+        PreparedRun run = prepareRun(FILL, Group.of(FILL), forbidden, Group.of(forbidden, FILL), new Checkpoint());
+
+        assertThat(IntStream.range(0, 5).mapToObj(index -> run.validateCommand(index, permissions)))
+                .containsExactly(Reason.NONE, Reason.NONE, Reason.FORBIDDEN, Reason.FORBIDDEN, Reason.FORBIDDEN);
+        assertThat(run.validateCommand(0, new CommandPermissions(category -> false, source -> true)))
+                .isEqualTo(Reason.FORBIDDEN);
+        assertThat(StateFixture.parseRun(new byte[] {2, 1, 0}).validateCommand(0, permissions))
+                .isEqualTo(Reason.MALFORMED);
+    }
+
+    private PreparedRun prepareRun(Command... commands) {
+        PreparedRun run = StateFixture.parseRun(encodeCommands(commands));
+        state.machine.createResolver().resolveRun(run);
+        return run;
+    }
+
+    private List<Result> applyRun(PreparedRun run) {
+        state.machine.applyRun(run, StateFixture.PRINCIPAL);
+        return StateFixture.getResults(run);
+    }
+
+    private static byte[] encodeCommands(Command... commands) {
+        ByteWriter writer = new ByteWriter();
+        List.of(commands).forEach(command -> command.encode(writer));
+        return writer.toByteArray();
+    }
+}
