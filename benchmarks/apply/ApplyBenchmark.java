@@ -82,7 +82,7 @@ public final class ApplyBenchmark {
                 Runnable::run,
                 System.err::println));
         machine = new StateMachine(history, PositionSettings.createDefault(4), Executors.newFixedThreadPool(4), 2);
-        history.load(List.of(), 0);
+        history.load(List.of(), 0).join();
         applyCommand(new Genesis(new UUID(1, 1), random.nextLong(), StateMachine.VERSION));
         for (int id = 1; id <= ACCOUNT_COUNT; id++) {
             applyCommand(new PutAccount(new Account(id, "A" + id, "")));

@@ -21,10 +21,6 @@ public final class DeduplicationBenchmark {
     private long keyCount;
 
     public static void main(String[] arguments) throws Exception {
-        if (arguments[0].equals("index-only")) {
-            new IndexScaling().measureGrowth(Long.parseLong(arguments[1]));
-            return;
-        }
         Path directory = Files.createTempDirectory(Path.of(System.getenv().getOrDefault("TMPDIR", "/tmp")), "dedup");
         try (Deduplicator design = switch (arguments[0]) {
             case "product" -> new ProductDesign(directory);

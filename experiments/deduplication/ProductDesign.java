@@ -68,7 +68,7 @@ final class ProductDesign implements Deduplicator {
         history.close();
         history = DiskFillHistory.create(environment);
         long startNs = System.nanoTime();
-        history.load(segments, position);
+        history.load(segments, position).join();
         System.out.printf(
                 "  index %.2f B/key, loaded in %.2f s%n",
                 (double) history.getIndexBytes() / keyCount, (System.nanoTime() - startNs) / 1e9);

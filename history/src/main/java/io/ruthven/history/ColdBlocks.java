@@ -3,7 +3,9 @@ package io.ruthven.history;
 import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
 
 import io.ruthven.storage.file.CorruptFileException;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -32,12 +34,13 @@ final class ColdBlocks {
     private final Executor readers;
     private final SegmentFiles segments;
     private final Slot[] slots;
+    private final Deque<byte[]> spareBuffers = new ArrayDeque<>();
 
-    ColdBlocks(HistoryEnvironment environment, SegmentFiles segments) {
-        this.owner = environment.owner();
-        this.readers = new CascadingExecutor(environment.readExecutor());
+    ColdBlocks(HistorySettings settings, BackgroundReads reads, SegmentFiles segments) {
+        this.owner = reads.owner();
+        this.readers = reads.readers();
         this.segments = segments;
-        this.slots = new Slot[Math.min(MAX_SLOT_COUNT, environment.settings().bufferBytes() / BLOCK_BYTES)];
+        this.slots = new Slot[Math.min(MAX_SLOT_COUNT, settings.bufferBytes() / BLOCK_BYTES)];
     }
 
     boolean containsBlock(long block) {
@@ -76,15 +79,34 @@ final class ColdBlocks {
         return slot.loaded;
     }
 
+    /** Returns an array for one block, which the caller owns until it passes it to {@link #addBlock}. */
+    byte[] takeBuffer() {
+        byte[] buffer = spareBuffers.poll();
+        return buffer != null ? buffer : new byte[BLOCK_BYTES];
+    }
+
+    /** Caches a block that the caller has read. */
+    void addBlock(long block, byte[] bytes) {
+        evictSlot(block);
+        completeSlot(new Slot(block, bytes));
+    }
+
     private int getSlotIndex(long block) {
         return (int) (block % slots.length);
     }
 
     /** Evicts the slot that {@code block} maps to and returns a new one, which is not yet in the cache. */
     private Slot replaceSlot(long block) {
+        evictSlot(block);
+        return new Slot(block, takeBuffer());
+    }
+
+    private void evictSlot(long block) {
         Slot evicted = slots[getSlotIndex(block)];
         slots[getSlotIndex(block)] = null;
-        return new Slot(block, evicted != null && evicted.reusable ? evicted.bytes : new byte[BLOCK_BYTES]);
+        if (evicted != null && evicted.reusable && spareBuffers.size() < slots.length) {
+            spareBuffers.push(evicted.bytes);
+        }
     }
 
     private void readInto(Slot slot) {

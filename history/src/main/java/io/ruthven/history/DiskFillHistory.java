@@ -1,19 +1,21 @@
 package io.ruthven.history;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import io.ruthven.history.index.Candidates;
+import static io.ruthven.history.Segment.FileType.HISTORY;
+import static io.ruthven.history.Segment.FileType.INDEX;
+
 import io.ruthven.history.index.FingerprintIndex;
 import io.ruthven.history.index.IndexFileWriter;
-import io.ruthven.history.index.Memtable;
+import io.ruthven.history.index.IndexLoader;
+import io.ruthven.history.index.IndexedSegment;
+import io.ruthven.history.index.KeyHasher;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.HistorySegment;
 import io.ruthven.state.history.KeyFilter;
 import io.ruthven.storage.file.IoPacer;
-import io.ruthven.storage.sealed.SealedFileNames;
-import java.util.Arrays;
+import io.ruthven.storage.sealed.SealedFile;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,22 +28,17 @@ import org.jspecify.annotations.Nullable;
  * io.ruthven.storage.file.CorruptFileException}.
  */
 public final class DiskFillHistory implements FillHistory, AutoCloseable {
-    private static final CompletableFuture<Void> NO_READ = CompletableFuture.allOf();
-
     private final HistoryEnvironment hostEnvironment;
 
     /** Drops the tasks that are still queued when the history is closed. */
     private final HistoryEnvironment environment;
 
     private final SegmentFiles segments;
-    private final RecentBlocks recentBlocks;
-    private final ColdBlocks coldBlocks;
     private final RecordLog log;
     private final FingerprintIndex index;
-    private final Candidates candidates = new Candidates();
-    private final BlockSearcher searcher = new BlockSearcher();
+    private final KeyLookup lookup;
     private IndexFileWriter indexFileWriter;
-    private volatile Hasher64 hasher = createHasher(0);
+    private volatile KeyHasher hasher = new KeyHasher(0);
     private volatile boolean closed;
 
     private DiskFillHistory(HistoryEnvironment host) {
@@ -57,15 +54,11 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
                 guardExecutor(host.readExecutor()),
                 name -> runUnlessClosed(() -> host.onCorruptFile().accept(name)));
         segments = new SegmentFiles(environment.directory(), environment.onCorruptFile());
-        recentBlocks = new RecentBlocks(settings, environment.writeExecutor());
-        coldBlocks = new ColdBlocks(environment, segments);
+        RecentBlocks recentBlocks = new RecentBlocks(settings, environment.writeExecutor());
         log = new RecordLog(environment, segments, recentBlocks);
         index = new FingerprintIndex(
-                settings.memtableSlotCount(),
-                settings.bufferBytes(),
-                environment.owner(),
-                environment.mergeExecutor(),
-                this::persistMemtable);
+                settings.toIndexSettings(), environment.owner(), environment.mergeExecutor(), () -> indexFileWriter);
+        lookup = new KeyLookup(environment, segments, recentBlocks, index);
         indexFileWriter = createIndexFileWriter();
     }
 
@@ -75,30 +68,45 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     }
 
     /**
-     * Loads the state of a checkpoint into an empty history that has its hash seed and closed dates. Blocks, so it
-     * belongs on a worker that hands the history to its owner afterwards.
+     * Loads the state of a checkpoint into an empty history that has its hash seed and closed dates. It blocks to open
+     * each segment and continues on the read executor. The history passes to its owner once the future is complete.
      *
      * @param sealed the retained segments in ascending order
-     * @throws io.ruthven.storage.file.CorruptFileException if a segment is missing or corrupt
+     * @return a future that fails with a {@code CorruptFileException} if it needs a history block that is corrupt
+     * @throws io.ruthven.storage.file.CorruptFileException if a segment is missing or its footer is corrupt
      */
-    public void load(List<HistorySegment> sealed, long checkpointPosition) {
-        IndexLoader loader = new IndexLoader(
-                environment,
-                sealed,
-                record -> hashKey(record.getBuffer(), record.getKeyOffset(), record.getKeyLength()));
-        loader.loadInto(index);
-        log.restoreSegments(loader.getSegments(), checkpointPosition);
+    public CompletableFuture<Void> load(List<HistorySegment> sealed, long checkpointPosition) {
+        List<Segment> restored = new ArrayList<>();
+        List<IndexedSegment> indexed = new ArrayList<>();
+        long firstBlock = 0;
+        for (HistorySegment segment : sealed) {
+            long endPosition = segment.endPosition();
+            try (SealedFile file = SealedFile.open(environment.directory(), HISTORY.formatName(endPosition))) {
+                long endBlock = firstBlock + file.getBlockCount();
+                restored.add(new Segment(segment.startPosition(), endPosition, firstBlock, endBlock));
+                indexed.add(new IndexedSegment(file.getInfo(), INDEX.formatName(endPosition), firstBlock));
+                firstBlock = endBlock;
+            }
+        }
+        log.restoreSegments(restored, checkpointPosition);
         indexFileWriter = createIndexFileWriter();
+        IndexLoader loader = new IndexLoader(
+                environment.directory(),
+                environment.settings().toIndexSettings(),
+                indexed,
+                new SegmentKeyScanner(environment.directory(), hasher),
+                environment.readExecutor());
+        return loader.loadInto(index);
     }
 
     @Override
     public void setHashSeed(long seed) {
-        hasher = createHasher(seed);
+        hasher = new KeyHasher(seed);
     }
 
     @Override
     public long hashKey(byte[] key, int offset, int length) {
-        return hasher.hashBytesToLong(key, offset, length);
+        return hasher.hashKey(key, offset, length);
     }
 
     @Override
@@ -118,37 +126,27 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
 
     @Override
     public boolean mayContain(long hash) {
-        index.findCandidates(hash, candidates);
-        return candidates.getCount() > 0;
+        return lookup.mayContain(hash);
     }
 
     @Override
     public @Nullable HistoryRecord find(long hash, byte[] key, int offset, int length) {
-        return mayContain(hash) ? searchCandidates(key, offset, length) : null;
+        return lookup.find(hash, key, offset, length);
     }
 
     @Override
     public CompletableFuture<Optional<HistoryRecord>> findAsync(long hash, byte[] key, int offset, int length) {
-        index.findCandidates(hash, candidates);
-        return searchBlocksAsync(candidates.toArray(), 0, Arrays.copyOfRange(key, offset, offset + length));
+        return lookup.findAsync(hash, key, offset, length);
     }
 
     @Override
     public @Nullable HistoryRecord findCached(long hash, byte[] key, int offset, int length) {
-        if (!mayContain(hash)) {
-            return null;
-        }
-        long block = candidates.getBlock(0);
-        return recentBlocks.containsBlock(block) || coldBlocks.containsBlock(block)
-                ? searchBlock(block, key, offset, length)
-                : null;
+        return lookup.findCached(hash, key, offset, length);
     }
 
     @Override
     public CompletableFuture<?> loadIntoCache(long hash) {
-        return mayContain(hash) && !recentBlocks.containsBlock(candidates.getBlock(0))
-                ? coldBlocks.readBlockAsync(candidates.getBlock(0))
-                : NO_READ;
+        return lookup.loadIntoCache(hash, hasher);
     }
 
     @Override
@@ -183,7 +181,8 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
         log.sealSegment(
                 position,
                 history -> environment.mergeExecutor().execute(() -> {
-                    writer.seal(SealedFileNames.formatName(SealedFileNames.INDEX, position), history.checksum());
+                    writer.seal(INDEX.formatName(position), history.checksum());
+                    segments.markDurable(INDEX, position);
                     environment.owner().execute(() -> durable.complete(null));
                 }));
         indexFileWriter = createIndexFileWriter();
@@ -228,11 +227,6 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
         hostEnvironment.mergeExecutor().execute(indexFileWriter::close);
     }
 
-    /** The seed is secret, so a client cannot compute colliding keys. A collision costs a read, never a wrong answer. */
-    private static Hasher64 createHasher(long seed) {
-        return Hashing.komihash5_0(seed);
-    }
-
     private Executor guardExecutor(Executor executor) {
         return task -> executor.execute(() -> runUnlessClosed(task));
     }
@@ -245,52 +239,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
 
     private IndexFileWriter createIndexFileWriter() {
         Segment open = segments.getOpenSegment();
-        String scratchName = SealedFileNames.SCRATCH + "/index-after-" + open.startPosition();
         IoPacer pacer = step -> (index.isMergeUrgent() ? IoPacer.UNPACED : environment.pacer()).runStep(step);
-        return new IndexFileWriter(environment.directory(), scratchName, pacer, open.firstBlock());
-    }
-
-    private void persistMemtable(Memtable memtable) {
-        IndexFileWriter writer = indexFileWriter;
-        environment.mergeExecutor().execute(() -> writer.writeRun(memtable));
-    }
-
-    private @Nullable HistoryRecord searchCandidates(byte[] key, int offset, int length) {
-        HistoryRecord record = null;
-        for (int i = 0; record == null && i < candidates.getCount(); i++) {
-            record = searchBlock(candidates.getBlock(i), key, offset, length);
-        }
-        return record;
-    }
-
-    private @Nullable HistoryRecord searchBlock(long block, byte[] key, int offset, int length) {
-        HistoryRecord record = recentBlocks.containsBlock(block)
-                ? searcher.findKey(
-                        block, recentBlocks.getBuffer(block), recentBlocks.getOffset(block), key, offset, length)
-                : searcher.findKey(block, coldBlocks.readBlock(block), 0, key, offset, length);
-        return dropIfClosed(record);
-    }
-
-    private CompletableFuture<Optional<HistoryRecord>> searchBlocksAsync(long[] blocks, int blockIndex, byte[] key) {
-        if (blockIndex == blocks.length) {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
-        long block = blocks[blockIndex];
-        CompletableFuture<Optional<HistoryRecord>> searched = recentBlocks.containsBlock(block)
-                ? CompletableFuture.completedFuture(copyRecord(searchBlock(block, key, 0, key.length)))
-                : coldBlocks
-                        .readBlockAsync(block)
-                        .thenApply(bytes ->
-                                copyRecord(dropIfClosed(searcher.findKey(block, bytes, 0, key, 0, key.length))));
-        return searched.thenCompose(
-                record -> record.isPresent() ? searched : searchBlocksAsync(blocks, blockIndex + 1, key));
-    }
-
-    private @Nullable HistoryRecord dropIfClosed(@Nullable HistoryRecord record) {
-        return record != null && record.getTradeDate() >= index.getFirstOpenDate() ? record : null;
-    }
-
-    private static Optional<HistoryRecord> copyRecord(@Nullable HistoryRecord record) {
-        return Optional.ofNullable(record).map(HistoryRecord::copy);
+        return new IndexFileWriter(environment.directory(), open.getScratchName(INDEX), pacer, open.firstBlock());
     }
 }

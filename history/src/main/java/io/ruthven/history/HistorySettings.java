@@ -2,19 +2,23 @@ package io.ruthven.history;
 
 import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
 
+import io.ruthven.history.index.IndexSettings;
+
 /**
  * The memory sizes of a {@link DiskFillHistory}. None of them affects a result or the bytes of a history segment.
  *
  * @param cacheBytes the limit of the cache of the newest records, which grows to it one buffer at a time
  * @param bufferBytes the allocation unit of that cache and of the index; a multiple of 4096
  * @param memtableSlotCount a power of two; a memtable takes 8 bytes per slot and is merged when it is half full
+ * @param maxBlockPointerCount the largest index whose entries point to history blocks. In a larger one they point to
+ *     runs in the index files, which saves 2 bytes per entry and costs a second disk read per key found
  */
-public record HistorySettings(long cacheBytes, int bufferBytes, int memtableSlotCount) {
+public record HistorySettings(long cacheBytes, int bufferBytes, int memtableSlotCount, long maxBlockPointerCount) {
     /** A buffer and its array header together fit 8 MiB of garbage collector regions. */
     public static final HistorySettings DEFAULT = new HistorySettings(256L << 20, (8 << 20) - BLOCK_BYTES, 1 << 22);
 
-    /** Reaches cache eviction, cold reads and merges within a few hundred records, for tests and simulation. */
-    public static final HistorySettings TINY = new HistorySettings(2 * BLOCK_BYTES, BLOCK_BYTES, 64);
+    /** Reaches cache eviction, cold reads, merges and run pointers within a few hundred records, for tests. */
+    public static final HistorySettings TINY = new HistorySettings(2 * BLOCK_BYTES, BLOCK_BYTES, 64, 128);
 
     public HistorySettings {
         if (bufferBytes <= 0 || bufferBytes > 16 << 20 || bufferBytes % BLOCK_BYTES != 0) {
@@ -30,7 +34,16 @@ public record HistorySettings(long cacheBytes, int bufferBytes, int memtableSlot
         }
     }
 
+    /** Uses block pointers up to 134 million entries. There the buckets double, so the table is re-encoded anyway. */
+    public HistorySettings(long cacheBytes, int bufferBytes, int memtableSlotCount) {
+        this(cacheBytes, bufferBytes, memtableSlotCount, (1L << 27) - 1);
+    }
+
     public HistorySettings withCacheBytes(long byteCount) {
-        return new HistorySettings(byteCount, bufferBytes, memtableSlotCount);
+        return new HistorySettings(byteCount, bufferBytes, memtableSlotCount, maxBlockPointerCount);
+    }
+
+    IndexSettings toIndexSettings() {
+        return new IndexSettings(memtableSlotCount, bufferBytes, maxBlockPointerCount);
     }
 }

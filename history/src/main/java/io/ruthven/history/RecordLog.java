@@ -1,7 +1,9 @@
 package io.ruthven.history;
 
+import static io.ruthven.history.Segment.FileType.HISTORY;
 import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
 
+import io.ruthven.history.Segment.FileType;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileWriter;
@@ -45,7 +47,9 @@ final class RecordLog {
     void restoreSegments(List<Segment> sealed, long checkpointPosition) {
         long firstBlock = sealed.isEmpty() ? 0 : sealed.get(sealed.size() - 1).endBlock();
         segments.addSegments(sealed, checkpointPosition, firstBlock);
-        segments.markDurable(checkpointPosition);
+        for (FileType type : FileType.values()) {
+            segments.markDurable(type, checkpointPosition);
+        }
         recentBlocks.startAt(firstBlock);
         writtenEndBlock = firstBlock;
         minNextPosition = checkpointPosition + 1;
@@ -82,9 +86,9 @@ final class RecordLog {
         Segment sealed = new Segment(open.startPosition(), position, open.firstBlock(), openBlock);
         segments.addSegments(List.of(sealed), position, openBlock);
         environment.writeExecutor().execute(() -> {
-            SealedFileInfo info = getFileWriter(sealed).seal(sealed.getFileName());
+            SealedFileInfo info = getFileWriter(sealed).seal(sealed.getFileName(HISTORY));
             fileWriter = null;
-            segments.markDurable(position);
+            segments.markDurable(HISTORY, position);
             onDurable.accept(info);
         });
     }
@@ -165,7 +169,8 @@ final class RecordLog {
 
     private SealedFileWriter getFileWriter(Segment segment) {
         if (fileWriter == null) {
-            fileWriter = new SealedFileWriter(environment.directory(), segment.getScratchName(), this::runWriteStep);
+            fileWriter =
+                    new SealedFileWriter(environment.directory(), segment.getScratchName(HISTORY), this::runWriteStep);
         }
         return fileWriter;
     }

@@ -12,15 +12,27 @@ import io.ruthven.storage.sealed.SealedFileNames;
 record Segment(long startPosition, long endPosition, long firstBlock, long endBlock) {
     static final long OPEN = Long.MAX_VALUE;
 
-    String getFileName() {
-        return SealedFileNames.formatName(SealedFileNames.HISTORY, endPosition);
+    /** The two files of a segment. */
+    enum FileType {
+        HISTORY(SealedFileNames.HISTORY),
+        INDEX(SealedFileNames.INDEX);
+
+        private final String subdirectory;
+
+        FileType(String subdirectory) {
+            this.subdirectory = subdirectory;
+        }
+
+        String formatName(long endPosition) {
+            return SealedFileNames.formatName(subdirectory, endPosition);
+        }
     }
 
-    String getScratchName() {
-        return SealedFileNames.SCRATCH + "/history-after-" + startPosition;
+    String getFileName(FileType type) {
+        return type.formatName(endPosition);
     }
 
-    String getIndexFileName() {
-        return SealedFileNames.formatName(SealedFileNames.INDEX, endPosition);
+    String getScratchName(FileType type) {
+        return SealedFileNames.SCRATCH + "/" + type.subdirectory + "-after-" + startPosition;
     }
 }

@@ -1,10 +1,15 @@
 package io.ruthven.history;
 
+import io.ruthven.history.Segment.FileType;
+import io.ruthven.history.index.StoredRun;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.sealed.BlockReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -12,8 +17,8 @@ import java.util.function.Predicate;
 final class SegmentFiles {
     private final DataDirectory directory;
     private final Consumer<String> onCorruptFile;
+    private final Map<FileType, Long> durablePositions = new ConcurrentHashMap<>();
     private volatile List<Segment> segments = List.of(new Segment(0, Segment.OPEN, 0, Segment.OPEN));
-    private volatile long durablePosition;
 
     SegmentFiles(DataDirectory directory, Consumer<String> onCorruptFile) {
         this.directory = directory;
@@ -40,9 +45,9 @@ final class SegmentFiles {
         segments = updated;
     }
 
-    /** Records that the segments up to {@code position} have their final file names. */
-    void markDurable(long position) {
-        durablePosition = position;
+    /** Records that the files of this type up to {@code position} have their final names. */
+    void markDurable(FileType type, long position) {
+        durablePositions.put(type, position);
     }
 
     /** Returns the segment that holds {@code position}, or the next retained one. */
@@ -52,36 +57,52 @@ final class SegmentFiles {
 
     /** Reads written blocks of one segment. Returns false if that segment is no longer retained. */
     boolean readBlocks(long firstBlock, int blockCount, byte[] target) {
-        Segment segment = findByBlock(firstBlock);
-        if (segment.firstBlock() > firstBlock) {
-            return false;
-        }
-        // A handle per read costs a few percent of the read, and stays correct when a repair replaces the file.
-        try (BlockReader reader = openReader(segment)) {
+        return readFile(FileType.HISTORY, firstBlock, false, (reader, segment) -> {
             reader.readBlocks(firstBlock - segment.firstBlock(), blockCount, target, 0);
             return true;
+        });
+    }
+
+    /** Does {@link StoredRun#findBlocks}. Returns no blocks if the run's segment is no longer retained. */
+    long[] findBlocks(StoredRun run, long hash, byte[] buffer) {
+        return readFile(
+                FileType.INDEX,
+                run.getFirstBlock(),
+                new long[0],
+                (reader, segment) -> run.findBlocks(hash, reader, buffer));
+    }
+
+    /** Applies {@code read} to a file of the segment that holds {@code block}. */
+    private <T> T readFile(FileType type, long block, T resultIfReleased, BiFunction<BlockReader, Segment, T> read) {
+        Segment segment = findByBlock(block);
+        if (segment.firstBlock() > block) {
+            return resultIfReleased;
+        }
+        // A handle per read costs a few percent of the read, and stays correct when a repair replaces the file.
+        try (BlockReader reader = openReader(segment, type)) {
+            return read.apply(reader, segment);
         } catch (CorruptFileException e) {
-            if (findByBlock(firstBlock).firstBlock() > firstBlock) {
-                return false;
+            if (findByBlock(block).firstBlock() > block) {
+                return resultIfReleased;
             }
             onCorruptFile.accept(e.getFileName());
             throw e;
         }
     }
 
-    private BlockReader openReader(Segment segment) {
-        if (segment.endPosition() <= durablePosition) {
-            return new BlockReader(directory, segment.getFileName());
+    private BlockReader openReader(Segment segment, FileType type) {
+        if (segment.endPosition() <= durablePositions.getOrDefault(type, 0L)) {
+            return new BlockReader(directory, segment.getFileName(type));
         }
         try {
-            return new BlockReader(directory, segment.getScratchName());
+            return new BlockReader(directory, segment.getScratchName(type));
         } catch (CorruptFileException e) {
             // The writer may have renamed the file since the segment was looked up.
             Segment current = findByBlock(segment.firstBlock());
             if (current.endPosition() == Segment.OPEN || current.firstBlock() != segment.firstBlock()) {
                 throw e;
             }
-            return new BlockReader(directory, current.getFileName());
+            return new BlockReader(directory, current.getFileName(type));
         }
     }
 

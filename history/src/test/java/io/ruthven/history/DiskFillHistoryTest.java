@@ -3,6 +3,7 @@ package io.ruthven.history;
 import static io.ruthven.history.HistoryFixture.append;
 import static io.ruthven.history.HistoryFixture.find;
 import static io.ruthven.history.HistoryFixture.findAsync;
+import static io.ruthven.history.HistoryFixture.findThroughCache;
 import static io.ruthven.history.HistoryFixture.readRange;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,8 +13,10 @@ import io.ruthven.state.history.HistoryDeletedException;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.sealed.SealedFile;
 import io.ruthven.storage.sealed.SealedFileNames;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DiskFillHistoryTest {
@@ -107,6 +110,7 @@ class DiskFillHistoryTest {
 
     @Test
     void readsAColdBlockOnceForConsecutiveKeys() {
+        HistoryFixture fixture = new HistoryFixture(1, new HistorySettings(8192, 4096, 64));
         writeSegment(fixture, 1, 2000, "key-");
 
         CompletableFuture<Optional<String>> cold = findAsync(fixture.history, "key-1");
@@ -116,6 +120,42 @@ class DiskFillHistoryTest {
         assertThat(cold).isCompletedWithValue(Optional.of("1 1 key-1=value"));
         assertThat(findAsync(fixture.history, "key-2")).isCompletedWithValue(Optional.of("2 1 key-2=value"));
         assertThat(findAsync(fixture.history, "absent")).isCompletedWithValue(Optional.empty());
+    }
+
+    @Test
+    void resolvesConsecutiveKeysOfARunInOneTask() {
+        writeSegment(fixture, 1, 2000, "key-");
+
+        List<CompletableFuture<Optional<String>>> lookups = IntStream.rangeClosed(1, 10)
+                .mapToObj(number -> findThroughCache(fixture.history, "key-" + number))
+                .toList();
+        assertThat(lookups).noneMatch(CompletableFuture::isDone);
+        // The owner submits the batch, a reader reads it, and the owner completes it.
+        fixture.scheduler.runTasks(3);
+
+        for (int number = 1; number <= lookups.size(); number++) {
+            assertThat(lookups.get(number - 1))
+                    .isCompletedWithValue(Optional.of(number + " 1 key-" + number + "=value"));
+        }
+    }
+
+    @Test
+    void reportsCorruptIndexEntriesAndRebuildsThemOnLoad() {
+        writeSegment(fixture, 1, 2000, "key-");
+        fixture.directory.flipBit(FIRST_INDEX, 4096 * Byte.SIZE);
+
+        assertThatThrownBy(() -> find(fixture.history, "key-1"))
+                .isInstanceOf(CorruptFileException.class)
+                .hasMessageContaining(FIRST_INDEX);
+        CompletableFuture<Optional<String>> lookup = findAsync(fixture.history, "key-1");
+        CompletableFuture<Optional<String>> cachedLookup = findThroughCache(fixture.history, "key-1");
+        fixture.scheduler.runUntilIdle();
+        assertThat(lookup).isCompletedExceptionally();
+        assertThat(cachedLookup).isCompletedExceptionally();
+        assertThat(fixture.corruptFileNames).hasSize(3).containsOnly(FIRST_INDEX);
+
+        fixture.restart(0);
+        assertThat(find(fixture.history, "key-1")).contains("1 1 key-1=value");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.ruthven.history;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
@@ -71,6 +72,14 @@ final class HistoryFixture {
                 .thenApply(record -> record.map(HistoryFixture::formatRecord));
     }
 
+    static CompletableFuture<Optional<String>> findThroughCache(FillHistory history, String key) {
+        byte[] bytes = key.getBytes(US_ASCII);
+        long hash = history.hashKey(bytes, 0, bytes.length);
+        return history.loadIntoCache(hash)
+                .thenApply(unused -> Optional.ofNullable(history.findCached(hash, bytes, 0, bytes.length))
+                        .map(HistoryFixture::formatRecord));
+    }
+
     static List<String> readRange(FillHistory history, long firstPosition, long lastPosition) {
         List<String> records = new ArrayList<>();
         HistoryCursor cursor = history.openCursor(firstPosition, lastPosition);
@@ -90,6 +99,8 @@ final class HistoryFixture {
         history = DiskFillHistory.create(environment);
         history.setHashSeed(42);
         history.closeDatesBefore(firstOpenDate);
-        history.load(segments, sealedPosition);
+        CompletableFuture<Void> loaded = history.load(segments, sealedPosition);
+        scheduler.runUntilIdle();
+        assertThat(loaded).isCompleted();
     }
 }

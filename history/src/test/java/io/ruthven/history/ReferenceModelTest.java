@@ -3,6 +3,7 @@ package io.ruthven.history;
 import static io.ruthven.history.HistoryFixture.append;
 import static io.ruthven.history.HistoryFixture.find;
 import static io.ruthven.history.HistoryFixture.findAsync;
+import static io.ruthven.history.HistoryFixture.findThroughCache;
 import static io.ruthven.history.HistoryFixture.readRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,7 @@ import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.InMemoryFillHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import net.jqwik.api.ForAll;
@@ -28,17 +30,22 @@ class ReferenceModelTest {
         private final HistoryFixture fixture;
         private final FillHistory model = new InMemoryFillHistory();
         private final List<CompletableFuture<?>> futures = new ArrayList<>();
+        private final KeyGenerator keys;
         private final int maxValueLength;
         private long position = 1;
-        private int keyCount;
         private int firstOpenDate;
 
         Scenario(long seed) {
             random = new SplittableRandom(seed);
+            keys = new KeyGenerator(random.split());
             int bufferBytes = 4096 * random.nextInt(1, 4);
             fixture = new HistoryFixture(
                     seed,
-                    new HistorySettings(bufferBytes * random.nextLong(2, 5), bufferBytes, 4 << random.nextInt(8)));
+                    new HistorySettings(
+                            bufferBytes * random.nextLong(2, 5),
+                            bufferBytes,
+                            4 << random.nextInt(8),
+                            4L << random.nextInt(12)));
             maxValueLength = random.nextBoolean() ? 30 : 300;
         }
 
@@ -52,9 +59,7 @@ class ReferenceModelTest {
             }
             fixture.scheduler.runUntilIdle();
             futures.forEach(future -> assertThat(future).isCompleted());
-            for (int key = 0; key < keyCount; key++) {
-                compareLookup("key-" + key);
-            }
+            keys.getIssuedKeys().forEach(this::compareLookup);
             compareRange(0, position);
         }
 
@@ -62,9 +67,11 @@ class ReferenceModelTest {
             if (choice < 1400) {
                 appendRecord();
             } else if (choice < 1750) {
-                compareLookup("key-" + random.nextInt(keyCount + 50));
-            } else if (choice < 1970 && keyCount > 0) {
-                String key = "key-" + random.nextInt(keyCount);
+                compareLookup(keys.drawKey());
+            } else if (choice < 1850) {
+                compareCachedLookups(keys.drawAdjacentKeys());
+            } else if (choice < 1970 && !keys.getIssuedKeys().isEmpty()) {
+                String key = keys.drawAdjacentKeys().get(0);
                 futures.add(findAsync(fixture.history, key)
                         .thenAccept(record -> assertThat(record).isEqualTo(find(model, key))));
             } else if (choice < 1985) {
@@ -96,7 +103,7 @@ class ReferenceModelTest {
 
         private void appendRecord() {
             position += random.nextInt(100) == 0 ? random.nextInt(1000) : random.nextInt(2);
-            String key = random.nextInt(10) == 0 ? "" : "key-" + keyCount++;
+            String key = random.nextInt(10) == 0 ? "" : keys.issueKey();
             int valueLength = random.nextInt(200) == 0
                     ? FillHistory.MAX_RECORD_BYTES - key.length()
                     : random.nextInt(maxValueLength);
@@ -108,6 +115,13 @@ class ReferenceModelTest {
 
         private void compareLookup(String key) {
             assertThat(find(fixture.history, key)).isEqualTo(find(model, key));
+        }
+
+        private void compareCachedLookups(List<String> adjacentKeys) {
+            for (String key : adjacentKeys) {
+                futures.add(findThroughCache(fixture.history, key)
+                        .thenAccept(record -> assertThat(record).isIn(Optional.empty(), find(model, key))));
+            }
         }
 
         private void compareRange(long first, long last) {

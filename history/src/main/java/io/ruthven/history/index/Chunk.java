@@ -19,24 +19,28 @@ final class Chunk {
     private final byte[] data;
     private final int remainderBits;
     private final int entryBytes;
-    private final long baseBlock;
+    private final PointerMap pointerMap;
     private final long firstBucket;
     private int bucketCount;
 
-    Chunk(byte[] data, Layout layout, long firstBucket) {
+    Chunk(byte[] data, Layout layout, PointerMap pointerMap, long firstBucket) {
         if (data.length > 1 << (Long.SIZE - FILTER_BITS)) {
             throw new IllegalArgumentException("chunk length " + data.length + " exceeds the range of a bucket offset");
         }
         this.data = data;
         this.remainderBits = layout.getRemainderBits();
         this.entryBytes = layout.entryBytes();
-        this.baseBlock = layout.baseBlock();
+        this.pointerMap = pointerMap;
         this.firstBucket = firstBucket;
         setSlot(-1, 0);
     }
 
     byte[] getData() {
         return data;
+    }
+
+    PointerMap getPointerMap() {
+        return pointerMap;
     }
 
     long getLastFingerprint() {
@@ -53,7 +57,7 @@ final class Chunk {
         for (int offset = getBucketOffset(bucket); offset < end; offset += entryBytes) {
             long entry = Bytes.getLong(data, offset);
             if (((entry ^ fingerprint) & remainderMask) == 0) {
-                candidates.addBlock(decodeBlock(entry));
+                pointerMap.addCandidate(decodePointer(entry), candidates);
             }
         }
     }
@@ -73,8 +77,8 @@ final class Chunk {
         return (getFilterMask(fingerprint) & ~slot) == 0;
     }
 
-    /** Decodes the entries within the range of {@code slice} and adds them to it. */
-    void decodeInto(Slice slice) {
+    /** Decodes the entries within the range of {@code slice} and adds them to it, with new pointers if given. */
+    void decodeInto(Slice slice, int @Nullable [] translatedPointers) {
         long first = slice.getFirstFingerprint();
         long last = slice.getLastFingerprint();
         long remainderMask = (1L << remainderBits) - 1;
@@ -86,7 +90,8 @@ final class Chunk {
                 long entry = Bytes.getLong(data, offset);
                 long fingerprint = prefix | (entry & remainderMask);
                 if (fingerprint >= first && fingerprint <= last) {
-                    slice.addEntry(fingerprint, decodeBlock(entry));
+                    int pointer = decodePointer(entry);
+                    slice.addEntry(fingerprint, translatedPointers == null ? pointer : translatedPointers[pointer]);
                 }
             }
         }
@@ -148,9 +153,9 @@ final class Chunk {
         System.arraycopy(previous.data, copiedEnd, data, copiedEnd + displacement, end - copiedEnd);
     }
 
-    private long decodeBlock(long entry) {
+    private int decodePointer(long entry) {
         int unusedBits = Long.SIZE - entryBytes * Byte.SIZE;
-        return baseBlock + ((entry << unusedBits) >>> (unusedBits + remainderBits));
+        return (int) ((entry << unusedBits) >>> (unusedBits + remainderBits));
     }
 
     private int getBucket(long fingerprint) {

@@ -1,30 +1,34 @@
 package io.ruthven.history.index;
 
+import io.ruthven.history.index.IndexFileReader.FileRun;
 import io.ruthven.state.history.KeyFilter;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** The owner's view of the index: an active memtable, frozen memtables that await their merge, and the packed table. */
+/**
+ * The owner's view of the index: counter ranges, an active memtable, frozen memtables that await their merge, and the
+ * packed table.
+ */
 public final class FingerprintIndex {
     private static final int MAX_FROZEN_MEMTABLES = 4;
     private static final int MAX_SPARE_MEMTABLES = 3;
 
     private final int memtableSlotCount;
-    private final int chunkBytes;
     private final Executor owner;
     private final Executor worker;
-    private final Consumer<Memtable> onFrozen;
+    private final Supplier<IndexFileWriter> openFile;
+    private final CounterTable counters;
     private final TablePrefetcher prefetcher = new TablePrefetcher();
     private final Queue<Memtable> spares = new ArrayDeque<>();
-    private Merger merger;
+    private final Merger merger;
     private Memtable active;
     private volatile FrozenEntries frozen = new FrozenEntries(new Memtable[0], PackedTable.EMPTY);
     private volatile KeyFilter newKeyFilter = new NewKeyFilter();
     private boolean merging;
+    private boolean spareRequested;
     private volatile boolean mergeUrgent;
     private int firstOpenDate = Integer.MIN_VALUE;
     private int mergedFirstOpenDate = Integer.MIN_VALUE;
@@ -37,34 +41,27 @@ public final class FingerprintIndex {
      * Creates an empty index.
      *
      * @param worker one thread
-     * @param onFrozen runs on the owner; the memtable is intact for the tasks that it submits to {@code worker}
+     * @param openFile returns, on the owner, the writer for the open segment, which only {@code worker} may use
      */
     public FingerprintIndex(
-            int memtableSlotCount, int chunkBytes, Executor owner, Executor worker, Consumer<Memtable> onFrozen) {
-        this.memtableSlotCount = memtableSlotCount;
-        this.chunkBytes = chunkBytes;
+            IndexSettings settings, Executor owner, Executor worker, Supplier<IndexFileWriter> openFile) {
+        this.memtableSlotCount = settings.memtableSlotCount();
         this.owner = owner;
         this.worker = worker;
-        this.onFrozen = onFrozen;
-        this.merger = new Merger(chunkBytes);
+        this.openFile = openFile;
+        this.counters = new CounterTable(CounterTable.getMaxSeriesCount(memtableSlotCount));
+        this.merger = new Merger(settings);
         this.active = new Memtable(memtableSlotCount);
         spares.add(new Memtable(memtableSlotCount));
         // A checkpoint can freeze a memtable directly after a full one was frozen.
         spares.add(new Memtable(memtableSlotCount));
     }
 
-    /** Fills an empty index, on the calling thread, from files in block order. A failure leaves it empty. */
-    public void loadFiles(List<IndexFileReader> files) {
-        List<Run> runs = new ArrayList<>();
-        files.forEach(file -> runs.addAll(file.readRuns(firstOpenDate)));
-        merger = new Merger(chunkBytes);
-        merger.beginMerge(runs, firstOpenDate);
-        PackedTable loaded = PackedTable.EMPTY;
-        while (!merger.isDone()) {
-            loaded = merger.runStep();
-        }
-        merger.endMerge();
-        frozen = frozen.withTable(loaded);
+    /** Fills an empty index with the ranges of {@code runs} and the table that was built from their entries. */
+    void restoreContents(List<FileRun> runs, List<Chunk> chunks) {
+        runs.forEach(run -> counters.restoreRanges(run.run(), run.ranges(), firstOpenDate));
+        merger.restoreTable(chunks);
+        frozen = frozen.withTable(new PackedTable(chunks));
         mergedFirstOpenDate = firstOpenDate;
     }
 
@@ -72,14 +69,13 @@ public final class FingerprintIndex {
         prefetchSink = active.prefetch(hashes, count) + frozen.prefetch(prefetcher, hashes, count);
     }
 
-    /** Replaces the contents of {@code candidates} with the blocks that may hold a key with this hash. */
+    /** Replaces the contents of {@code candidates} with the blocks and runs that may hold a key with this hash. */
     public void findCandidates(long hash, Candidates candidates) {
-        candidates.clear();
-        active.findCandidates(hash, candidates);
+        findNewCandidates(hash, candidates);
         frozen.findCandidates(hash, candidates);
     }
 
-    /** Returns a filter for the entries of the active memtable and all later ones. */
+    /** Returns a filter for all counter ranges and for the entries of the active memtable and all later ones. */
     public KeyFilter getNewKeyFilter() {
         return newKeyFilter;
     }
@@ -93,21 +89,25 @@ public final class FingerprintIndex {
         if (!active.hasCapacity(block)) {
             freezeMemtable();
         }
-        active.insert(hash, block, tradeDate);
-        if (active.getEntryCount() == memtableSlotCount / 4 && spares.isEmpty()) {
+        counters.addKey(hash, block, tradeDate, active);
+        if (active.getEntryCount() == memtableSlotCount / 4 && spares.isEmpty() && !spareRequested) {
             // Half of the capacity is used and the merge has not returned a memtable yet.
             mergeUrgent = merging;
+            spareRequested = true;
             worker.execute(() -> offerSpare(new Memtable(memtableSlotCount)));
         }
     }
 
     /** Hands the active memtable to the worker, unless it is empty. */
     public void freezeMemtable() {
-        if (active.getEntryCount() == 0) {
+        if (active.isEmpty()) {
             return;
         }
-        onFrozen.accept(active);
-        frozen = frozen.withMemtable(active);
+        Memtable memtable = active;
+        IndexFileWriter file = openFile.get();
+        worker.execute(() -> merger.addInput(memtable, file.writeRun(memtable)));
+        frozen = frozen.withMemtable(memtable);
+        spareRequested = false;
         active = spares.isEmpty() ? new Memtable(memtableSlotCount) : spares.remove();
         newKeyFilter = new NewKeyFilter();
         startMergeIfNeeded();
@@ -115,6 +115,7 @@ public final class FingerprintIndex {
 
     public void closeDatesBefore(int tradeDate) {
         firstOpenDate = Math.max(firstOpenDate, tradeDate);
+        counters.pruneSeries(firstOpenDate, owner);
         startMergeIfNeeded();
     }
 
@@ -136,6 +137,12 @@ public final class FingerprintIndex {
         return frozen.getTable().getMemoryBytes() + (long) memtableCount * memtableSlotCount * Long.BYTES;
     }
 
+    private void findNewCandidates(long hash, Candidates candidates) {
+        candidates.clear();
+        counters.findCandidates(hash, candidates);
+        active.findCandidates(hash, candidates);
+    }
+
     private void startMergeIfNeeded() {
         boolean datesClosed =
                 mergedFirstOpenDate != firstOpenDate && !frozen.getTable().isEmpty();
@@ -147,7 +154,7 @@ public final class FingerprintIndex {
         mergedFirstOpenDate = closureDate;
         List<Memtable> inputs = frozen.getMemtables();
         worker.execute(() -> {
-            merger.beginMerge(inputs.stream().map(Run::fromMemtable).toList(), closureDate);
+            merger.beginMerge(closureDate);
             runMergeStep(inputs);
         });
     }
@@ -171,7 +178,7 @@ public final class FingerprintIndex {
         merging = false;
         mergeUrgent = frozen.getMemtableCount() > 0;
         worker.execute(() -> {
-            merger.endMerge();
+            merger.recycleRetiredChunks();
             for (Memtable memtable : inputs) {
                 memtable.clear();
                 offerSpare(memtable);
@@ -188,7 +195,7 @@ public final class FingerprintIndex {
         });
     }
 
-    /** Probes one memtable while that is active, and the whole index afterwards. */
+    /** Probes the counter ranges and one memtable while that is active, and the whole index afterwards. */
     private final class NewKeyFilter implements KeyFilter {
         private final Candidates candidates = new Candidates();
 
@@ -200,12 +207,11 @@ public final class FingerprintIndex {
         @Override
         public boolean mayContain(long hash) {
             if (this == newKeyFilter) {
-                candidates.clear();
-                active.findCandidates(hash, candidates);
+                findNewCandidates(hash, candidates);
             } else {
                 findCandidates(hash, candidates);
             }
-            return candidates.getCount() > 0;
+            return !candidates.isEmpty();
         }
     }
 }

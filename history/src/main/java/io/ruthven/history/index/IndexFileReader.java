@@ -1,5 +1,7 @@
 package io.ruthven.history.index;
 
+import static io.ruthven.history.index.IndexFileWriter.WORDS_PER_BLOCK;
+import static io.ruthven.history.index.IndexFileWriter.countBlocks;
 import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
 import static io.ruthven.storage.sealed.Blocks.PAYLOAD_BYTES;
 
@@ -11,54 +13,77 @@ import io.ruthven.storage.sealed.BlockReader;
 import io.ruthven.storage.sealed.SealedFile;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToIntFunction;
 
-/** Streams the runs that an {@link IndexFileWriter} wrote. It keeps no file open between reads. */
-public final class IndexFileReader {
+/** Reads what an {@link IndexFileWriter} wrote, on one thread. It keeps no file open between reads. */
+final class IndexFileReader {
     private static final int DATES_PER_BLOCK = PAYLOAD_BYTES / Integer.BYTES;
-    private static final int ENTRIES_PER_BLOCK = PAYLOAD_BYTES / Long.BYTES;
-    private static final int MAX_ENTRIES_PER_READ = 64 * ENTRIES_PER_BLOCK;
+
+    /** Everything that a file holds about a run, except its entries. */
+    record FileRun(String fileName, Run run, CounterRanges ranges) {}
 
     private final DataDirectory directory;
-    private final String name;
-    private final long segmentFirstBlock;
-    private final long historyChecksum;
     private byte[] buffer = {};
 
-    public IndexFileReader(DataDirectory directory, String name, long segmentFirstBlock, long historyChecksum) {
+    IndexFileReader(DataDirectory directory) {
         this.directory = directory;
-        this.name = name;
-        this.segmentFirstBlock = segmentFirstBlock;
-        this.historyChecksum = historyChecksum;
     }
 
-    /** Returns the runs that have a date from {@code firstOpenDate} on. */
-    List<Run> readRuns(int firstOpenDate) {
+    /** Returns the runs of {@code segment} that have a date from {@code firstOpenDate} on. */
+    List<FileRun> readRuns(IndexedSegment segment, int firstOpenDate) {
+        String name = segment.indexFileName();
         SealedFile.open(directory, name).close();
-        List<Run> runs = new ArrayList<>();
-        long fileBlock = 0;
-        ByteReader header = new ByteReader(readBlocks(fileBlock, 1));
-        while (header.readUnsignedByte() == IndexFileWriter.RUN_HEADER) {
-            long firstBlock = segmentFirstBlock + header.readLong();
+        List<FileRun> runs = new ArrayList<>();
+        long headerBlock = 0;
+        ByteReader header = new ByteReader(readBlocks(name, headerBlock, 1));
+        int tag = header.readUnsignedByte();
+        for (; tag == IndexFileWriter.RUN_HEADER; tag = header.readUnsignedByte()) {
+            long firstBlock = segment.firstBlock() + header.readLong();
             int blockCount = header.readInt();
             int entryCount = header.readInt();
-            long entriesBlock = fileBlock + 1 + divideRoundingUp(blockCount, DATES_PER_BLOCK);
+            int rangeWordCount = CounterRanges.WORDS_PER_RANGE * header.readInt();
+            int fenceCount = countBlocks(entryCount, Long.BYTES);
+            long fencesBlock = headerBlock + 1 + fenceCount;
+            long rangesBlock = fencesBlock + countBlocks(fenceCount, Long.BYTES);
+            long datesBlock = rangesBlock + countBlocks(rangeWordCount, Long.BYTES);
             if (header.readInt() >= firstOpenDate) {
-                BlockRange range = new BlockRange(firstBlock, readDates(fileBlock + 1, blockCount), entryCount);
-                long[] entries = new long[Math.min(entryCount, MAX_ENTRIES_PER_READ)];
-                runs.add(new Run(range, entries, 0, new EntryReader(entriesBlock, entryCount)));
+                long[] fences = readWords(name, fencesBlock, fenceCount);
+                StoredRun stored = new StoredRun(firstBlock, headerBlock + 1, entryCount, fences);
+                CounterRanges ranges = new CounterRanges(readWords(name, rangesBlock, rangeWordCount), rangeWordCount);
+                runs.add(new FileRun(name, new Run(stored, readDates(name, datesBlock, blockCount)), ranges));
             }
-            fileBlock = entriesBlock + divideRoundingUp(entryCount, ENTRIES_PER_BLOCK);
-            header = new ByteReader(readBlocks(fileBlock, 1));
+            headerBlock = datesBlock + countBlocks(blockCount, Integer.BYTES);
+            header = new ByteReader(readBlocks(name, headerBlock, 1));
         }
-        if (header.readLong() != historyChecksum) {
+        if (tag != IndexFileWriter.TRAILER) {
+            throw new CorruptFileException(name, "has the unknown tag " + tag + " in block " + headerBlock);
+        }
+        if (header.readLong() != segment.history().checksum()) {
             throw new CorruptFileException(name, "belongs to a history segment with another checksum");
         }
         return runs;
     }
 
-    private int[] readDates(long fileBlock, int dateCount) {
-        byte[] blocks = readBlocks(fileBlock, divideRoundingUp(dateCount, DATES_PER_BLOCK));
+    /** Copies {@code wordCount} words, from the start of {@code fileBlock} on, into {@code target}. */
+    void readWords(String name, long fileBlock, int wordCount, long[] target, int targetIndex) {
+        int blockCount = countBlocks(wordCount, Long.BYTES);
+        byte[] blocks = readBlocks(name, fileBlock, blockCount);
+        for (int block = 0; block < blockCount; block++) {
+            int first = block * WORDS_PER_BLOCK;
+            int count = Math.min(WORDS_PER_BLOCK, wordCount - first);
+            for (int i = 0; i < count; i++) {
+                target[targetIndex + first + i] = Bytes.getLong(blocks, block * BLOCK_BYTES + i * Long.BYTES);
+            }
+        }
+    }
+
+    private long[] readWords(String name, long fileBlock, int wordCount) {
+        long[] words = new long[wordCount];
+        readWords(name, fileBlock, wordCount, words, 0);
+        return words;
+    }
+
+    private int[] readDates(String name, long fileBlock, int dateCount) {
+        byte[] blocks = readBlocks(name, fileBlock, countBlocks(dateCount, Integer.BYTES));
         int[] dates = new int[dateCount];
         for (int i = 0; i < dateCount; i++) {
             dates[i] = Bytes.getInt(blocks, i / DATES_PER_BLOCK * BLOCK_BYTES + i % DATES_PER_BLOCK * Integer.BYTES);
@@ -66,7 +91,7 @@ public final class IndexFileReader {
         return dates;
     }
 
-    private byte[] readBlocks(long fileBlock, int blockCount) {
+    private byte[] readBlocks(String name, long fileBlock, int blockCount) {
         if (buffer.length < blockCount * BLOCK_BYTES) {
             buffer = new byte[blockCount * BLOCK_BYTES];
         }
@@ -74,40 +99,5 @@ public final class IndexFileReader {
             reader.readBlocks(fileBlock, blockCount, buffer, 0);
         }
         return buffer;
-    }
-
-    private static int divideRoundingUp(int dividend, int divisor) {
-        return (dividend + divisor - 1) / divisor;
-    }
-
-    /** Refills the entries of one {@link Run}. */
-    private final class EntryReader implements ToIntFunction<long[]> {
-        private long fileBlock;
-        private int remainingCount;
-
-        EntryReader(long fileBlock, int entryCount) {
-            this.fileBlock = fileBlock;
-            this.remainingCount = entryCount;
-        }
-
-        @Override
-        public int applyAsInt(long[] entries) {
-            int entryCount = Math.min(remainingCount, entries.length);
-            if (entryCount == 0) {
-                return 0;
-            }
-            int blockCount = divideRoundingUp(entryCount, ENTRIES_PER_BLOCK);
-            byte[] blocks = readBlocks(fileBlock, blockCount);
-            for (int block = 0; block < blockCount; block++) {
-                int first = block * ENTRIES_PER_BLOCK;
-                int count = Math.min(ENTRIES_PER_BLOCK, entryCount - first);
-                for (int i = 0; i < count; i++) {
-                    entries[first + i] = Bytes.getLong(blocks, block * BLOCK_BYTES + i * Long.BYTES);
-                }
-            }
-            fileBlock += blockCount;
-            remainingCount -= entryCount;
-            return entryCount;
-        }
     }
 }

@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the runs of one history segment, in the format of docs/history.md. It creates its file on first use. */
 public final class IndexFileWriter implements AutoCloseable {
-    static final int RUN_HEADER = 1;
-    static final int TRAILER = 2;
+    /** The tags 1 and 2 belong to a layout without fences and counter ranges. Such a file is rebuilt. */
+    static final int RUN_HEADER = 3;
+
+    static final int TRAILER = 4;
+    static final int WORDS_PER_BLOCK = PAYLOAD_BYTES / Long.BYTES;
 
     private final DataDirectory directory;
     private final String scratchName;
@@ -26,26 +29,6 @@ public final class IndexFileWriter implements AutoCloseable {
         this.scratchName = scratchName;
         this.pacer = pacer;
         this.segmentFirstBlock = segmentFirstBlock;
-    }
-
-    public void writeRun(Memtable memtable) {
-        if (memtable.getEntryCount() == 0) {
-            return;
-        }
-        BlockRange range = memtable.copyBlockRange();
-        ByteWriter block = new ByteWriter(PAYLOAD_BYTES);
-        appendBlock(block.writeByte(RUN_HEADER)
-                .writeLong(range.firstBlock() - segmentFirstBlock)
-                .writeInt(range.maxDates().length)
-                .writeInt(range.entryCount())
-                .writeInt(Arrays.stream(range.maxDates()).max().orElseThrow()));
-        for (int date : range.maxDates()) {
-            if (block.writeInt(date).getLength() == PAYLOAD_BYTES) {
-                appendBlock(block);
-            }
-        }
-        appendBlock(block);
-        writeEntries(memtable.getSlots(), block.getArray());
     }
 
     /** Publishes the file. {@code historyChecksum} ties it to the bytes of its history segment. */
@@ -62,20 +45,55 @@ public final class IndexFileWriter implements AutoCloseable {
         }
     }
 
-    private void writeEntries(long[] slots, byte[] payload) {
-        int length = 0;
-        for (long slot : slots) {
-            // Half of the slots are empty at random, so a branch would often be mispredicted.
-            Bytes.putLong(payload, length, slot);
-            length += (int) ((slot | -slot) >>> 63) * Long.BYTES;
-            if (length == PAYLOAD_BYTES) {
-                getFile().appendBlock(payload, 0, length);
-                length = 0;
+    /** Writes a memtable that is not empty. Afterwards the run can be read from the scratch file. */
+    Run writeRun(Memtable memtable) {
+        int[] maxDates = memtable.copyMaxDates();
+        CounterRanges ranges = memtable.getRanges();
+        ByteWriter block = new ByteWriter(PAYLOAD_BYTES);
+        appendBlock(block.writeByte(RUN_HEADER)
+                .writeLong(memtable.getFirstBlock() - segmentFirstBlock)
+                .writeInt(maxDates.length)
+                .writeInt(memtable.getEntryCount())
+                .writeInt(ranges.getCount())
+                .writeInt(Arrays.stream(maxDates).max().orElseThrow()));
+        long entriesBlock = getFile().getBlockCount();
+        long[] fences = writeWords(memtable.getSlots(), memtable.getEntryCount());
+        writeWords(fences, fences.length);
+        writeWords(ranges.getWords(), CounterRanges.WORDS_PER_RANGE * ranges.getCount());
+        for (int date : maxDates) {
+            if (block.writeInt(date).getLength() == PAYLOAD_BYTES) {
+                appendBlock(block);
             }
         }
-        if (length > 0) {
-            getFile().appendBlock(payload, 0, length);
+        appendBlock(block);
+        getFile().flush();
+        return new Run(
+                new StoredRun(memtable.getFirstBlock(), entriesBlock, memtable.getEntryCount(), fences), maxDates);
+    }
+
+    /** Returns the number of file blocks that hold {@code elementCount} integers of {@code elementBytes} each. */
+    static int countBlocks(int elementCount, int elementBytes) {
+        int elementsPerBlock = PAYLOAD_BYTES / elementBytes;
+        return (elementCount + elementsPerBlock - 1) / elementsPerBlock;
+    }
+
+    /** Writes the first {@code wordCount} words that are not 0, and returns the first word of each block. */
+    private long[] writeWords(long[] words, int wordCount) {
+        long[] firstWords = new long[countBlocks(wordCount, Long.BYTES)];
+        byte[] payload = new byte[PAYLOAD_BYTES];
+        int wordIndex = 0;
+        for (int block = 0; block < firstWords.length; block++) {
+            int payloadLength = Math.min(WORDS_PER_BLOCK, wordCount - block * WORDS_PER_BLOCK) * Long.BYTES;
+            for (int length = 0; length < payloadLength; ) {
+                // Half of a memtable's slots are empty at random, so a branch would often be mispredicted.
+                long word = words[wordIndex++];
+                Bytes.putLong(payload, length, word);
+                length += (int) ((word | -word) >>> 63) * Long.BYTES;
+            }
+            firstWords[block] = Bytes.getLong(payload, 0);
+            getFile().appendBlock(payload, 0, payloadLength);
         }
+        return firstWords;
     }
 
     private void appendBlock(ByteWriter block) {

@@ -1,48 +1,63 @@
 package io.ruthven.history.index;
 
-import static io.ruthven.history.index.Run.BLOCK_BITS;
-
 import java.util.Arrays;
 
 /**
  * The mutable table of the newest entries. It uses ordered linear probing on the top bits of the hash, without
- * wraparound, so its slots are always a sorted {@link Run} with gaps and never need sorting.
+ * wraparound, so its slots are always sorted {@link Entries} with gaps. It also collects the counter ranges of its
+ * blocks for the index file, but lookups find those in the {@link CounterTable}.
  */
-public final class Memtable {
+final class Memtable {
     /** Keeps the array with its header within a power of two of bytes, which fills garbage collector regions. */
     private static final int HEADER_SLOTS = 4;
+
+    private static final int SLOTS_PER_RANGE = 16;
+    private static final int SLOTS_PER_COUNTER_BOUND = 256;
 
     private final long[] slots;
     private final long homeSlotCount;
     private final int capacity;
     private final int[] maxDates;
+    private final CounterRanges ranges;
+
+    /** Exceeds the counter of every entry whose series maps to it, so a probe for a later counter reads no slot. */
+    private final char[] counterBounds;
+
     private long firstBlock;
     private int blockCount;
     private int entryCount;
 
-    public Memtable(int slotCount) {
+    Memtable(int slotCount) {
         slots = new long[Math.max(2 * HEADER_SLOTS, slotCount - HEADER_SLOTS)];
         homeSlotCount = slots.length - 2L - slotCount / 256;
         capacity = slotCount / 2;
-        maxDates = new int[Math.min(Run.MAX_BLOCK_COUNT, capacity)];
-        Arrays.fill(maxDates, BlockRange.NO_ENTRIES);
+        maxDates = new int[Math.min(Entries.MAX_BLOCK_COUNT, capacity)];
+        int maxRangeCount = Math.max(1, slots.length / SLOTS_PER_RANGE);
+        ranges = new CounterRanges(new long[CounterRanges.WORDS_PER_RANGE * maxRangeCount], 0);
+        counterBounds = new char[Math.max(1, slotCount / SLOTS_PER_COUNTER_BOUND)];
+        Arrays.fill(maxDates, Run.NO_DATE);
     }
 
-    /** Returns whether one more entry fits. The last slot stays empty, which ends every probe. */
-    public boolean hasCapacity(long block) {
-        return entryCount == 0
-                || (entryCount < capacity && block - firstBlock < maxDates.length && slots[slots.length - 2] == 0);
+    boolean isEmpty() {
+        return blockCount == 0;
     }
 
-    /** Adds an entry. Block numbers never decrease. */
-    public void insert(long hash, long block, int tradeDate) {
-        if (entryCount++ == 0) {
-            firstBlock = block;
+    /** Returns whether one more key fits. The last slot stays empty, which ends every probe. */
+    boolean hasCapacity(long block) {
+        return isEmpty()
+                || (entryCount < capacity
+                        && block - firstBlock < maxDates.length
+                        && slots[slots.length - 2] == 0
+                        && !ranges.isFull());
+    }
+
+    void addEntry(long hash, long block, int tradeDate) {
+        entryCount++;
+        if (KeyHasher.hasCounter(hash)) {
+            int boundIndex = getBoundIndex(hash);
+            counterBounds[boundIndex] = (char) Math.max(counterBounds[boundIndex], KeyHasher.getCounter(hash) + 1);
         }
-        int blockIndex = (int) (block - firstBlock);
-        blockCount = blockIndex + 1;
-        maxDates[blockIndex] = Math.max(maxDates[blockIndex], Math.max(tradeDate, BlockRange.NO_ENTRIES + 1));
-        long entry = Run.encodeEntry(hash, blockIndex);
+        long entry = Entries.encodeEntry(hash, recordBlock(block, tradeDate));
         int index = getHomeSlot(hash);
         for (long occupant = slots[index]; occupant != 0; occupant = slots[++index]) {
             long smaller = Long.compareUnsigned(entry, occupant) < 0 ? entry : occupant;
@@ -52,22 +67,33 @@ public final class Memtable {
         slots[index] = entry;
     }
 
-    public void clear() {
+    void addToRange(long hash, long block, int tradeDate) {
+        ranges.addKey(hash, recordBlock(block, tradeDate));
+    }
+
+    void clear() {
         Arrays.fill(slots, 0);
-        Arrays.fill(maxDates, 0, blockCount, BlockRange.NO_ENTRIES);
+        Arrays.fill(maxDates, 0, blockCount, Run.NO_DATE);
+        Arrays.fill(counterBounds, (char) 0);
+        ranges.clear();
         entryCount = 0;
         blockCount = 0;
     }
 
     void findCandidates(long hash, Candidates candidates) {
-        long prefix = hash >>> BLOCK_BITS << BLOCK_BITS;
+        if (isAboveCounterBound(hash)) {
+            return;
+        }
+        long prefix = Entries.getFingerprint(hash) << Entries.BLOCK_BITS;
         int index = getHomeSlot(hash);
         // Subtracting 1 turns an empty slot into the largest value, so one comparison ends the search.
         while (Long.compareUnsigned(slots[index] - 1, prefix) < 0) {
             index++;
         }
-        for (long entry = slots[index]; (entry ^ hash) >>> BLOCK_BITS == 0 && entry != 0; entry = slots[++index]) {
-            candidates.addBlock(firstBlock + Run.getBlockIndex(entry));
+        for (long entry = slots[index];
+                Entries.getFingerprint(entry ^ hash) == 0 && entry != 0;
+                entry = slots[++index]) {
+            candidates.addBlock(firstBlock + Entries.getBlockIndex(entry));
         }
     }
 
@@ -75,7 +101,9 @@ public final class Memtable {
     long prefetch(long[] hashes, int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
-            sum += slots[getHomeSlot(hashes[i])];
+            if (!isAboveCounterBound(hashes[i])) {
+                sum += slots[getHomeSlot(hashes[i])];
+            }
         }
         return sum;
     }
@@ -88,8 +116,35 @@ public final class Memtable {
         return slots;
     }
 
-    BlockRange copyBlockRange() {
-        return new BlockRange(firstBlock, Arrays.copyOf(maxDates, blockCount), entryCount);
+    CounterRanges getRanges() {
+        return ranges;
+    }
+
+    long getFirstBlock() {
+        return firstBlock;
+    }
+
+    int[] copyMaxDates() {
+        return Arrays.copyOf(maxDates, blockCount);
+    }
+
+    /** Returns the index of {@code block} within this table. Block numbers never decrease. */
+    private int recordBlock(long block, int tradeDate) {
+        if (isEmpty()) {
+            firstBlock = block;
+        }
+        int blockIndex = (int) (block - firstBlock);
+        blockCount = blockIndex + 1;
+        maxDates[blockIndex] = Math.max(maxDates[blockIndex], Math.max(tradeDate, Run.NO_DATE + 1));
+        return blockIndex;
+    }
+
+    private boolean isAboveCounterBound(long hash) {
+        return KeyHasher.hasCounter(hash) && KeyHasher.getCounter(hash) >= counterBounds[getBoundIndex(hash)];
+    }
+
+    private int getBoundIndex(long hash) {
+        return (int) (KeyHasher.getSeriesHash(hash) >>> Integer.SIZE) & (counterBounds.length - 1);
     }
 
     private int getHomeSlot(long hash) {

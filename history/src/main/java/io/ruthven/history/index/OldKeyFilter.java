@@ -40,7 +40,7 @@ final class OldKeyFilter implements KeyFilter {
         } catch (IndexOutOfBoundsException e) {
             rethrowUnlessReplaced(entries, e);
         }
-        return candidates.getCount() > 0 || isReplaced(entries);
+        return !candidates.isEmpty() || isReplaced(entries);
     }
 
     private void rethrowUnlessReplaced(FrozenEntries entries, IndexOutOfBoundsException failure) {

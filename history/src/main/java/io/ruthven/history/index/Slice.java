@@ -1,7 +1,6 @@
 package io.ruthven.history.index;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The unit of a merge: the entries to add to a fixed number of consecutive buckets. It is small enough for a counting
@@ -11,8 +10,6 @@ final class Slice {
     private final int bucketCount;
     private final int remainderBits;
     private final int entryBytes;
-    private final long baseBlock;
-    private final @Nullable LiveBlocks liveBlocks;
 
     /** Holds each bucket's entry count until {@link #sortEntries}, and its end index afterwards. */
     private final int[] bucketEnds;
@@ -24,13 +21,11 @@ final class Slice {
     private int entryCount;
     private long firstBucket;
 
-    /** Creates the first slice. It drops entries outside {@code liveBlocks}, unless that is null. */
-    Slice(Layout layout, int bucketCount, @Nullable LiveBlocks liveBlocks) {
-        this.bucketCount = bucketCount;
+    Slice(Layout layout, int chunkBytes, long firstBucket) {
+        this.bucketCount = layout.getBucketsPerSlice(chunkBytes);
         this.remainderBits = layout.getRemainderBits();
         this.entryBytes = layout.entryBytes();
-        this.baseBlock = layout.baseBlock();
-        this.liveBlocks = liveBlocks;
+        this.firstBucket = firstBucket;
         this.bucketEnds = new int[bucketCount];
     }
 
@@ -41,8 +36,8 @@ final class Slice {
         Arrays.fill(bucketEnds, 0);
     }
 
-    void addEntry(long fingerprint, long block) {
-        if (liveBlocks != null && !liveBlocks.containsBlock(block)) {
+    void addEntry(long fingerprint, int pointer) {
+        if (pointer == PointerMap.DROPPED) {
             return;
         }
         if (entryCount == entries.length) {
@@ -50,7 +45,7 @@ final class Slice {
             buckets = Arrays.copyOf(buckets, 2 * entryCount);
         }
         int bucket = (int) ((fingerprint >>> remainderBits) - firstBucket);
-        entries[entryCount] = ((block - baseBlock) << remainderBits) | (fingerprint & ((1L << remainderBits) - 1));
+        entries[entryCount] = ((long) pointer << remainderBits) | (fingerprint & ((1L << remainderBits) - 1));
         buckets[entryCount++] = bucket;
         bucketEnds[bucket]++;
     }

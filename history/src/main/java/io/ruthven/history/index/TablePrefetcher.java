@@ -1,6 +1,6 @@
 package io.ruthven.history.index;
 
-import static io.ruthven.history.index.Run.BLOCK_BITS;
+import static io.ruthven.history.index.Entries.BLOCK_BITS;
 
 import io.ruthven.protocol.Bytes;
 

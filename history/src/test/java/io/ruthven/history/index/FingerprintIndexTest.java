@@ -2,94 +2,110 @@ package io.ruthven.history.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ruthven.history.SeededScheduler;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FingerprintIndexTest {
     private static final int ENTRIES_PER_DATE = 500_000;
 
-    private final SeededScheduler scheduler = new SeededScheduler(1);
-    private final FingerprintIndex index = new FingerprintIndex(
-            1 << 14, 1 << 16, scheduler.createExecutor(), scheduler.createExecutor(), memtable -> {});
-    private final Candidates candidates = new Candidates();
-
     /** A block holds about 80 fills with UUIDs, or 40 with IDs of 64 characters. */
     @ParameterizedTest
-    @ValueSource(ints = {80, 40})
-    void usesUnderSevenBytesPerEntryAndFreesClosedDates(int entriesPerBlock) {
+    @CsvSource({"80, 1000000, 7", "40, 1000000, 7", "80, 300000, 6", "40, 300000, 6"})
+    void limitsBytesPerEntryAndFreesClosedDates(int entriesPerBlock, long maxBlockPointerCount, long maxBytesPerEntry) {
+        IndexFixture fixture = new IndexFixture(new IndexSettings(1 << 14, 1 << 16, maxBlockPointerCount));
+        FingerprintIndex index = fixture.index;
         long[] hashes = new SplittableRandom(1).longs(2 * ENTRIES_PER_DATE).toArray();
         long emptyBytes = index.getMemoryBytes();
         for (int i = 0; i < hashes.length; i++) {
             index.insert(hashes[i], i / entriesPerBlock, 1 + i / ENTRIES_PER_DATE);
             if (i % 1000 == 0) {
-                scheduler.runUntilIdle();
+                fixture.scheduler.runUntilIdle();
             }
         }
-        assertThat(index.getMemoryBytes()).isLessThan(7L * hashes.length);
+        assertThat(index.getMemoryBytes()).isLessThan(maxBytesPerEntry * hashes.length);
 
         index.closeDatesBefore(2);
-        scheduler.runUntilIdle();
-        assertThat(index.getMemoryBytes() - emptyBytes).isLessThan(7L * ENTRIES_PER_DATE);
+        fixture.scheduler.runUntilIdle();
+        assertThat(index.getMemoryBytes() - emptyBytes).isLessThan(maxBytesPerEntry * ENTRIES_PER_DATE);
         for (int i = ENTRIES_PER_DATE; i < hashes.length; i++) {
-            index.findCandidates(hashes[i], candidates);
-            assertThat(candidates.toArray()).isEqualTo(new long[] {i / entriesPerBlock});
+            assertThat(fixture.findBlocks(hashes[i])).isEqualTo(new long[] {i / entriesPerBlock});
         }
 
         index.closeDatesBefore(3);
-        scheduler.runUntilIdle();
+        fixture.scheduler.runUntilIdle();
         assertThat(index.getMemoryBytes()).isEqualTo(emptyBytes);
     }
 
     @Test
-    void findsEveryEntryAfterEachMergeStep() {
-        FingerprintIndex smallChunks = new FingerprintIndex(
-                1 << 13, 4096, scheduler.createExecutor(), scheduler.createExecutor(), memtable -> {});
+    void dropsTheClosedBlocksOfARunWithSeveralDates() {
+        IndexFixture fixture = new IndexFixture(new IndexSettings(1 << 12, 4096, 0));
+        long[] hashes = new SplittableRandom(3).longs(1000).toArray();
+        for (int i = 0; i < hashes.length; i++) {
+            fixture.index.insert(hashes[i], i / 10, 1 + i / 10 % 3);
+        }
+        fixture.index.freezeMemtable();
+        fixture.scheduler.runUntilIdle();
+
+        fixture.index.closeDatesBefore(3);
+        fixture.scheduler.runUntilIdle();
+
+        for (int i = 0; i < hashes.length; i++) {
+            assertThat(fixture.findBlocks(hashes[i])).isEqualTo(i / 10 % 3 == 2 ? new long[] {i / 10} : new long[0]);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 7000, Long.MAX_VALUE})
+    void findsEveryEntryAfterEachMergeStep(long maxBlockPointerCount) {
+        IndexFixture fixture = new IndexFixture(new IndexSettings(1 << 13, 4096, maxBlockPointerCount));
         long[] hashes = new SplittableRandom(2).longs(15_000).toArray();
         for (int end = 3000; end <= hashes.length; end += 3000) {
             for (int i = end - 3000; i < end; i++) {
-                smallChunks.insert(hashes[i], i / 80, 1);
+                fixture.index.insert(hashes[i], i / 80, 1);
             }
-            smallChunks.freezeMemtable();
+            fixture.index.freezeMemtable();
             for (int step = 0; step < 30; step++) {
                 long[] batch = {hashes[end - 1], hashes[0], ~hashes[0]};
-                smallChunks.prefetch(batch, batch.length);
-                scheduler.runTasks(2);
+                fixture.index.prefetch(batch, batch.length);
+                fixture.scheduler.runTasks(2);
                 for (long hash : batch) {
-                    smallChunks.findCandidates(hash, candidates);
-                    assertThat(candidates.getCount() == 0).isEqualTo(hash == ~hashes[0]);
+                    assertThat(fixture.findBlocks(hash).length == 0).isEqualTo(hash == ~hashes[0]);
                 }
                 for (int i = 0; i < end; i += 11) {
-                    smallChunks.findCandidates(hashes[i], candidates);
-                    assertThat(candidates.toArray()).containsOnly(i / 80);
+                    assertThat(fixture.findBlocks(hashes[i])).containsOnly(i / 80);
                 }
             }
         }
     }
 
     @Test
-    void widensEntriesWhenFewOfThemSpanManyBlocks() {
-        long[] blocks = {0, 70_000, 1L << 30};
-        long[] hashes = {0, Long.MIN_VALUE, -1};
+    void findsFewEntriesThatSpanManyBlocks() {
+        IndexFixture fixture = new IndexFixture(new IndexSettings(1 << 18, 1 << 16, Long.MAX_VALUE));
+        long[] blocks = {0, 60_000, 70_000, 130_000, 1L << 30};
+        long[] hashes = {0, 1L << 40, Long.MIN_VALUE, 1L << 50, -1};
         for (int i = 0; i < blocks.length; i++) {
-            index.insert(hashes[i], blocks[i], 1);
+            fixture.index.insert(hashes[i], blocks[i], 1);
         }
-        index.freezeMemtable();
-        scheduler.runUntilIdle();
+        fixture.index.freezeMemtable();
+        fixture.scheduler.runUntilIdle();
 
         for (int i = 0; i < blocks.length; i++) {
-            index.findCandidates(hashes[i], candidates);
-            assertThat(candidates.toArray()).containsExactly(blocks[i]);
+            assertThat(fixture.findBlocks(hashes[i])).containsExactly(blocks[i]);
         }
     }
 
     @Test
-    void keepsSixByteEntriesAtABillionKeys() {
-        assertThat(Layout.choose(1_000_000_000, 0, 1_000_000_000 / 80).entryBytes())
+    void choosesSixBytesForBlockPointersAndFourForRunPointers() {
+        assertThat(Layout.choose(1_000_000_000, 1_000_000_000 / 80).entryBytes())
                 .isEqualTo(6);
-        assertThat(Layout.choose(1_000_000_000, 0, 1_000_000_000 / 36).entryBytes())
+        assertThat(Layout.choose(1_000_000_000, 1_000_000_000 / 36).entryBytes())
                 .isEqualTo(6);
+        for (long entryCount = 1 << 27; entryCount < 10_000_000_000L; entryCount += 10_000_000) {
+            assertThat(Layout.choose(entryCount, (int) (entryCount / 1_600_000)).entryBytes())
+                    .isEqualTo(4);
+        }
     }
 }

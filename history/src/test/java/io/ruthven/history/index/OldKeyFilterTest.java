@@ -3,8 +3,6 @@ package io.ruthven.history.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.state.history.KeyFilter;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,8 +14,8 @@ class OldKeyFilterTest {
 
     @Test
     void findsEveryFrozenKeyWhileMergesRecycleArrays() {
-        Queue<Runnable> tasks = new ArrayDeque<>();
-        FingerprintIndex index = new FingerprintIndex(256, 4096, tasks::add, tasks::add, memtable -> {});
+        IndexFixture fixture = new IndexFixture(new IndexSettings(256, 4096, hashes.length / 2));
+        FingerprintIndex index = fixture.index;
         KeyFilter filter = index.createOldKeyFilter();
         CompletableFuture<Integer> missCount = CompletableFuture.supplyAsync(() -> countMisses(filter));
 
@@ -26,9 +24,7 @@ class OldKeyFilterTest {
             if (count % 50 == 0) {
                 index.freezeMemtable();
                 frozenCount.set(count);
-                while (!tasks.isEmpty()) {
-                    tasks.remove().run();
-                }
+                fixture.scheduler.runUntilIdle();
             }
         }
 

@@ -6,6 +6,8 @@ import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,11 @@ final class FileRecovery {
     private final Executor executor;
     private final StateLoader loader;
     private final FileTransfer transfer;
+
+    /** Updates can delete files, so those that arrive while other threads load the state wait here. */
+    private final List<Runnable> pendingUpdates = new ArrayList<>();
+
+    private boolean isLoadingState;
     private @Nullable LoadRequest loadRequest;
     private int loadDownloadCount;
     private boolean isStepInProgress;
@@ -48,7 +55,7 @@ final class FileRecovery {
         this.catalog = catalog;
         this.checkpointFiles = checkpointFiles;
         executor = environment.platform().startWorkerPool("store-recovery", 1);
-        loader = new StateLoader(environment, checkpointFiles, this::reportCorruption);
+        loader = new StateLoader(environment, checkpointFiles, this::reportHistoryCorruption);
         transfer = new FileTransfer(
                 environment.directory(),
                 peers,
@@ -88,23 +95,36 @@ final class FileRecovery {
             if (listing.files().containsKey(name)
                     && listing.checkpoint().listAllFiles().contains(name)) {
                 markCorrupt(new CorruptFileException(name, "is unreadable or fails a checksum"));
-            } else if (loadRequest == null && isOpenHistorySegment(name)) {
-                LOG.error("File {} fails a checksum; replaying the log to regenerate it", name);
+            }
+        });
+    }
+
+    /** No peer has the open segment, and only a load rebuilds an index file, so damage to either reloads the state. */
+    private void reportHistoryCorruption(String name) {
+        reportCorruption(name);
+        updateState(() -> {
+            boolean isOpenSegment = name.startsWith(DataDirectory.SCRATCH)
+                    && environment.directory().hasFile(name);
+            if (loadRequest == null && (isOpenSegment || CheckpointHeader.isIndexFile(name))) {
+                LOG.error("File {} is missing or fails a checksum; reloading the state to regenerate it", name);
                 environment.sequencer().execute(host::reloadState);
             }
         });
     }
 
-    private boolean isOpenHistorySegment(String name) {
-        return name.startsWith(DataDirectory.SCRATCH + "/" + SealedFileNames.HISTORY)
-                && environment.directory().hasFile(name);
-    }
-
     private void updateState(Runnable update) {
         executor.execute(() -> {
-            update.run();
-            advanceRecovery();
+            pendingUpdates.add(update);
+            applyPendingUpdates();
         });
+    }
+
+    private void applyPendingUpdates() {
+        if (!isLoadingState) {
+            pendingUpdates.forEach(Runnable::run);
+            pendingUpdates.clear();
+            advanceRecovery();
+        }
     }
 
     private void advanceRecovery() {
@@ -156,16 +176,32 @@ final class FileRecovery {
                 isStepInProgress = true;
                 transfer.collectOffers(offers -> downloadNewerCheckpoint(header, offers));
             } else {
-                completeLoad(request, header);
+                loadState(request, header);
             }
         } catch (CorruptFileException e) {
             updateState(() -> markCorrupt(e));
         }
     }
 
-    private void completeLoad(LoadRequest request, CheckpointHeader header) {
+    private void loadState(LoadRequest request, CheckpointHeader header) {
         setStatusText("loading the state at position " + header.position());
-        LoadedState state = loader.loadState(header);
+        isLoadingState = true;
+        CompletableFuture<LoadedState> loaded = loader.loadState(header);
+        var unused = loaded.whenComplete((state, failure) -> executor.execute(() -> {
+            try {
+                completeLoad(request, header, loaded.join());
+            } catch (CompletionException e) {
+                if (!(e.getCause() instanceof CorruptFileException cause)) {
+                    throw e;
+                }
+                markCorrupt(cause);
+            }
+            isLoadingState = false;
+            applyPendingUpdates();
+        }));
+    }
+
+    private void completeLoad(LoadRequest request, CheckpointHeader header, LoadedState state) {
         catalog.abortInstallation();
         catalog.retainCheckpoint(header);
         loadRequest = null;
@@ -173,7 +209,6 @@ final class FileRecovery {
         // Completing a load also completes the repair, so later corruption must set the flag again.
         isDamagePersisted = false;
         environment.sequencer().execute(() -> request.callback.accept(state));
-        advanceRecovery();
     }
 
     private CheckpointHeader readNewestHeader() {

@@ -4,8 +4,8 @@ import io.ruthven.history.DiskFillHistory;
 import io.ruthven.history.HistoryEnvironment;
 import io.ruthven.runtime.Platform;
 import io.ruthven.state.StateMachine;
-import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.sealed.SealedFile;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Builds a state machine and its history from local files. Successive histories share one set of threads. */
@@ -36,20 +36,28 @@ final class StateLoader {
                 .execute(() -> historyEnvironment.mergeExecutor().execute(task));
     }
 
-    /** Blocks; throws {@code CorruptFileException} rather than return a partial state. */
-    LoadedState loadState(CheckpointHeader header) {
+    /**
+     * Blocks to read the checkpoint, and then loads the history's index on its reader threads. Fails with a {@code
+     * CorruptFileException} rather than yield a partial state.
+     */
+    CompletableFuture<LoadedState> loadState(CheckpointHeader header) {
         DiskFillHistory history = DiskFillHistory.create(historyEnvironment);
-        try {
-            StateMachine stateMachine = checkpointFiles.readState(header.position(), history);
-            history.load(header.segments(), header.position());
-            String checksum = header.position() == 0
-                    ? ""
-                    : SealedFile.readInfo(checkpointFiles.directory(), header.getFileName())
-                            .formatChecksum();
-            return new LoadedState(stateMachine, history, header.metadata(), checksum);
-        } catch (CorruptFileException e) {
-            history.close();
-            throw e;
-        }
+        return CompletableFuture.supplyAsync(() -> readCheckpoint(header, history), Runnable::run)
+                .thenCompose(state ->
+                        history.load(header.segments(), header.position()).thenApply(unused -> state))
+                .whenComplete((state, failure) -> {
+                    if (failure != null) {
+                        history.close();
+                    }
+                });
+    }
+
+    private LoadedState readCheckpoint(CheckpointHeader header, DiskFillHistory history) {
+        StateMachine stateMachine = checkpointFiles.readState(header.position(), history);
+        String checksum = header.position() == 0
+                ? ""
+                : SealedFile.readInfo(checkpointFiles.directory(), header.getFileName())
+                        .formatChecksum();
+        return new LoadedState(stateMachine, history, header.metadata(), checksum);
     }
 }
