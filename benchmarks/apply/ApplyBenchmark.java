@@ -18,7 +18,6 @@ import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.Status;
-import io.ruthven.protocol.command.Trade;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.booking.PreparedRun;
 import io.ruthven.state.booking.RunParser;
@@ -149,7 +148,11 @@ public final class ApplyBenchmark {
                 case GROUP_OF_TWO -> Group.of(createFill(), createFill()).encode(commands);
                 case CANCEL -> new Cancel(createFill().id(), applyNewFill()).encode(commands);
                 case CORRECTION ->
-                    new Correction(createFill().id(), applyNewFill(), createFill().execution()).encode(commands);
+                    new Correction(
+                                    createFill().id(),
+                                    applyNewFill(),
+                                    createFill().execution())
+                            .encode(commands);
             }
         }
     }

@@ -63,7 +63,6 @@ final class EnvelopeCodec {
         } else if (message instanceof AppendAccepted accepted) {
             writer.writeByte(APPEND_ACCEPTED).writeVarLong(accepted.round());
             writer.writeVarLong(accepted.matchIndex()).writeVarLong(accepted.durableIndex());
-            writer.writeBoolean(accepted.serving());
         } else if (message instanceof AppendRejected rejected) {
             writer.writeByte(APPEND_REJECTED).writeVarLong(rejected.round());
             writer.writeVarLong(rejected.hintIndex()).writeVarLong(rejected.hintTerm());
@@ -91,8 +90,7 @@ final class EnvelopeCodec {
         int type = reader.readUnsignedByte();
         return switch (type) {
             case APPEND_REQUEST -> decodeAppendRequest(reader);
-            case APPEND_ACCEPTED ->
-                new AppendAccepted(readCounter(reader), readCounter(reader), readCounter(reader), reader.readBoolean());
+            case APPEND_ACCEPTED -> new AppendAccepted(readCounter(reader), readCounter(reader), readCounter(reader));
             case APPEND_REJECTED -> new AppendRejected(readCounter(reader), readCounter(reader), readCounter(reader));
             case VOTE_REQUEST -> new VoteRequest(reader.readBoolean(), readCounter(reader), readCounter(reader));
             case VOTE_RESPONSE -> new VoteResponse(reader.readBoolean(), reader.readBoolean());

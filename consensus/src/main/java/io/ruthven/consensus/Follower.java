@@ -23,7 +23,6 @@ final class Follower implements Role {
     private long acknowledgedRound;
     private long acknowledgedIndex;
     private VoterState acknowledgedState;
-    private boolean acknowledgedServing;
 
     Follower(RaftContext context) {
         this.context = context;
@@ -48,17 +47,12 @@ final class Follower implements Role {
     public void tick() {
         long durableIndex = Math.min(matchIndex, log.getDurableIndex());
         VoterState state = context.getVoterState();
-        boolean serving = context.isServing();
-        boolean changed = round > acknowledgedRound
-                || durableIndex > acknowledgedIndex
-                || state != acknowledgedState
-                || serving != acknowledgedServing;
+        boolean changed = round > acknowledgedRound || durableIndex > acknowledgedIndex || state != acknowledgedState;
         if (changed && getLeaderSlot() != NO_SLOT) {
             acknowledgedState = state;
-            acknowledgedServing = serving;
             acknowledgedRound = round;
             acknowledgedIndex = durableIndex;
-            context.send(leaderSlot, new AppendAccepted(round, matchIndex, durableIndex, serving));
+            context.send(leaderSlot, new AppendAccepted(round, matchIndex, durableIndex));
         }
         if (!context.persistent.isDurable()) {
             // The candidate or leader has not received this voter's response yet, so its silence means nothing.

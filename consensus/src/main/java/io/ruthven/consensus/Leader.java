@@ -254,6 +254,8 @@ final class Leader implements Role {
     }
 
     private boolean isEligibleSuccessor(int slot) {
-        return replicators[slot].isFollowerServing() && context.messenger.isConnected(slot);
+        return context.servingPeers.get(slot)
+                && context.messenger.isConnected(slot)
+                && durableIndexes.getActiveValue(slot) > 0;
     }
 }

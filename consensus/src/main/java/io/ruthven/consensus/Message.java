@@ -20,12 +20,8 @@ sealed interface Message {
             long round, long previousIndex, long previousTerm, boolean atBase, long commitIndex, List<LogEntry> entries)
             implements Message {}
 
-    /**
-     * The follower's log equals the leader's through {@code matchIndex}, and is durable through {@code durableIndex}.
-     *
-     * @param serving whether the follower has replayed its log, and so could take over without an outage
-     */
-    record AppendAccepted(long round, long matchIndex, long durableIndex, boolean serving) implements Message {}
+    /** The follower's log equals the leader's through {@code matchIndex}, and is durable through {@code durableIndex}. */
+    record AppendAccepted(long round, long matchIndex, long durableIndex) implements Message {}
 
     /** The logs can match only at or below {@code hintIndex}, at an entry whose term is at most {@code hintTerm}. */
     record AppendRejected(long round, long hintIndex, long hintTerm) implements Message {}

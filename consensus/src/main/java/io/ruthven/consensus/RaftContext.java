@@ -1,5 +1,6 @@
 package io.ruthven.consensus;
 
+import java.util.BitSet;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 
@@ -14,6 +15,9 @@ final class RaftContext {
     final PersistentState persistent;
     final Messenger messenger;
     final CommittedLog committed;
+
+    /** The slots of the peers that could take over the leadership without first replaying their log. */
+    final BitSet servingPeers = new BitSet();
 
     private Role role;
     private boolean active;

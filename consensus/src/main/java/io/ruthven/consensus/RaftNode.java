@@ -66,6 +66,11 @@ public final class RaftNode {
         context.getRole().onPeerConnected(slot, context.messenger.onConnected(slot, incarnation));
     }
 
+    /** Reports the latest result of a connected peer's {@link #isServing}. It only selects targets of a transfer. */
+    public void setPeerServing(int peerId, boolean isServing) {
+        context.servingPeers.set(voters.getSlot(peerId), isServing);
+    }
+
     /** Reports a closed connection. If the peer is the leader, a pre-vote starts without the election timeout. */
     public void onPeerDisconnected(int peerId) {
         int slot = voters.getSlot(peerId);

@@ -27,7 +27,6 @@ final class Replicator {
     private long sentCommitIndex;
     private long lastSendNs;
     private boolean probing;
-    private boolean followerServing;
 
     /** The round in which the current probe began. Rejections of earlier rounds are obsolete. */
     private long probeRound;
@@ -58,12 +57,7 @@ final class Replicator {
         }
     }
 
-    boolean isFollowerServing() {
-        return followerServing;
-    }
-
     void onAccepted(AppendAccepted accepted) {
-        followerServing = accepted.serving();
         if (accepted.matchIndex() >= sentIndex) {
             sentIndex = accepted.matchIndex();
             probing = false;
@@ -81,7 +75,6 @@ final class Replicator {
         long index = context.findLastIndex(rejected.hintIndex(), rejected.hintTerm());
         if (probing && index == sentIndex) {
             // The follower is loading a checkpoint. Each heartbeat repeats the probe.
-            followerServing = false;
             return false;
         }
         startProbe(index, nextRound);

@@ -22,7 +22,7 @@ class EnvelopeCodecTest {
                         new Message.VoteRequest(true, 1, 2),
                         new Message.VoteResponse(false, true),
                         new Message.AppendRequest(1, 2, 3, true, 1L << 40, entries),
-                        new Message.AppendAccepted(1, 3, 2, true),
+                        new Message.AppendAccepted(1, 3, 2),
                         new Message.AppendRejected(1, 2, 3),
                         new Message.TimeoutNow(),
                         new Message.JoinRequest(),

@@ -61,6 +61,11 @@ final class TestVoter implements RaftHost {
             applyCommittedEntries();
         }
         node.tick(cluster.nowNs);
+        for (TestVoter peer : cluster.voters) {
+            if (peer.id != id) {
+                peer.node.setPeerServing(id, node.isServing());
+            }
+        }
     }
 
     void takeCheckpoint() {

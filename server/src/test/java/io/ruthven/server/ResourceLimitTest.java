@@ -1,5 +1,6 @@
 package io.ruthven.server;
 
+import static io.ruthven.server.InProcessCluster.ADMINISTRATOR;
 import static io.ruthven.server.InProcessCluster.GATEWAY;
 import static io.ruthven.server.InProcessCluster.GATEWAY_SOURCE;
 import static io.ruthven.server.InProcessCluster.READER;
@@ -9,11 +10,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PinEndOfDay;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -21,6 +26,7 @@ import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.server.cut.CutSettings;
 import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.storage.file.MemoryDirectory;
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +51,34 @@ class ResourceLimitTest {
 
     @ParameterizedTest
     @EnumSource(names = {"DISK_FULL", "MEMORY_FULL"})
-    void leaderAtALimitRefusesFillsButServesReadsAndEndOfDay(ErrorCode limit) {
+    void leaderAtALimitHandsOverToAHealthyFollower(ErrorCode limit) {
+        int limitedId = cluster.getLeaderId();
+
+        setLimitReached(limitedId, limit, true);
+
+        waitUntil("another replica leads", () -> cluster.getLeaderId() != limitedId);
+        cluster.applyCommand(fill);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DISK_FULL", "MEMORY_FULL"})
+    void loadsAreRefusedAtALimit(ErrorCode limit) {
+        RawSession administrator = cluster.openLeaderSession(ADMINISTRATOR);
+        cluster.getFollowerIds().forEach(id -> setLimitReached(id, limit, true));
+        waitUntil("fills are refused", () -> submitFill() == limit);
+
+        assertThat(List.<Command>of(
+                        new PutAccount(new Account(2, "second", "")),
+                        new PutInstrument(new Instrument(2, "SECOND", BigDecimal.ONE))))
+                .map(command -> administrator.findError(administrator.createSubmit(command.toBytes())))
+                .containsOnly(limit);
+        assertThat(cluster.getClient().listAccounts().join().value()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DISK_FULL", "MEMORY_FULL"})
+    void leaderAtALimitWithoutAHealthyMajorityRefusesFillsButServesReadsAndEndOfDay(ErrorCode limit) {
+        cluster.stopReplica(cluster.getFollowerIds().get(0));
         cluster.applyCommand(fill);
         setLimitReached(cluster.getLeaderId(), limit, true);
         waitUntil("fills are refused", () -> submitFill() == limit);

@@ -70,6 +70,16 @@ public enum CommandType {
         return this == CHECKPOINT || this == PIN_END_OF_DAY;
     }
 
+    /** Returns whether this is a booking or reference data, which a cluster near its disk or memory limit refuses. */
+    public boolean addsData() {
+        return switch (this) {
+            case FILL, CANCEL, CORRECTION, GROUP, OPENING_POSITION, ADJUSTMENT, TRANSFER, EXPIRY, SPLIT -> true;
+            case PUT_INSTRUMENT, PUT_ACCOUNT, MARKS_CHUNK, COMMIT_MARKS -> true;
+            case CREATE_CUT, RELEASE_CUT, SET_RETENTION, PIN_END_OF_DAY, CLOSE_DATES, DISMISS_PENDING -> false;
+            case GENESIS, CHECKPOINT, CHECKSUM_REPORT -> false;
+        };
+    }
+
     /** Reads the body of a command of this type. */
     public Command decodeBody(ByteReader reader) {
         return Fields.decodeChecked(() -> switch (this) {

@@ -54,14 +54,19 @@ public record ReplicaStatus(
         if (clusterId != null) {
             writer.writeUuid(clusterId);
         }
-        writer.writeUuid(incarnation).writeEnum(role).writeBoolean(damaged);
+        // REPLAYING is an optional last field, so that a client that does not know it sees RECOVERING.
+        boolean isReplaying = role == Role.REPLAYING;
+        writer.writeUuid(incarnation)
+                .writeEnum(isReplaying ? Role.RECOVERING : role)
+                .writeBoolean(damaged);
         writer.writeVarLong(term).writeByte(leaderId);
         writer.writeVarLong(commitIndex).writeVarLong(appliedIndex);
         writer.writeVarLong(appliedPosition).writeVarLong(checkpointPosition).writeString(waitingFor);
+        writer.writeBoolean(isReplaying);
     }
 
     static ReplicaStatus decode(ByteReader reader) {
-        return new ReplicaStatus(
+        ReplicaStatus status = new ReplicaStatus(
                 reader.readUnsignedByte(),
                 reader.readBoolean() ? reader.readUuid() : null,
                 reader.readUuid(),
@@ -74,5 +79,22 @@ public record ReplicaStatus(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readString());
+        return reader.hasRemaining() && reader.readBoolean() ? status.withRole(Role.REPLAYING) : status;
+    }
+
+    private ReplicaStatus withRole(Role newRole) {
+        return new ReplicaStatus(
+                replicaId,
+                clusterId,
+                incarnation,
+                newRole,
+                damaged,
+                term,
+                leaderId,
+                commitIndex,
+                appliedIndex,
+                appliedPosition,
+                checkpointPosition,
+                waitingFor);
     }
 }

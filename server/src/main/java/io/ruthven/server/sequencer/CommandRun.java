@@ -21,7 +21,7 @@ final class CommandRun {
     final PreparedRun commands;
     final int length;
 
-    private boolean hasTrade;
+    private boolean addsData;
     private boolean hasCut;
     private boolean needsPrincipal;
     private boolean endsEntry;
@@ -49,14 +49,14 @@ final class CommandRun {
     }
 
     private void recordType(CommandType type) {
-        hasTrade |= type.getCategory() == CommandType.Category.TRADE;
+        addsData |= type.addsData();
         hasCut |= type == CommandType.CREATE_CUT;
         needsPrincipal |= type != CommandType.FILL;
         endsEntry = type.takesCheckpoint();
     }
 
-    boolean hasTrade() {
-        return hasTrade;
+    boolean addsData() {
+        return addsData;
     }
 
     boolean hasCut() {

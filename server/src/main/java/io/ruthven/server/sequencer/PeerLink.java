@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The one consensus connection to a peer, which the replica with the lower ID dials. Beside Raft messages it carries
- * periodic beacons, which announce the sender's incarnation and resource pressure and expose a half-open connection.
+ * periodic beacons, which announce the sender's incarnation, its resource pressure and whether it serves, and expose a
+ * half-open connection.
  */
 final class PeerLink implements DialHandler {
     private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
@@ -118,6 +119,8 @@ final class PeerLink implements DialHandler {
                 raft.onMessage(peerId, buffer, reader.getOffset(), reader.getRemaining());
             } else if (type == BEACON_FRAME) {
                 onBeacon(reader.readUuid(), reader.readEnum(ResourcePressure.values()));
+                // A build that omits the field becomes ACTIVE only after its replay.
+                raft.setPeerServing(peerId, !reader.hasRemaining() || reader.readBoolean());
             } else {
                 throw new MalformedDataException("unexpected frame type " + type);
             }
@@ -162,9 +165,10 @@ final class PeerLink implements DialHandler {
         }
     }
 
-    private void sendBeacon() {
+    void sendBeacon() {
         frame.clear();
         frame.writeByte(BEACON_FRAME).writeUuid(raft.getIncarnation()).writeEnum(ownPressure.get());
+        frame.writeBoolean(raft.isServing());
         sendFrame();
     }
 

@@ -1,19 +1,16 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.RaftNode;
-import io.ruthven.protocol.wire.Response.Failure;
+import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The links to the other voters. */
 final class Peers {
     private final int ownId;
-    private final Supplier<ResourcePressure> ownPressure;
     private final PeerLink[] links;
 
     Peers(Sequencer.Environment environment, RaftNode raft, Supplier<ResourcePressure> ownPressure) {
         this.ownId = environment.replicaId();
-        this.ownPressure = ownPressure;
         links = environment.voterIds().stream()
                 .filter(id -> id != ownId)
                 .map(id -> new PeerLink(
@@ -42,27 +39,13 @@ final class Peers {
         }
     }
 
-    /**
-     * Returns why fills must be refused, or null. One follower near its limit does not stop the cluster while a
-     * majority remains without it.
-     */
-    @Nullable
-    Failure findResourceRefusal() {
-        ResourcePressure pressure = ownPressure.get();
-        if (pressure != ResourcePressure.NONE) {
-            return pressure.toRefusal(ownId);
-        }
-        int healthyCount = 0;
-        PeerLink limited = null;
+    void sendBeacons() {
         for (PeerLink link : links) {
-            if (link.getPeerPressure() != ResourcePressure.NONE) {
-                limited = link;
-            } else if (link.isConnected()) {
-                healthyCount++;
-            }
+            link.sendBeacon();
         }
-        return limited == null || 2 * healthyCount >= links.length
-                ? null
-                : limited.getPeerPressure().toRefusal(limited.getPeerId());
+    }
+
+    List<PeerLink> getLinks() {
+        return List.of(links);
     }
 }

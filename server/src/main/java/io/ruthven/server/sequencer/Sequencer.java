@@ -59,6 +59,7 @@ public final class Sequencer {
     private final RaftNode raft;
     private final StateStore store;
     private final Peers peers;
+    private final ResourceGuard resources;
     private final Proposals proposals;
     private final Applier applier;
     private final ReadBarriers barriers;
@@ -89,6 +90,7 @@ public final class Sequencer {
         clusterId = raft.getClusterId();
         store = environment.storeFactory.apply(callbacks);
         peers = new Peers(environment, raft, this::measurePressure);
+        resources = new ResourceGuard(environment, raft, peers.getLinks(), this::measurePressure);
         proposals = new Proposals(
                 raft, clock, environment.listener, settings.sequencer().pipelineIntervalNs());
         applier = new Applier(
@@ -202,6 +204,7 @@ public final class Sequencer {
     private void tickPeriodically() {
         barriers.handleTimeouts(clock.getMonotonicNs());
         duties.proposeIfDue();
+        resources.transferLeadershipIfLimited();
         environment.loop.schedule(environment.settings.raft().getTickIntervalNs(), this::tickPeriodically);
     }
 
@@ -218,6 +221,9 @@ public final class Sequencer {
         LeaderNotice current = new LeaderNotice(raft.getTerm(), Math.max(0, raft.getLeaderId()), raft.isServing());
         subscribers.forEach(subscriber -> subscriber.outbox.execute(() -> subscriber.onNotice.accept(current)));
         proposals.failAll(new Failure(ErrorCode.NOT_LEADER, "this replica no longer leads term " + notice.term()));
+        if (current.isServing() != notice.isServing()) {
+            peers.sendBeacons();
+        }
         notice = current;
     }
 
@@ -228,14 +234,14 @@ public final class Sequencer {
         return isMemoryLow ? ResourcePressure.MEMORY : ResourcePressure.NONE;
     }
 
-    /** Administration, end of day included, is never refused: it is how an operator frees resources. */
+    /** End of day and the release of cuts are never refused: they are how an operator frees resources. */
     private @Nullable Failure checkResources(CommandRun run) {
         if (run.hasCut() && cuts.isSaturated()) {
             return new Failure(
                     ErrorCode.OVERLOADED,
                     environment.settings.cuts().maxCutsInProgress() + " cuts are in progress, which is the limit");
         }
-        return run.hasTrade() ? peers.findResourceRefusal() : null;
+        return run.addsData() ? resources.findRefusal() : null;
     }
 
     private void reportCheckpoint(long position, String checksum) {
