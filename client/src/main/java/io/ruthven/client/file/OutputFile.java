@@ -2,6 +2,7 @@ package io.ruthven.client.file;
 
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
@@ -11,6 +12,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -19,6 +22,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class OutputFile implements Closeable {
     private static final int BUFFER_BYTES = 1 << 16;
+    private static final int BACKGROUND_SYNC_BYTES = 8 << 20;
 
     /** Writes the contents of a file. */
     @FunctionalInterface
@@ -29,6 +33,7 @@ public final class OutputFile implements Closeable {
     private final Path target;
     private final Path directory;
     private final Path temporaryPath;
+    private CompletableFuture<?> backgroundSync = CompletableFuture.completedFuture(null);
 
     /** Creates the missing parent directories of {@code target} and an empty temporary file. */
     public OutputFile(Path target) throws IOException {
@@ -61,12 +66,18 @@ public final class OutputFile implements Closeable {
 
     /** Opens a buffered stream, which the caller closes before {@link #commit}. */
     public OutputStream openStream() throws IOException {
-        return new BufferedOutputStream(Files.newOutputStream(temporaryPath), BUFFER_BYTES);
+        return new BufferedOutputStream(new SyncingStream(Files.newOutputStream(temporaryPath)), BUFFER_BYTES);
     }
 
     /** Replaces the target atomically. The contents and the name are durable on return. */
     public void commit() throws IOException {
         syncPath(temporaryPath);
+        try {
+            // The kernel may report a write error to the background sync alone.
+            backgroundSync.join();
+        } catch (CompletionException e) {
+            throw new IOException("cannot sync " + target + ": " + e.getMessage(), e);
+        }
         Files.move(temporaryPath, target, StandardCopyOption.ATOMIC_MOVE);
         syncPath(directory);
     }
@@ -79,6 +90,34 @@ public final class OutputFile implements Closeable {
     private static void syncPath(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
+        }
+    }
+
+    /** Syncs a large file in the background while it is being written, so that {@link #commit} has little left to do. */
+    private final class SyncingStream extends FilterOutputStream {
+        private long unsyncedBytes;
+
+        SyncingStream(OutputStream output) {
+            super(output);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            out.write(bytes, offset, length);
+            unsyncedBytes += length;
+            if (unsyncedBytes >= BACKGROUND_SYNC_BYTES && backgroundSync.isDone()) {
+                unsyncedBytes = 0;
+                backgroundSync =
+                        backgroundSync.thenRunAsync(this::syncFile, task -> new Thread(task, "file-sync").start());
+            }
+        }
+
+        private void syncFile() {
+            try {
+                syncPath(temporaryPath);
+            } catch (IOException e) {
+                throw new CompletionException(e.getMessage(), e);
+            }
         }
     }
 }

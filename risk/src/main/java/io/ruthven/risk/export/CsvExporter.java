@@ -4,7 +4,6 @@ import io.ruthven.csv.CsvOutput;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.cut.RowBatch;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -17,15 +16,19 @@ public final class CsvExporter {
     private final Cut cut;
     private final OutputStream output;
     private final Valuation valuation;
-    private final byte[][] instrumentFields;
+    private final ByteWriter instrumentFields = new ByteWriter();
+    private final int[] instrumentOffsets;
 
     private CsvExporter(Cut cut, OutputStream output) {
         this.cut = cut;
         this.output = output;
         valuation = new Valuation(cut);
-        instrumentFields = valuation.getInstruments().stream()
-                .map(CsvExporter::formatInstrument)
-                .toArray(byte[][]::new);
+        instrumentOffsets = new int[valuation.getInstruments().size() + 1];
+        for (int index = 1; index < instrumentOffsets.length; index++) {
+            byte[] fields = formatInstrument(valuation.getInstruments().get(index - 1));
+            instrumentOffsets[index] =
+                    instrumentFields.writeRaw(fields, 0, fields.length).getLength();
+        }
     }
 
     public static void exportCut(Cut cut, OutputStream output) throws IOException {
@@ -52,17 +55,13 @@ public final class CsvExporter {
     }
 
     private final class ChunkEncoder implements OrderedPipeline.BlockEncoder {
-        private final RowBatch rows = new RowBatch();
+        private final ValuedRow valued = new ValuedRow(valuation);
         private final ByteWriter text = new ByteWriter();
 
         @Override
         public void encodeBlock(int chunkIndex) {
-            ValuedRow valued = new ValuedRow(valuation);
-            cut.decodeChunk(chunkIndex, rows);
             text.clear();
-            for (int row = 0; row < rows.getRowCount(); row++) {
-                encodeRow(valued, row);
-            }
+            valued.forEachRow(cut, chunkIndex, this::encodeRow);
         }
 
         @Override
@@ -70,11 +69,11 @@ public final class CsvExporter {
             output.write(text.getArray(), 0, text.getLength());
         }
 
-        private void encodeRow(ValuedRow valued, int row) {
-            valued.loadRow(rows, row);
-            MutableDecimal.writeText(text, rows.getAccountId(row), 0);
-            byte[] instrument = instrumentFields[valued.getInstrumentIndex()];
-            text.writeRaw(instrument, 0, instrument.length);
+        private void encodeRow() {
+            MutableDecimal.writeText(text, valued.getAccountId(), 0);
+            int start = instrumentOffsets[valued.getInstrumentIndex()];
+            text.writeRaw(
+                    instrumentFields.getArray(), start, instrumentOffsets[valued.getInstrumentIndex() + 1] - start);
             encodeField(valued.getQuantity());
             encodeField(valued.getCash());
             encodeField(valued.findMark());

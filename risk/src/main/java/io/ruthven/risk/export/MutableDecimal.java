@@ -15,6 +15,12 @@ public final class MutableDecimal {
     private static final int MAX_COMPACT_DIGITS = 18;
     private static final long COMPACT_LIMIT = Decimals.getPowerOfTen(MAX_COMPACT_DIGITS);
 
+    // Exports run on code from C1, which calls into the runtime for a 64-bit division, even by a constant.
+    /** Modulo 2^64. */
+    private static final long INVERSE_OF_FIVE = 0xCCCCCCCCCCCCCCCDL;
+    /** With 35 fractional bits, rounded up. */
+    private static final long ONE_TENTH = 0xCCCCCCCDL;
+
     private long unscaled;
     private int scale;
     private @Nullable BigDecimal large;
@@ -39,15 +45,20 @@ public final class MutableDecimal {
     public void setValue(long newUnscaled, int newScale) {
         long value = newUnscaled;
         int valueScale = value == 0 ? 0 : newScale;
-        for (; valueScale >= 4 && value % 10_000 == 0; valueScale -= 4) {
-            value /= 10_000;
+        for (; valueScale > 0 && isMultipleOfTen(value); valueScale--) {
+            value = (value >> 1) * INVERSE_OF_FIVE;
         }
-        for (; valueScale > 0 && value % 10 == 0; valueScale--) {
-            value /= 10;
+        setCompact(value, valueScale);
+        if (!fitsCompact(value)) {
+            large = BigDecimal.valueOf(value, valueScale);
         }
-        unscaled = value;
-        scale = valueScale;
-        large = fitsCompact(value) ? null : BigDecimal.valueOf(value, valueScale);
+    }
+
+    /** Sets a value that is known to be compact and without trailing fractional zeros. */
+    void setCompact(long newUnscaled, int newScale) {
+        unscaled = newUnscaled;
+        scale = newScale;
+        large = null;
     }
 
     public void setValue(long high, long low, int newScale) {
@@ -106,13 +117,19 @@ public final class MutableDecimal {
         int offset = writer.getLength() + length;
         writer.setLength(offset);
         for (int digit = 1; digit <= digitCount; digit++) {
-            long quotient = remaining / 10;
+            long quotient = remaining <= Integer.MAX_VALUE ? (remaining * ONE_TENTH) >>> 35 : remaining / 10;
             text[--offset] = (byte) ('0' + remaining - quotient * 10);
             remaining = quotient;
             if (digit == scale) {
                 text[--offset] = '.';
             }
         }
+    }
+
+    /** Multiplying by the inverse divides a multiple of 5 exactly, and maps no other value into the quotients' range. */
+    private static boolean isMultipleOfTen(long value) {
+        long fifth = value * INVERSE_OF_FIVE;
+        return (value & 1) == 0 && fifth >= Long.MIN_VALUE / 5 && fifth <= Long.MAX_VALUE / 5;
     }
 
     /** Estimates from the bit length (1233 / 4096 approximates log10 of 2) and corrects with one comparison. */

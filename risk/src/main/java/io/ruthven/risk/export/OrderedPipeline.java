@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 
 /** Encodes blocks in parallel and writes them in order, with a bounded number of reusable encoders. */
 public final class OrderedPipeline {
-    private static final int MAX_ENCODER_COUNT = 16;
+    private static final int MAX_ENCODER_COUNT = 32;
 
     public interface BlockEncoder {
         /** Runs on the common pool. */
@@ -25,19 +25,24 @@ public final class OrderedPipeline {
         Queue<ForkJoinTask<BlockEncoder>> tasks = new ArrayDeque<>();
         int nextBlockIndex = 0;
         while (nextBlockIndex < Math.min(encoderCount, blockCount)) {
-            tasks.add(startBlock(encoderFactory.get(), nextBlockIndex++));
+            tasks.add(startBlock(encoderFactory, nextBlockIndex++));
         }
         while (!tasks.isEmpty()) {
             BlockEncoder encoder = tasks.remove().join();
             encoder.writeBlock();
             if (nextBlockIndex < blockCount) {
-                tasks.add(startBlock(encoder, nextBlockIndex++));
+                tasks.add(startBlock(() -> encoder, nextBlockIndex++));
             }
         }
     }
 
-    private static ForkJoinTask<BlockEncoder> startBlock(BlockEncoder encoder, int blockIndex) {
-        return ForkJoinTask.adapt(() -> encoder.encodeBlock(blockIndex), encoder)
+    /** A worker creates each encoder, so that the encoders' fields share no cache line. */
+    private static ForkJoinTask<BlockEncoder> startBlock(Supplier<BlockEncoder> encoderSource, int blockIndex) {
+        return ForkJoinTask.adapt(() -> {
+                    BlockEncoder encoder = encoderSource.get();
+                    encoder.encodeBlock(blockIndex);
+                    return encoder;
+                })
                 .fork();
     }
 }

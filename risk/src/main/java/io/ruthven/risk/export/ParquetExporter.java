@@ -2,12 +2,9 @@ package io.ruthven.risk.export;
 
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.cut.RowBatch;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,16 +12,19 @@ import org.jspecify.annotations.Nullable;
  * instrument has its own, so a first pass finds the narrowest decimal type that holds every value exactly.
  */
 public final class ParquetExporter {
+    /** Each row group repeats the dictionary of symbols, but is also the unit of parallelism. */
+    private static final int CHUNKS_PER_ROW_GROUP = 4;
+
     private final Cut cut;
     private final Valuation valuation;
-    private final byte[][] symbols;
-    private final byte[][] currencies;
+    private final DictionaryEncoder.Texts symbols;
+    private final DictionaryEncoder.Texts currencies;
 
     private ParquetExporter(Cut cut) {
         this.cut = cut;
         valuation = new Valuation(cut);
-        symbols = encodeTexts(valuation, Instrument::symbol);
-        currencies = encodeTexts(valuation, Instrument::currency);
+        symbols = DictionaryEncoder.Texts.of(valuation.getInstruments(), Instrument::symbol);
+        currencies = DictionaryEncoder.Texts.of(valuation.getInstruments(), Instrument::currency);
     }
 
     public static void exportCut(Cut cut, OutputStream output) throws IOException {
@@ -44,14 +44,9 @@ public final class ParquetExporter {
                 widths.mark.toColumn("mark", true),
                 widths.profit.toColumn("profit", true));
         ParquetWriter writer = new ParquetWriter(output, columns);
-        OrderedPipeline.processBlocks(cut.getChunkCount(), () -> new RowGroupEncoder(columns, writer));
+        int groupCount = (cut.getChunkCount() + CHUNKS_PER_ROW_GROUP - 1) / CHUNKS_PER_ROW_GROUP;
+        OrderedPipeline.processBlocks(groupCount, () -> new RowGroupEncoder(columns, writer));
         writer.writeFooter();
-    }
-
-    private static byte[][] encodeTexts(Valuation valuation, Function<Instrument, String> field) {
-        return valuation.getInstruments().stream()
-                .map(instrument -> field.apply(instrument).getBytes(StandardCharsets.UTF_8))
-                .toArray(byte[][]::new);
     }
 
     /** The most digits on each side of the decimal point in a set of values. */
@@ -101,7 +96,7 @@ public final class ParquetExporter {
 
     private final class WidthScanner implements OrderedPipeline.BlockEncoder {
         private final ColumnWidths totalWidths;
-        private final RowBatch rows = new RowBatch();
+        private final ValuedRow valued = new ValuedRow(valuation);
         private ColumnWidths chunkWidths = new ColumnWidths();
 
         WidthScanner(ColumnWidths totalWidths) {
@@ -110,13 +105,8 @@ public final class ParquetExporter {
 
         @Override
         public void encodeBlock(int chunkIndex) {
-            ValuedRow valued = new ValuedRow(valuation);
             chunkWidths = new ColumnWidths();
-            cut.decodeChunk(chunkIndex, rows);
-            for (int row = 0; row < rows.getRowCount(); row++) {
-                valued.loadRow(rows, row);
-                chunkWidths.includeRow(valued);
-            }
+            valued.forEachRow(cut, chunkIndex, () -> chunkWidths.includeRow(valued));
         }
 
         @Override
@@ -127,41 +117,59 @@ public final class ParquetExporter {
 
     private final class RowGroupEncoder implements OrderedPipeline.BlockEncoder {
         private final ParquetWriter writer;
-        private final ParquetPage[] pages;
-        private final RowBatch rows = new RowBatch();
+        private final ValuedRow valued = new ValuedRow(valuation);
+        private final NumberEncoder accountId;
+        private final NumberEncoder instrumentId;
+        private final DictionaryEncoder symbol;
+        private final DictionaryEncoder currency;
+        private final NumberEncoder quantity;
+        private final NumberEncoder cash;
+        private final NumberEncoder mark;
+        private final NumberEncoder profit;
+        private final List<ColumnEncoder> encoders;
+        private int rowCount;
 
         RowGroupEncoder(List<ParquetColumn> columns, ParquetWriter writer) {
             this.writer = writer;
-            pages = columns.stream().map(ParquetPage::new).toArray(ParquetPage[]::new);
+            accountId = new NumberEncoder(columns.get(0));
+            instrumentId = new NumberEncoder(columns.get(1));
+            symbol = new DictionaryEncoder(columns.get(2), symbols);
+            currency = new DictionaryEncoder(columns.get(3), currencies);
+            quantity = new NumberEncoder(columns.get(4));
+            cash = new NumberEncoder(columns.get(5));
+            mark = new NumberEncoder(columns.get(6));
+            profit = new NumberEncoder(columns.get(7));
+            encoders = List.of(accountId, instrumentId, symbol, currency, quantity, cash, mark, profit);
         }
 
         @Override
-        public void encodeBlock(int chunkIndex) {
-            ValuedRow valued = new ValuedRow(valuation);
-            cut.decodeChunk(chunkIndex, rows);
-            for (ParquetPage page : pages) {
-                page.clear();
+        public void encodeBlock(int groupIndex) {
+            encoders.forEach(ColumnEncoder::startRowGroup);
+            rowCount = 0;
+            int endIndex = Math.min(cut.getChunkCount(), (groupIndex + 1) * CHUNKS_PER_ROW_GROUP);
+            for (int chunkIndex = groupIndex * CHUNKS_PER_ROW_GROUP; chunkIndex < endIndex; chunkIndex++) {
+                int chunkRowCount = valued.forEachRow(cut, chunkIndex, this::encodeRow);
+                encoders.forEach(encoder -> encoder.finishDataPage(chunkRowCount));
+                rowCount += chunkRowCount;
             }
-            for (int row = 0; row < rows.getRowCount(); row++) {
-                encodeRow(valued, row);
-            }
+            symbol.finishDictionary();
+            currency.finishDictionary();
         }
 
         @Override
         public void writeBlock() throws IOException {
-            writer.writeRowGroup(rows.getRowCount(), List.of(pages));
+            writer.writeRowGroup(rowCount, encoders);
         }
 
-        private void encodeRow(ValuedRow valued, int row) {
-            valued.loadRow(rows, row);
-            pages[0].addInt(rows.getAccountId(row));
-            pages[1].addInt(rows.getInstrumentId(row));
-            pages[2].addString(symbols[valued.getInstrumentIndex()]);
-            pages[3].addString(currencies[valued.getInstrumentIndex()]);
-            pages[4].addDecimal(valued.getQuantity());
-            pages[5].addDecimal(valued.getCash());
-            pages[6].addDecimal(valued.findMark());
-            pages[7].addDecimal(valued.findProfit());
+        private void encodeRow() {
+            accountId.addId(valued.getAccountId());
+            instrumentId.addId(valued.getInstrumentId());
+            symbol.addInstrument(valued.getInstrumentIndex());
+            currency.addInstrument(valued.getInstrumentIndex());
+            quantity.addDecimal(valued.getQuantity());
+            cash.addDecimal(valued.getCash());
+            mark.addDecimal(valued.findMark());
+            profit.addDecimal(valued.findProfit());
         }
     }
 }

@@ -7,16 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Frames encoded pages as a Parquet file: one uncompressed version 1 data page per column and row group. Field IDs and
- * codes are those of parquet.thrift. Unlike a library's writer, it takes row groups that other threads have encoded.
+ * Frames encoded columns as a Parquet file. Field IDs are those of parquet.thrift. Unlike a library's writer, it takes
+ * row groups that other threads have encoded.
  */
 final class ParquetWriter {
     private static final int MAGIC = 'P' | 'A' << 8 | 'R' << 16 | '1' << 24;
     private static final int FORMAT_VERSION = 1;
-    private static final int DATA_PAGE = 0;
-    private static final int UNCOMPRESSED = 0;
-    private static final int PLAIN = 0;
-    private static final int RLE = 3;
 
     private final OutputStream output;
     private final List<ParquetColumn> columns;
@@ -30,11 +26,14 @@ final class ParquetWriter {
         writeBytes(new ByteWriter().writeInt(MAGIC));
     }
 
-    void writeRowGroup(int rowCount, List<ParquetPage> pages) throws IOException {
+    void writeRowGroup(int rowCount, List<ColumnEncoder> encoders) throws IOException {
         long startOffset = fileOffset;
         List<ThriftStruct> columnChunks = new ArrayList<>();
-        for (ParquetPage page : pages) {
-            columnChunks.add(writeColumnChunk(rowCount, page));
+        for (ColumnEncoder encoder : encoders) {
+            columnChunks.add(encoder.describeChunk(fileOffset, rowCount));
+            for (ByteWriter pages : encoder.getPages()) {
+                writeBytes(pages);
+            }
         }
         rowGroups.add(new ThriftStruct()
                 .putStructs(1, columnChunks)
@@ -55,37 +54,6 @@ final class ParquetWriter {
                 .putString(6, "ruthven")
                 .encode(new ByteWriter());
         writeBytes(footer.writeInt(footer.getLength()).writeInt(MAGIC));
-    }
-
-    private ThriftStruct writeColumnChunk(int rowCount, ParquetPage page) throws IOException {
-        long pageOffset = fileOffset;
-        ByteWriter levels = page.finishLevels();
-        int pageLength = levels.getLength() + page.getValues().getLength();
-        ThriftStruct dataPageHeader = new ThriftStruct()
-                .putInt(1, rowCount)
-                .putInt(2, PLAIN)
-                .putInt(3, RLE)
-                .putInt(4, RLE);
-        ThriftStruct pageHeader = new ThriftStruct()
-                .putInt(1, DATA_PAGE)
-                .putInt(2, pageLength)
-                .putInt(3, pageLength)
-                .putStruct(5, dataPageHeader);
-        writeBytes(pageHeader.encode(new ByteWriter()));
-        writeBytes(levels);
-        writeBytes(page.getValues());
-
-        long chunkLength = fileOffset - pageOffset;
-        ThriftStruct metadata = new ThriftStruct()
-                .putInt(1, page.getColumn().type().physicalCode)
-                .putInts(2, List.of(PLAIN, RLE))
-                .putStrings(3, List.of(page.getColumn().name()))
-                .putInt(4, UNCOMPRESSED)
-                .putLong(5, rowCount)
-                .putLong(6, chunkLength)
-                .putLong(7, chunkLength)
-                .putLong(9, pageOffset);
-        return new ThriftStruct().putLong(2, 0).putStruct(3, metadata);
     }
 
     private void writeBytes(ByteWriter bytes) throws IOException {

@@ -4,29 +4,37 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.risk.reference.IdIndex;
-import java.math.BigDecimal;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ForkJoinTask;
 
 /** The instruments and marks of one cut, numbered densely. Any number of {@link ValuedRow}s may share it. */
 public final class Valuation {
     private final List<Instrument> instruments;
     private final IdIndex instrumentIndexes;
-    private final @Nullable MutableDecimal[] marks;
-    private final @Nullable MutableDecimal[] unitValues;
+
+    // By instrument index. A unit value is mark x multiplier.
+    final byte[] quantityScales;
+    final byte[] cashScales;
+    final DecimalArray marks;
+    final DecimalArray unitValues;
 
     public Valuation(Cut cut) {
+        ForkJoinTask<List<Mark>> decodedMarks =
+                ForkJoinTask.adapt(cut::decodeMarks).fork();
         instruments = cut.decodeInstruments();
-        instrumentIndexes = new IdIndex(
-                "instrument", instruments.stream().mapToInt(Instrument::id).toArray());
-        marks = new MutableDecimal[instruments.size()];
-        unitValues = new MutableDecimal[instruments.size()];
-        for (Mark mark : cut.decodeMarks()) {
-            int index = getInstrumentIndex(mark.instrumentId());
-            marks[index] = createDecimal(mark.price());
-            unitValues[index] =
-                    createDecimal(mark.price().multiply(instruments.get(index).multiplier()));
+        int[] ids = new int[instruments.size()];
+        quantityScales = new byte[ids.length];
+        cashScales = new byte[ids.length];
+        for (int index = 0; index < ids.length; index++) {
+            Instrument instrument = instruments.get(index);
+            ids[index] = instrument.id();
+            quantityScales[index] = (byte) instrument.quantityScale();
+            cashScales[index] = (byte) instrument.getCashScale();
         }
+        instrumentIndexes = new IdIndex("instrument", ids);
+        marks = new DecimalArray(ids.length);
+        unitValues = new DecimalArray(ids.length);
+        decodedMarks.join().forEach(this::addMark);
     }
 
     /** Returns the instruments in ascending order of ID. An instrument's index is its position in this list. */
@@ -42,19 +50,10 @@ public final class Valuation {
         return instruments.get(getInstrumentIndex(instrumentId));
     }
 
-    /** Returns the mark, which the caller must not modify, or null if there is none. */
-    public @Nullable MutableDecimal findMark(int instrumentIndex) {
-        return marks[instrumentIndex];
-    }
-
-    /** Returns mark x multiplier, which the caller must not modify, or null if there is no mark. */
-    public @Nullable MutableDecimal findUnitValue(int instrumentIndex) {
-        return unitValues[instrumentIndex];
-    }
-
-    private static MutableDecimal createDecimal(BigDecimal value) {
-        MutableDecimal decimal = new MutableDecimal();
-        decimal.setValue(value);
-        return decimal;
+    private void addMark(Mark mark) {
+        int index = getInstrumentIndex(mark.instrumentId());
+        marks.storeValue(index, mark.price());
+        unitValues.storeValue(
+                index, mark.price().multiply(instruments.get(index).multiplier()));
     }
 }

@@ -1,54 +1,80 @@
 package io.ruthven.risk.export;
 
-import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.cut.RowCodec;
 import org.jspecify.annotations.Nullable;
 
-/** A flyweight for one thread: a row's exact quantity, cash and profit, valid until the next {@link #loadRow}. */
-public final class ValuedRow {
+/** A flyweight for one thread: the current row's exact quantity, cash, mark and profit. */
+final class ValuedRow {
     private final Valuation valuation;
+    private final RowBatch rows = new RowBatch();
     private final MutableDecimal quantity = new MutableDecimal();
     private final MutableDecimal cash = new MutableDecimal();
-    private final MutableDecimal markedProfit = new MutableDecimal();
-    private @Nullable MutableDecimal profit;
-    private int instrumentIndex;
+    private final MutableDecimal mark = new MutableDecimal();
+    private final MutableDecimal profit = new MutableDecimal();
+    private final int[] instrumentIndexes = new int[RowCodec.CHUNK_ROW_COUNT];
+    private int row;
+    private boolean hasMark;
 
-    public ValuedRow(Valuation valuation) {
+    ValuedRow(Valuation valuation) {
         this.valuation = valuation;
     }
 
-    public void loadRow(RowBatch rows, int row) {
-        instrumentIndex = valuation.getInstrumentIndex(rows.getInstrumentId(row));
-        Instrument instrument = valuation.getInstruments().get(instrumentIndex);
-        quantity.setValue(rows.getQuantity(row), instrument.quantityScale());
-        cash.setValue(rows.getCashHigh(row), rows.getCashLow(row), instrument.getCashScale());
-        MutableDecimal unitValue = valuation.findUnitValue(instrumentIndex);
-        if (unitValue == null) {
-            profit = rows.getQuantity(row) == 0 ? cash : null;
-        } else {
-            markedProfit.setMultiplyAdd(quantity, unitValue, cash);
-            profit = markedProfit;
+    /** Runs {@code action} with each row of a chunk as the current row, and returns the row count. */
+    int forEachRow(Cut cut, int chunkIndex, Runnable action) {
+        cut.decodeChunk(chunkIndex, rows);
+        // In a loop of their own, the cache misses of the lookups overlap.
+        for (int index = 0; index < rows.getRowCount(); index++) {
+            instrumentIndexes[index] = valuation.getInstrumentIndex(rows.getInstrumentId(index));
         }
+        for (row = 0; row < rows.getRowCount(); row++) {
+            valueRow(instrumentIndexes[row]);
+            action.run();
+        }
+        return rows.getRowCount();
     }
 
-    public int getInstrumentIndex() {
-        return instrumentIndex;
+    int getAccountId() {
+        return rows.getAccountId(row);
     }
 
-    public MutableDecimal getQuantity() {
+    int getInstrumentId() {
+        return rows.getInstrumentId(row);
+    }
+
+    int getInstrumentIndex() {
+        return instrumentIndexes[row];
+    }
+
+    MutableDecimal getQuantity() {
         return quantity;
     }
 
-    public MutableDecimal getCash() {
+    MutableDecimal getCash() {
         return cash;
     }
 
-    public @Nullable MutableDecimal findMark() {
-        return valuation.findMark(instrumentIndex);
+    @Nullable
+    MutableDecimal findMark() {
+        return hasMark ? mark : null;
     }
 
     /** Returns cash + quantity x mark x multiplier, or null for an open position without a mark. */
-    public @Nullable MutableDecimal findProfit() {
-        return profit;
+    @Nullable
+    MutableDecimal findProfit() {
+        if (hasMark) {
+            return profit;
+        }
+        return rows.getQuantity(row) == 0 ? cash : null;
+    }
+
+    private void valueRow(int instrumentIndex) {
+        quantity.setValue(rows.getQuantity(row), valuation.quantityScales[instrumentIndex]);
+        cash.setValue(rows.getCashHigh(row), rows.getCashLow(row), valuation.cashScales[instrumentIndex]);
+        hasMark = valuation.marks.loadValue(instrumentIndex, mark);
+        if (valuation.unitValues.loadValue(instrumentIndex, profit)) {
+            profit.setMultiplyAdd(quantity, profit, cash);
+        }
     }
 }

@@ -25,6 +25,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExportTest {
     private static final String HEADER = "account_id,instrument_id,symbol,currency,quantity,cash,mark,profit";
@@ -83,6 +85,23 @@ class ExportTest {
                 expectedLines.add(
                         formatLine(account, instrument.id(), instrument.symbol(), "USD", quantity, cash, mark, profit));
             }
+        }
+
+        assertBothExports(expectedLines);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 8, 33, 34, 129, 130, 20_000})
+    void deltasOfEveryBitWidthSurvivePartialBlocks(int rowCount) throws Exception {
+        Random random = new Random(rowCount);
+        Instrument unmarked = book.addStock("X", null);
+        List<String> expectedLines = new ArrayList<>(List.of(HEADER));
+        for (int row = 0; row < rowCount; row++) {
+            long limit = 999_999_999_999_999_999L >> (row / 256 % 60);
+            long quantity = random.nextLong(-limit, limit) | 1;
+            int account = book.addAccount("");
+            book.addRow(account, unmarked, Long.toString(quantity), "0");
+            expectedLines.add(account + ",1,X,USD," + quantity + ",0,,");
         }
 
         assertBothExports(expectedLines);

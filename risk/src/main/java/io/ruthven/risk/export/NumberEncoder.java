@@ -6,37 +6,25 @@ import io.ruthven.protocol.number.Decimals;
 import io.ruthven.protocol.number.Int128;
 import org.jspecify.annotations.Nullable;
 
-/** A reusable data page: run-length encoded definition levels for an optional column, then plain values. */
-final class ParquetPage {
-    private final ParquetColumn column;
+/** Encodes a column of IDs or decimals: as deltas if they fit 64 bits, otherwise as plain values. */
+final class NumberEncoder extends ColumnEncoder {
     private final ByteWriter levels = new ByteWriter();
+    private final IntegerBuffer integers = new IntegerBuffer();
     private final ByteWriter values = new ByteWriter();
     private boolean isRunPresent = true;
     private int runLength;
 
-    ParquetPage(ParquetColumn column) {
-        this.column = column;
+    NumberEncoder(ParquetColumn column) {
+        super(
+                column,
+                switch (column.type()) {
+                    case INT32, DECIMAL64 -> DELTA_BINARY_PACKED;
+                    case DECIMAL128, STRING -> PLAIN;
+                });
     }
 
-    ParquetColumn getColumn() {
-        return column;
-    }
-
-    ByteWriter getValues() {
-        return values;
-    }
-
-    void clear() {
-        levels.clear();
-        values.clear();
-    }
-
-    void addInt(int value) {
-        values.writeInt(value);
-    }
-
-    void addString(byte[] utf8) {
-        values.writeInt(utf8.length).writeRaw(utf8, 0, utf8.length);
+    void addId(int id) {
+        integers.addValue(id);
     }
 
     void addDecimal(@Nullable MutableDecimal value) {
@@ -49,7 +37,7 @@ final class ParquetPage {
             return;
         }
         if (column.type() == ParquetColumn.Type.DECIMAL64) {
-            values.writeLong(value.getUnscaled() * Decimals.getPowerOfTen(column.scale() - value.getScale()));
+            integers.addValue(value.getUnscaled() * Decimals.getPowerOfTen(column.scale() - value.getScale()));
         } else if (column.type() == ParquetColumn.Type.DECIMAL128) {
             addDecimal128(value);
         } else {
@@ -59,13 +47,19 @@ final class ParquetPage {
         }
     }
 
-    /** Returns the bytes that precede the values. */
-    ByteWriter finishLevels() {
+    @Override
+    void drainValues(ByteWriter output) {
         endRun();
-        ByteWriter prefixed = new ByteWriter();
-        return column.isOptional()
-                ? prefixed.writeInt(levels.getLength()).writeRaw(levels.getArray(), 0, levels.getLength())
-                : prefixed;
+        if (column.isOptional()) {
+            output.writeInt(levels.getLength()).writeRaw(levels.getArray(), 0, levels.getLength());
+        }
+        if (encoding == DELTA_BINARY_PACKED) {
+            integers.writeDeltas(output);
+        } else {
+            output.writeRaw(values.getArray(), 0, values.getLength());
+        }
+        levels.clear();
+        values.clear();
     }
 
     private void addDecimal128(MutableDecimal value) {
