@@ -1,38 +1,72 @@
 package io.ruthven.cli;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.util.Properties;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 
-/** The top-level commands of {@code commands.properties}, loaded lazily because picocli's reflection is slow. */
+/** The top-level commands. Only the invoked one is loaded, because picocli's reflection is slow. */
 final class CommandRegistry {
-    private final Properties classNames = new Properties();
+    /** Not a resource, because finding one opens every jar of the class path. */
+    private static final Map<String, String> CLASS_NAMES = Map.ofEntries(
+            Map.entry("backup", "backup.BackupCommand"),
+            Map.entry("bench", "bench.BenchCommand"),
+            Map.entry("bootstrap", "cluster.BootstrapCommand"),
+            Map.entry("credential", "security.CredentialCommand"),
+            Map.entry("cut", "cut.CutCommand"),
+            Map.entry("demo", "bench.DemoCommand"),
+            Map.entry("eod", "eod.EndOfDayCommand"),
+            Map.entry("fills", "history.FillsCommand"),
+            Map.entry("fix-gateway", "fix.FixGatewayCommand"),
+            Map.entry("force-quorum", "cluster.ForceQuorumCommand"),
+            Map.entry("init", "security.InitCommand"),
+            Map.entry("load", "load.LoadCommand"),
+            Map.entry("local", "local.LocalCommand"),
+            Map.entry("pending", "query.PendingCommand"),
+            Map.entry("positions", "query.PositionsCommand"),
+            Map.entry("reconcile", "cut.ReconcileCommand"),
+            Map.entry("restore", "backup.RestoreCommand"),
+            Map.entry("risk", "risk.RiskCommand"),
+            Map.entry("server", "cluster.ServerCommand"),
+            Map.entry("status", "cluster.StatusCommand"),
+            Map.entry("transfer-leadership", "cluster.TransferLeadershipCommand"));
 
-    CommandRegistry() {
-        try (InputStream input = CommandRegistry.class.getResourceAsStream("commands.properties")) {
-            classNames.load(input);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
+    private CommandRegistry() {}
 
-    /** Adds the command {@code requestedName} to {@code root}; if there is none, adds all, for help and suggestions. */
-    void addCommands(CommandLine root, String requestedName) {
-        if (classNames.containsKey(requestedName)) {
-            addCommand(root, requestedName);
+    /** Adds the command that {@code arguments} name to {@code root}; if there is none, all, for help and suggestions. */
+    static void addCommands(CommandLine root, List<String> arguments) {
+        if (arguments.isEmpty() || !CLASS_NAMES.containsKey(arguments.get(0))) {
+            for (String name : new TreeSet<>(CLASS_NAMES.keySet())) {
+                root.addSubcommand(name, loadClass(name));
+            }
             return;
         }
-        for (String name : new TreeSet<>(classNames.stringPropertyNames())) {
-            addCommand(root, name);
+        String name = arguments.get(0);
+        Class<?> commandClass = loadClass(name);
+        Class<?> subcommandClass = arguments.size() > 1 ? findSubcommand(commandClass, arguments.get(1)) : null;
+        if (subcommandClass == null) {
+            root.addSubcommand(name, commandClass);
+        } else {
+            root.addSubcommand(name, new CommandLine(CommandSpec.create()).addSubcommand(subcommandClass));
         }
     }
 
-    private void addCommand(CommandLine root, String name) {
+    private static @Nullable Class<?> findSubcommand(Class<?> commandClass, String name) {
+        for (Class<?> subcommandClass :
+                commandClass.getAnnotation(Command.class).subcommands()) {
+            if (subcommandClass.getAnnotation(Command.class).name().equals(name)) {
+                return subcommandClass;
+            }
+        }
+        return null;
+    }
+
+    private static Class<?> loadClass(String name) {
         try {
-            root.addSubcommand(name, Class.forName(classNames.getProperty(name)));
+            return Class.forName(CommandRegistry.class.getPackageName() + "." + CLASS_NAMES.get(name));
         } catch (ClassNotFoundException e) {
             throw new IllegalStateException("the class of command '" + name + "' is not on the class path", e);
         }

@@ -8,10 +8,12 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
@@ -24,17 +26,21 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        // picocli otherwise probes for Groovy and loads java.sql by reflection at every start.
-        System.setProperty("picocli.disable.closures", "true");
-        System.setProperty("picocli.converters.excludes", "java.sql.*");
+        configurePicocli();
         System.exit(runCommand(openWriter(FileDescriptor.out), openWriter(FileDescriptor.err), arguments));
+    }
+
+    /** picocli otherwise probes for Groovy and initializes java.sql and java.time by reflection at every start. */
+    static void configurePicocli() {
+        System.setProperty("picocli.disable.closures", "true");
+        System.setProperty("picocli.converters.excludes", "java.(sql|time).*");
     }
 
     /** Runs one command in this JVM and returns its exit status. */
     public static int runCommand(PrintWriter out, PrintWriter err, String... arguments) {
         List<String> ordered = moveLeadingOptionsToEnd(arguments);
         ErrorReporter errorReporter = new ErrorReporter(ordered.contains("--json"));
-        int exitStatus = createCommandLine(ordered.isEmpty() ? "" : ordered.get(0))
+        int exitStatus = createCommandLine(ordered)
                 .setOut(out)
                 .setErr(err)
                 .setParameterExceptionHandler(errorReporter)
@@ -45,8 +51,8 @@ public final class Main {
         return exitStatus;
     }
 
-    /** Creates a parser for {@code commandName} alone, or for all commands if no command has that name. */
-    static CommandLine createCommandLine(String commandName) {
+    /** Creates a parser for the command that {@code arguments} start with, or else for all commands. */
+    static CommandLine createCommandLine(List<String> arguments) {
         String version = Objects.requireNonNullElse(Main.class.getPackage().getImplementationVersion(), "unpackaged");
         CommandSpec root = CommandSpec.create().name("ruthven").version("ruthven " + version);
         root.usageMessage().description("A replicated position keeper.");
@@ -60,9 +66,10 @@ public final class Main {
                 .description("Show the version.")
                 .build());
         CommandLine commandLine = new CommandLine(root);
-        new CommandRegistry().addCommands(commandLine, commandName);
+        CommandRegistry.addCommands(commandLine, arguments);
         return commandLine
-                .registerConverter(Duration.class, Durations::parseDuration)
+                .registerConverter(Duration.class, new Converter<>(Durations::parseDuration))
+                .registerConverter(LocalDate.class, new Converter<>(LocalDate::parse))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
@@ -87,5 +94,13 @@ public final class Main {
         List<String> ordered = new ArrayList<>(List.of(arguments));
         Collections.rotate(ordered, -Math.min(leadingCount, arguments.length));
         return ordered;
+    }
+
+    /** A lambda of picocli's interface would exclude all its implementations from the class-data sharing archive. */
+    private record Converter<T>(Function<String, T> parser) implements CommandLine.ITypeConverter<T> {
+        @Override
+        public T convert(String text) {
+            return parser.apply(text);
+        }
     }
 }

@@ -4,7 +4,9 @@ import static io.ruthven.cli.testing.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.cli.testing.CommandResult;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -12,7 +14,7 @@ import picocli.CommandLine;
 class MainTest {
     @Test
     void everyCommandHasHelp() {
-        assertHelp(Main.createCommandLine(""));
+        assertHelp(Main.createCommandLine(List.of()));
     }
 
     @Test
@@ -35,6 +37,13 @@ class MainTest {
                 runCommand("--json", "--config", missing, "status").assertExitStatus(2);
         assertThat(result.err()).hasLineCount(1).contains(missing.toString());
         assertThat(result.getJson().get("error").asString()).contains(missing.toString());
+    }
+
+    @Test
+    void everyCommandOfTheClassArchiveTrainingSucceeds(@TempDir Path directory) throws IOException {
+        ClassArchiveTraining.main(new String[] {directory.toString()});
+
+        assertThat(directory.resolve("book.csv")).content().endsWith("1,1,A,USD,1,-1.5,2,0.5\n");
     }
 
     private static void assertHelp(CommandLine command) {
