@@ -4,6 +4,8 @@ import io.ruthven.client.config.ConfigException;
 import io.ruthven.protocol.command.FillId;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.DateTimeException;
@@ -14,16 +16,20 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Function;
+import quickfix.Acceptor;
 import quickfix.ConfigError;
 import quickfix.FileStoreFactory;
 import quickfix.Session;
 import quickfix.SessionFactory;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
+import quickfix.mina.ssl.SSLSupport;
 
 /** A QuickFIX/J settings file with one session. The keys that start with {@code Ruthven} configure the mapping. */
 public final class GatewaySettings {
     private static final String PREFIX = "Ruthven";
+    private static final List<String> TLS_STORE_KEYS =
+            List.of(SSLSupport.SETTING_KEY_STORE_NAME, SSLSupport.SETTING_TRUST_STORE_NAME);
 
     final SessionSettings sessionSettings;
     final SessionID sessionId;
@@ -72,6 +78,9 @@ public final class GatewaySettings {
         symbolMapFile = readOptional("RuthvenSymbolMap", file::resolveSibling);
         checkUnreadKeys();
         applySessionDefaults();
+        if (isAcceptor) {
+            secureAcceptor();
+        }
     }
 
     /** Reads {@code file}, or throws {@link ConfigException} with the key and value at fault. */
@@ -110,6 +119,33 @@ public final class GatewaySettings {
         setDefault(Session.SETTING_USE_DATA_DICTIONARY, "N");
         // Reports wait in the socket while the cluster is unavailable, and must not be rejected for their age.
         setDefault(Session.SETTING_CHECK_LATENCY, "N");
+        for (String key : TLS_STORE_KEYS) {
+            readOptional(key, file::resolveSibling)
+                    .ifPresent(store -> sessionSettings.setString(sessionId, key, store.toString()));
+        }
+    }
+
+    /** By default QuickFIX/J listens on every interface, and admits anyone who knows the session's CompIDs. */
+    private void secureAcceptor() throws ConfigError {
+        setDefault(Acceptor.SETTING_SOCKET_ACCEPT_ADDRESS, "127.0.0.1");
+        setDefault(SSLSupport.SETTING_ENABLED_PROTOCOLS, "TLSv1.3");
+        String host = sessionSettings.getString(sessionId, Acceptor.SETTING_SOCKET_ACCEPT_ADDRESS);
+        InetAddress address = new InetSocketAddress(host, 0).getAddress();
+        if (address != null && address.isLoopbackAddress()) {
+            return;
+        }
+        String problem =
+                Acceptor.SETTING_SOCKET_ACCEPT_ADDRESS + "=" + host + " is off loopback and requires mutual TLS; set ";
+        for (String key : List.of(SSLSupport.SETTING_USE_SSL, SSLSupport.SETTING_NEED_CLIENT_AUTH)) {
+            if (!"Y".equals(unread.getProperty(key))) {
+                throw createError(problem + key + "=Y");
+            }
+        }
+        for (String key : TLS_STORE_KEYS) {
+            if (!sessionSettings.isSetting(sessionId, key)) {
+                throw createError(problem + key);
+            }
+        }
     }
 
     private void setDefault(String key, String value) {

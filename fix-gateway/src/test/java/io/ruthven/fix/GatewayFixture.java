@@ -34,7 +34,6 @@ final class GatewayFixture implements Cluster {
                 SenderCompID=FIRM
                 TargetCompID=VENUE
                 ConnectionType=acceptor
-                SocketAcceptAddress=127.0.0.1
                 NonStopSession=Y
                 FileStorePath=store
                 RuthvenSource=7
