@@ -95,6 +95,10 @@ class LocalClusterTest {
 
             fixture.runJson("force-quorum");
             assertThat(readQuantity(fixture)).isEqualTo(10);
+            assertThat(fixture.getCluster().getReplica(1).getLogFile())
+                    .content()
+                    .containsPattern("Principal admin issued ForceQuorum.*, accepted")
+                    .doesNotContain("GetStatus");
         }
     }
 

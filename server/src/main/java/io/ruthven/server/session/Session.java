@@ -121,7 +121,8 @@ final class Session implements ConnectionHandler {
         } else if (request instanceof Request.FetchFile fetch) {
             sequencer.getStore().fetchFile(fetch, responder);
         } else {
-            owner.toSequencer.execute(() -> sequencer.answerControlRequest(request, responder));
+            Responder audited = ControlAudit.wrapResponder(principal, request, responder);
+            owner.toSequencer.execute(() -> sequencer.answerControlRequest(request, audited));
         }
     }
 
