@@ -50,25 +50,20 @@ final class RenderBenchmark {
     }
 
     private static void measureStages(PositionStore store) {
-        RowBatch rows = new RowBatch();
         ByteWriter writer = new ByteWriter();
         PartPool pool = new PartPool(1 << 30);
         double gatherMs = 0;
-        double encodeMs = 0;
         double hashMs = 0;
         try (PositionSnapshot snapshot = store.takeSnapshot().join()) {
             for (long row = 0; row < snapshot.getRowCount(); row += RowCodec.CHUNK_ROW_COUNT) {
                 long firstRow = row;
                 int rowCount = (int) Math.min(RowCodec.CHUNK_ROW_COUNT, snapshot.getRowCount() - row);
-                rows.clear();
                 writer.clear();
-                gatherMs += Timing.measureRun(() -> snapshot.copyRows(firstRow, rowCount, rows));
-                encodeMs += Timing.measureRun(() -> RowCodec.encodeRows(rows, writer));
+                gatherMs += Timing.measureRun(() -> snapshot.encodeRows(firstRow, rowCount, writer));
                 hashMs += Timing.measureRun(
                         () -> pool.recyclePart(pool.copyPart(writer.getArray(), 0, writer.getLength())));
             }
         }
-        System.out.printf(
-                "  one thread: gather %.1f ms, encode %.1f ms, SHA-256 %.1f ms%n", gatherMs, encodeMs, hashMs);
+        System.out.printf("  one thread: gather %.1f ms, SHA-256 %.1f ms%n", gatherMs, hashMs);
     }
 }

@@ -39,6 +39,7 @@ interface Design {
     final class RowEpochs implements Design {
         private static final int EPOCH = 4;
         private static final int SAVED_VALUES = 5;
+        private static final int VALUE_COUNT = 3;
 
         private final HashTable table;
         private long epoch;
@@ -52,7 +53,7 @@ interface Design {
             long[] slots = table.slots;
             int offset = table.findOffset(deltas.getKey(index));
             if (slots[offset + EPOCH] != epoch) {
-                System.arraycopy(slots, offset + 1, slots, offset + SAVED_VALUES, RowBatch.VALUE_STRIDE);
+                System.arraycopy(slots, offset + 1, slots, offset + SAVED_VALUES, VALUE_COUNT);
                 VarHandle.storeStoreFence();
                 slots[offset + EPOCH] = epoch;
                 VarHandle.storeStoreFence();

@@ -5,7 +5,7 @@ import java.util.Arrays;
 /** A reusable, growing list of position rows in primitive arrays. Quantity and cash are unscaled. */
 public final class RowBatch {
     /** The number of {@code long} values per row: quantity, low half of cash, high half of cash. */
-    public static final int VALUE_STRIDE = 3;
+    private static final int VALUE_STRIDE = 3;
 
     private long[] keys;
     private long[] values;
@@ -60,14 +60,6 @@ public final class RowBatch {
         values[offset] = quantity;
         values[offset + 1] = cashLow;
         values[offset + 2] = cashHigh;
-    }
-
-    /** Appends {@code count} rows whose keys and values ({@link #VALUE_STRIDE}) are two ranges of {@code source}. */
-    public void addRows(long[] source, int keyOffset, int valueOffset, int count) {
-        reserve(count);
-        System.arraycopy(source, keyOffset, keys, rowCount, count);
-        System.arraycopy(source, valueOffset, values, rowCount * VALUE_STRIDE, count * VALUE_STRIDE);
-        rowCount += count;
     }
 
     /** Ensures capacity for {@code count} more rows. */

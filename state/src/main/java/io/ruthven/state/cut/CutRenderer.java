@@ -11,9 +11,6 @@ import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.CutSection;
 import io.ruthven.protocol.cut.PartPool;
-import io.ruthven.protocol.cut.RowBatch;
-import io.ruthven.protocol.cut.RowCodec;
-import io.ruthven.state.cut.RenderJob.Scratch;
 import io.ruthven.state.position.PositionSnapshot;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,7 +36,9 @@ public final class CutRenderer {
     private final SectionEncoder<MarksVersion> marks = SectionEncoder.ofMarks();
     private final SectionEncoder<Collection<ExchangeRate>> exchangeRates =
             SectionEncoder.ofEntries(CutSection.EXCHANGE_RATES, ExchangeRate::encode);
-    private final Queue<Scratch> idleScratch = new ConcurrentLinkedQueue<>();
+    /** Each worker reuses one buffer, which stays in its L2 cache. */
+    private final Queue<ByteWriter> idleWriters = new ConcurrentLinkedQueue<>();
+
     private final Executor workers;
     private final int parallelism;
     private final PartPool pool;
@@ -110,15 +109,13 @@ public final class CutRenderer {
         parts.addAll(job.addSection(
                 CutSection.ROWS,
                 rowCount,
-                (firstRow, count, scratch) -> encodeChunk(snapshot, firstRow, count, scratch)));
+                (firstRow, count, writer) -> encodeChunk(snapshot, firstRow, count, writer)));
         return new RenderedCut(header, parts, pool, expediter);
     }
 
-    private CutPart encodeChunk(PositionSnapshot snapshot, int firstRow, int rowCount, Scratch scratch) {
-        scratch.rows().clear();
-        snapshot.copyRows(firstRow, rowCount, scratch.rows());
-        RowCodec.encodeRows(scratch.rows(), scratch.writer());
-        return pool.copyPart(scratch.writer().getArray(), 0, scratch.writer().getLength());
+    private CutPart encodeChunk(PositionSnapshot snapshot, int firstRow, int rowCount, ByteWriter writer) {
+        snapshot.encodeRows(firstRow, rowCount, writer);
+        return pool.copyPart(writer.getArray(), 0, writer.getLength());
     }
 
     private void startWorkers(RenderJob job, int workerCount) {
@@ -132,11 +129,11 @@ public final class CutRenderer {
         for (int remaining = Math.min(workerCount, job.getTaskCount()); remaining > 1; remaining -= remaining / 2) {
             startWorkers(job, remaining / 2);
         }
-        Scratch scratch = idleScratch.poll();
-        if (scratch == null) {
-            scratch = new Scratch(new RowBatch(), new ByteWriter());
+        ByteWriter writer = idleWriters.poll();
+        if (writer == null) {
+            writer = new ByteWriter();
         }
-        job.runTasks(scratch);
-        idleScratch.add(scratch);
+        job.runTasks(writer);
+        idleWriters.add(writer);
     }
 }

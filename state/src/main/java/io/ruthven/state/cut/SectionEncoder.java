@@ -49,9 +49,9 @@ final class SectionEncoder<C> {
         if (contents != cachedContents) {
             RangeEncoder encoder = encoderFactory.apply(contents);
             cachedContents = contents;
-            cachedParts = job.addSection(section, entryCount, (firstEntry, count, scratch) -> {
-                encoder.encodeRange(firstEntry, firstEntry + count, scratch.writer());
-                return CutPart.of(scratch.writer().toByteArray());
+            cachedParts = job.addSection(section, entryCount, (firstEntry, count, writer) -> {
+                encoder.encodeRange(firstEntry, firstEntry + count, writer);
+                return CutPart.of(writer.toByteArray());
             });
         }
         return cachedParts;

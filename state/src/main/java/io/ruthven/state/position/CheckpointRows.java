@@ -9,6 +9,7 @@ import io.ruthven.protocol.cut.RowCodec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.IntBuffer;
 
 /**
  * The rows of a checkpoint: length-prefixed blocks, then a length of zero. A block holds a row count, the first trade
@@ -21,20 +22,16 @@ final class CheckpointRows {
 
     static void write(PositionSnapshot snapshot, OutputStream output) throws IOException {
         long totalRowCount = snapshot.getRowCount();
-        long[] dates = new long[(int) Math.min(RowCodec.CHUNK_ROW_COUNT, totalRowCount)];
-        RowBatch rows = new RowBatch(dates.length);
+        IntBuffer dates = IntBuffer.allocate((int) Math.min(RowCodec.CHUNK_ROW_COUNT, totalRowCount));
         ByteWriter block = new ByteWriter();
-        for (long firstRow = 0; firstRow < totalRowCount; firstRow += dates.length) {
-            int rowCount = (int) Math.min(dates.length, totalRowCount - firstRow);
-            rows.clear();
-            snapshot.mergeRows(firstRow, rowCount, (slab, base, slot, runLength) -> {
-                System.arraycopy(slab, Page.getDateOffset(base, slot), dates, rows.getRowCount(), runLength);
-                rows.addRows(slab, base + slot, Page.getValueOffset(base, slot), runLength);
-            });
+        for (long firstRow = 0; firstRow < totalRowCount; firstRow += dates.capacity()) {
+            int rowCount = (int) Math.min(dates.capacity(), totalRowCount - firstRow);
+            dates.clear();
+            snapshot.mergeRows(firstRow, rowCount, (cursor, runLength) -> cursor.copyFirstTradeDates(runLength, dates));
             block.clear();
             block.writeInt(0).writeVarLong(rowCount);
-            writeDates(dates, rowCount, block);
-            RowCodec.encodeRows(rows, block);
+            writeDates(dates.array(), rowCount, block);
+            snapshot.encodeRows(firstRow, rowCount, block);
             Bytes.putInt(block.getArray(), 0, block.getLength() - Integer.BYTES);
             output.write(block.getArray(), 0, block.getLength());
         }
@@ -70,7 +67,7 @@ final class CheckpointRows {
         return length;
     }
 
-    private static void writeDates(long[] dates, int rowCount, ByteWriter writer) {
+    private static void writeDates(int[] dates, int rowCount, ByteWriter writer) {
         long previousDate = 0;
         for (int start = 0; start < rowCount; ) {
             int end = start + 1;

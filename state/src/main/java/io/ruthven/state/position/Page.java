@@ -1,19 +1,41 @@
 package io.ruthven.state.position;
 
+import io.ruthven.protocol.Bytes;
+import io.ruthven.protocol.cut.ChunkWriter;
 import io.ruthven.protocol.cut.RowBatch;
-import java.util.Arrays;
+import io.ruthven.protocol.cut.RowFormat;
 
 /**
- * The layout of one page inside a slab: sorted keys, then values, then first trade dates. Unused key slots hold {@link
- * #NO_KEY}, so a search needs no row count. A page ID is a slab index and the page's index in that slab.
+ * The layout of one page inside a slab. Rows are kept in the {@link RowFormat} of a cut, so rendering copies them.
+ *
+ * <pre>
+ * keys         64 x u64  ascending; unused slots hold NO_KEY, so a search needs no row count
+ * dates        64 x u32  the first trade date of each row
+ * offsets      65 x u16  the start of each row's fields in the page; unused slots hold the end of the last row
+ * descriptors  64 x u16  the first row always starts an account, so a page does not depend on its predecessor
+ * fields                 without gaps
+ * </pre>
+ *
+ * A page ID is a slab index and the page's index in that slab.
  */
 final class Page {
     static final int ROW_CAPACITY = 64;
     static final long NO_KEY = Long.MAX_VALUE;
-    static final int LENGTH = ROW_CAPACITY * (RowBatch.VALUE_STRIDE + 2);
 
-    private static final int INDEX_BITS = 11;
-    private static final int KEYS_PER_CACHE_LINE = 8;
+    /** Leaves 10 bytes per row for fields, which typically take 7. A page of longer rows splits earlier. */
+    static final int BYTES = 1728;
+
+    private static final int DATES_START = ROW_CAPACITY * Long.BYTES;
+    private static final int OFFSETS_START = DATES_START + ROW_CAPACITY * Integer.BYTES;
+    private static final int DESCRIPTORS_START = OFFSETS_START + (ROW_CAPACITY + 1) * Short.BYTES;
+    private static final int FIELDS_START = DESCRIPTORS_START + ROW_CAPACITY * RowFormat.DESCRIPTOR_BYTES;
+
+    private static final int INDEX_BITS = 12;
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int KEYS_PER_CACHE_LINE = CACHE_LINE_BYTES / Long.BYTES;
+    private static final int OFFSETS_PER_WORD = Long.BYTES / Short.BYTES;
+    private static final long ONE_PER_OFFSET = 0x0001_0001_0001_0001L;
+    private static final int PREFETCHED_FIELD_BYTES_PER_ROW = 8;
 
     private Page() {}
 
@@ -25,60 +47,219 @@ final class Page {
         return pageId >>> INDEX_BITS;
     }
 
-    /** Returns the offset of the page, and of its first key, in its slab. */
+    /** Returns the offset of the page in its slab. */
     static int getBase(int pageId) {
-        return (pageId & ((1 << INDEX_BITS) - 1)) * LENGTH;
-    }
-
-    static int getValueOffset(int base, int slot) {
-        return base + ROW_CAPACITY + slot * RowBatch.VALUE_STRIDE;
-    }
-
-    static int getDateOffset(int base, int slot) {
-        return base + LENGTH - ROW_CAPACITY + slot;
+        return (pageId & ((1 << INDEX_BITS) - 1)) * BYTES;
     }
 
     /**
      * Returns the number of keys below {@code key}. Unlike those of a binary search, the loads of the first pass do not
      * depend on each other, so their cache misses overlap.
      */
-    static int countKeysBelow(long[] slab, int base, long key) {
+    static int countKeysBelow(byte[] slab, int base, long key) {
         int lineStart = 0;
         for (int slot = KEYS_PER_CACHE_LINE - 1; slot < ROW_CAPACITY - 1; slot += KEYS_PER_CACHE_LINE) {
-            lineStart += (int) ((slab[base + slot] - key) >>> 63) * KEYS_PER_CACHE_LINE;
+            lineStart += (int) ((getKey(slab, base, slot) - key) >>> 63) * KEYS_PER_CACHE_LINE;
         }
         int count = lineStart;
         for (int slot = 0; slot < KEYS_PER_CACHE_LINE; slot++) {
-            count += (int) ((slab[base + lineStart + slot] - key) >>> 63);
+            count += (int) ((getKey(slab, base, lineStart + slot) - key) >>> 63);
         }
         return count;
     }
 
-    static boolean hasKeyAt(long[] slab, int base, int slot, long key) {
-        return slot < ROW_CAPACITY && slab[base + slot] == key;
+    static boolean hasKeyAt(byte[] slab, int base, int slot, long key) {
+        return slot < ROW_CAPACITY && getKey(slab, base, slot) == key;
     }
 
-    /** Prefetches keys and values by loading one word of each cache line. The caller must use the result. */
-    static long touchRows(long[] slab, int base, int rowCount) {
-        long sum = 0;
-        for (int offset = base; offset < getValueOffset(base, rowCount); offset += KEYS_PER_CACHE_LINE) {
+    /** Returns whether the fields can grow by a row of the maximum length. */
+    static boolean hasFreeBytes(byte[] slab, int base) {
+        return getFieldsOffset(slab, base, ROW_CAPACITY) + RowFormat.MAX_FIELD_BYTES + RowFormat.OVERRUN_BYTES
+                <= base + BYTES;
+    }
+
+    static boolean startsAccount(byte[] slab, int base, int slot) {
+        return RowFormat.startsAccount(getDescriptor(slab, base, slot));
+    }
+
+    /** Returns the account of a row that {@link #startsAccount}, without the cache miss of loading its key. */
+    static int getStartedAccountId(byte[] slab, int base, int slot) {
+        return Bytes.getInt(slab, getFieldsOffset(slab, base, slot));
+    }
+
+    static long getKey(byte[] slab, int base, int slot) {
+        return Bytes.getLong(slab, base + slot * Long.BYTES);
+    }
+
+    static int getFirstTradeDate(byte[] slab, int base, int slot) {
+        return Bytes.getInt(slab, locateDate(base, slot));
+    }
+
+    static long getQuantity(byte[] slab, int base, int slot) {
+        return RowFormat.decodeQuantity(slab, getFieldsOffset(slab, base, slot + 1), getDescriptor(slab, base, slot));
+    }
+
+    static long getCashHigh(byte[] slab, int base, int slot) {
+        return RowFormat.decodeCashHigh(slab, getFieldsOffset(slab, base, slot + 1), getDescriptor(slab, base, slot));
+    }
+
+    static long getCashLow(byte[] slab, int base, int slot) {
+        return RowFormat.decodeCashLow(slab, getFieldsOffset(slab, base, slot + 1), getDescriptor(slab, base, slot));
+    }
+
+    static void decodeRows(byte[] slab, int base, int startSlot, int endSlot, RowBatch output) {
+        output.reserve(endSlot - startSlot);
+        for (int slot = startSlot; slot < endSlot; slot++) {
+            output.addRow(
+                    getKey(slab, base, slot),
+                    getQuantity(slab, base, slot),
+                    getCashHigh(slab, base, slot),
+                    getCashLow(slab, base, slot));
+        }
+    }
+
+    static void copyEncodedRows(byte[] slab, int base, int startSlot, int endSlot, ChunkWriter output) {
+        int fieldsOffset = getFieldsOffset(slab, base, startSlot);
+        int fieldsLength = getFieldsOffset(slab, base, endSlot) - fieldsOffset;
+        output.copyRows(slab, locateDescriptor(base, startSlot), endSlot - startSlot, fieldsOffset, fieldsLength);
+    }
+
+    /** Prefetches what a render reads by loading one byte of each cache line. The caller must use the result. */
+    static int touchEncodedRows(byte[] slab, int base, int rowCount) {
+        int sum = slab[base] + slab[base + Math.max(0, rowCount - 1) * Long.BYTES];
+        int end = base + FIELDS_START + rowCount * PREFETCHED_FIELD_BYTES_PER_ROW + CACHE_LINE_BYTES;
+        for (int offset = base + OFFSETS_START; offset < end; offset += CACHE_LINE_BYTES) {
             sum += slab[offset];
         }
         return sum;
     }
 
-    static void copyRows(long[] from, int fromBase, int fromSlot, long[] to, int toBase, int toSlot, int count) {
-        System.arraycopy(from, fromBase + fromSlot, to, toBase + toSlot, count);
-        System.arraycopy(
-                from,
-                getValueOffset(fromBase, fromSlot),
-                to,
-                getValueOffset(toBase, toSlot),
-                count * RowBatch.VALUE_STRIDE);
-        System.arraycopy(from, getDateOffset(fromBase, fromSlot), to, getDateOffset(toBase, toSlot), count);
+    /** Prefetches the fixed-length columns of a row. The caller must use the result. */
+    static int touchColumns(byte[] slab, int base, int slot) {
+        return slab[locateDate(base, slot)]
+                + slab[locateOffset(base, slot)]
+                + slab[locateOffset(base, ROW_CAPACITY)]
+                + slab[locateDescriptor(base, slot)];
     }
 
-    static void truncate(long[] slab, int base, int rowCount) {
-        Arrays.fill(slab, base + rowCount, base + ROW_CAPACITY, NO_KEY);
+    /** Prefetches the fields of a row. The caller must use the result. */
+    static int touchFields(byte[] slab, int base, int slot) {
+        return slab[getFieldsOffset(slab, base, slot)];
+    }
+
+    /** Requires {@link #hasFreeBytes}. Wraps on overflow; the state machine has checked each command's net result. */
+    static void addToRow(byte[] slab, int base, int slot, long addedQuantity, long addedHigh, long addedLow) {
+        int start = getFieldsOffset(slab, base, slot);
+        int oldEnd = getFieldsOffset(slab, base, slot + 1);
+        int oldDescriptor = getDescriptor(slab, base, slot);
+        long quantity = RowFormat.decodeQuantity(slab, oldEnd, oldDescriptor) + addedQuantity;
+        long oldLow = RowFormat.decodeCashLow(slab, oldEnd, oldDescriptor);
+        long low = oldLow + addedLow;
+        long carry = ((oldLow & addedLow) | ((oldLow | addedLow) & ~low)) >>> 63;
+        long high = RowFormat.decodeCashHigh(slab, oldEnd, oldDescriptor) + addedHigh + carry;
+
+        long previousKey = slot == 0 ? 0 : getKey(slab, base, slot - 1);
+        long key = getKey(slab, base, slot);
+        int descriptor = RowFormat.computeDescriptor(previousKey, key, quantity, high, low);
+        int end = start + RowFormat.getFieldsLength(descriptor);
+        if (end != oldEnd) {
+            moveFields(slab, base, slot + 1, end - oldEnd);
+        }
+        long overwritten = Bytes.getLong(slab, end);
+        RowFormat.putFields(slab, start, descriptor, previousKey, key, quantity, high, low);
+        Bytes.putLong(slab, end, overwritten);
+        Bytes.putShort(slab, locateDescriptor(base, slot), descriptor);
+    }
+
+    static void recordTradeDate(byte[] slab, int base, int slot, int tradeDate) {
+        if (tradeDate < getFirstTradeDate(slab, base, slot)) {
+            Bytes.putInt(slab, locateDate(base, slot), tradeDate);
+        }
+    }
+
+    /** Inserts a row that has no fields until the caller's {@link #addToRow}. */
+    static void insertRow(byte[] slab, int base, int slot, int rowCount, long key) {
+        int movedCount = rowCount - slot;
+        moveColumns(slab, base, slot, slot + 1, movedCount);
+        Bytes.putLong(slab, base + slot * Long.BYTES, key);
+        Bytes.putInt(slab, locateDate(base, slot), Integer.MAX_VALUE);
+        Bytes.putShort(slab, locateDescriptor(base, slot), 0);
+        if (movedCount > 0) {
+            reencodeKey(slab, base, slot + 1);
+        }
+    }
+
+    /** Removes the first {@code removedCount} of {@code rowCount} rows. */
+    static void removeFirstRows(byte[] slab, int base, int removedCount, int rowCount) {
+        moveFields(slab, base, removedCount, base + FIELDS_START - getFieldsOffset(slab, base, removedCount));
+        moveColumns(slab, base, removedCount, 0, rowCount - removedCount);
+        truncate(slab, base, rowCount - removedCount);
+        reencodeKey(slab, base, 0);
+    }
+
+    static void truncate(byte[] slab, int base, int rowCount) {
+        int end = getFieldsOffset(slab, base, rowCount) - base;
+        for (int slot = rowCount; slot < ROW_CAPACITY; slot++) {
+            Bytes.putLong(slab, base + slot * Long.BYTES, NO_KEY);
+            Bytes.putShort(slab, locateOffset(base, slot + 1), end);
+        }
+    }
+
+    static void clear(byte[] slab, int base) {
+        Bytes.putShort(slab, locateOffset(base, 0), FIELDS_START);
+        truncate(slab, base, 0);
+    }
+
+    /** A key is encoded relative to its predecessor, so it must be encoded again when that changes. */
+    private static void reencodeKey(byte[] slab, int base, int slot) {
+        addToRow(slab, base, slot, 0, 0, 0);
+    }
+
+    /** Moves everything but the fields of {@code count} rows. */
+    private static void moveColumns(byte[] slab, int base, int fromSlot, int toSlot, int count) {
+        System.arraycopy(slab, base + fromSlot * Long.BYTES, slab, base + toSlot * Long.BYTES, count * Long.BYTES);
+        System.arraycopy(slab, locateDate(base, fromSlot), slab, locateDate(base, toSlot), count * Integer.BYTES);
+        System.arraycopy(
+                slab, locateOffset(base, fromSlot), slab, locateOffset(base, toSlot), (count + 1) * Short.BYTES);
+        System.arraycopy(
+                slab,
+                locateDescriptor(base, fromSlot),
+                slab,
+                locateDescriptor(base, toSlot),
+                count * RowFormat.DESCRIPTOR_BYTES);
+    }
+
+    /** Moves the fields of the rows from {@code firstSlot}, which is at least 1, by {@code distance} bytes. */
+    private static void moveFields(byte[] slab, int base, int firstSlot, int distance) {
+        int start = getFieldsOffset(slab, base, firstSlot);
+        System.arraycopy(slab, start, slab, start + distance, getFieldsOffset(slab, base, ROW_CAPACITY) - start);
+        // One addition changes four offsets. None leaves its 16-bit range, so none affects its neighbor.
+        int skippedCount = (firstSlot - 1) & (OFFSETS_PER_WORD - 1);
+        long addend = (distance * ONE_PER_OFFSET) << (skippedCount * Short.SIZE);
+        for (int slot = firstSlot - skippedCount; slot <= ROW_CAPACITY; slot += OFFSETS_PER_WORD) {
+            Bytes.putLong(slab, locateOffset(base, slot), Bytes.getLong(slab, locateOffset(base, slot)) + addend);
+            addend = distance * ONE_PER_OFFSET;
+        }
+    }
+
+    private static int getDescriptor(byte[] slab, int base, int slot) {
+        return Bytes.getUnsignedShort(slab, locateDescriptor(base, slot));
+    }
+
+    /** Returns the offset of a row's fields in the slab. */
+    private static int getFieldsOffset(byte[] slab, int base, int slot) {
+        return base + Bytes.getUnsignedShort(slab, locateOffset(base, slot));
+    }
+
+    private static int locateDate(int base, int slot) {
+        return base + DATES_START + slot * Integer.BYTES;
+    }
+
+    private static int locateOffset(int base, int slot) {
+        return base + OFFSETS_START + slot * Short.BYTES;
+    }
+
+    private static int locateDescriptor(int base, int slot) {
+        return base + DESCRIPTORS_START + slot * RowFormat.DESCRIPTOR_BYTES;
     }
 }

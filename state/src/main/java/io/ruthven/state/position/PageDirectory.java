@@ -1,10 +1,12 @@
 package io.ruthven.state.position;
 
+import java.util.Arrays;
+
 /** An inner node of a {@link PositionTable}: up to {@link #CAPACITY} consecutive pages, as parallel arrays. */
 final class PageDirectory {
     static final int CAPACITY = 128;
 
-    /** The lowest key that belongs to each page. */
+    /** The lowest key that belongs to each page. Unused entries hold {@link Page#NO_KEY}. */
     final long[] lowerBounds = new long[CAPACITY];
 
     final int[] pageIds = new int[CAPACITY];
@@ -12,8 +14,12 @@ final class PageDirectory {
     final byte[] rowCounts = new byte[CAPACITY];
     int pageCount;
 
+    PageDirectory() {
+        Arrays.fill(lowerBounds, Page.NO_KEY);
+    }
+
     int findPage(long key) {
-        return SortedKeys.findFloor(lowerBounds, pageCount, key);
+        return SortedKeys.findFloor(lowerBounds, 0, pageCount, key);
     }
 
     void insertPage(int index, long lowerBound, int pageId, long allocationEpoch, int rowCount) {
@@ -32,6 +38,7 @@ final class PageDirectory {
         copyEntries(keptCount, upper, 0);
         upper.pageCount = pageCount - keptCount;
         pageCount = keptCount;
+        Arrays.fill(lowerBounds, keptCount, CAPACITY, Page.NO_KEY);
         return upper;
     }
 

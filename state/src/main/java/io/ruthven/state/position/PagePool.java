@@ -12,7 +12,7 @@ import java.util.List;
  */
 final class PagePool {
     /** Keeps a slab and its array header just within 4 MiB, a whole number of heap regions. */
-    private static final int MAX_PAGES_PER_SLAB = ((4 << 20) - 64) / (Page.LENGTH * Long.BYTES);
+    private static final int MAX_PAGES_PER_SLAB = ((4 << 20) - 64) / Page.BYTES;
 
     /** Keeps the pages of one snapshot from being recycled. */
     static final class Pin {
@@ -34,21 +34,25 @@ final class PagePool {
 
     private final LongStack freePages = new LongStack();
     private final List<Pin> pins = new ArrayList<>();
-    private long[][] slabs = new long[0][];
+    private byte[][] slabs = new byte[0][];
     private long epoch = 1;
     private long newestPinnedEpoch;
 
-    long[] getSlab(int pageId) {
+    byte[] getSlab(int pageId) {
         return slabs[Page.getSlabIndex(pageId)];
     }
 
     /** Returns the current slabs. Growth replaces the array, so a snapshot may keep it. */
-    long[][] getSlabs() {
+    byte[][] getSlabs() {
         return slabs;
     }
 
     long getEpoch() {
         return epoch;
+    }
+
+    boolean hasPins() {
+        return newestPinnedEpoch != 0;
     }
 
     boolean isPinned(long allocationEpoch) {
@@ -61,6 +65,12 @@ final class PagePool {
             addSlab();
         }
         return (int) freePages.pop();
+    }
+
+    int copyPage(int pageId) {
+        int copyId = allocatePage();
+        System.arraycopy(getSlab(pageId), Page.getBase(pageId), getSlab(copyId), Page.getBase(copyId), Page.BYTES);
+        return copyId;
     }
 
     /** Takes back a pinned page that the live table has replaced with a copy. */
@@ -101,10 +111,9 @@ final class PagePool {
 
     private void addSlab() {
         int slabIndex = slabs.length;
-        int pageCount =
-                slabIndex == 0 ? 1 : Math.min(MAX_PAGES_PER_SLAB, 4 * slabs[slabIndex - 1].length / Page.LENGTH);
+        int pageCount = slabIndex == 0 ? 1 : Math.min(MAX_PAGES_PER_SLAB, 4 * slabs[slabIndex - 1].length / Page.BYTES);
         slabs = Arrays.copyOf(slabs, slabIndex + 1);
-        slabs[slabIndex] = new long[pageCount * Page.LENGTH];
+        slabs[slabIndex] = new byte[pageCount * Page.BYTES];
         for (int index = pageCount - 1; index >= 0; index--) {
             freePages.push(Page.getId(slabIndex, index));
         }

@@ -1,9 +1,12 @@
 package io.ruthven.state.position;
 
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.cut.ChunkWriter;
 import io.ruthven.protocol.cut.RowBatch;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Objects;
+import java.util.function.ObjIntConsumer;
 
 /**
  * All rows at one log position, in key order whatever the shard count. Immutable and thread-safe. While it is open,
@@ -30,11 +33,13 @@ public final class PositionSnapshot implements AutoCloseable {
     /** Appends {@code count} rows to {@code output}, starting at index {@code firstRow} of the key order. */
     public void copyRows(long firstRow, int count, RowBatch output) {
         output.reserve(count);
-        mergeRows(
-                firstRow,
-                count,
-                (slab, base, slot, runLength) ->
-                        output.addRows(slab, base + slot, Page.getValueOffset(base, slot), runLength));
+        mergeRows(firstRow, count, (cursor, runLength) -> cursor.decodeRows(runLength, output));
+    }
+
+    /** Appends the same rows as {@link #copyRows}, in the encoding of a cut. */
+    public void encodeRows(long firstRow, int count, ByteWriter output) {
+        ChunkWriter chunk = new ChunkWriter(output, count);
+        mergeRows(firstRow, count, (cursor, runLength) -> cursor.writeRows(runLength, chunk));
     }
 
     /** Writes the checkpoint form that {@link PositionStore#readFrom} loads. It depends on the rows alone. */
@@ -51,9 +56,9 @@ public final class PositionSnapshot implements AutoCloseable {
     }
 
     /** Merges the shards. An account lives in one shard, so each step moves a run of rows instead of one row. */
-    void mergeRows(long firstRow, int count, ShardCursor.RunConsumer consumer) {
+    void mergeRows(long firstRow, int count, ObjIntConsumer<ShardCursor> consumer) {
         Objects.checkFromIndexSize(firstRow, count, rowCount);
-        long firstKey = findBoundary(firstRow);
+        long firstKey = BoundarySearch.findBoundary(shards, firstRow);
         ShardCursor[] cursors = new ShardCursor[shards.length];
         for (int index = 0; index < cursors.length; index++) {
             cursors[index] = new ShardCursor(shards[index], firstKey);
@@ -62,41 +67,21 @@ public final class PositionSnapshot implements AutoCloseable {
             if (closed) {
                 throw new IllegalStateException("the position snapshot is closed");
             }
-            remaining -= emitLowestRun(cursors, remaining, consumer);
+            ShardCursor cursor = findLowestCursor(cursors);
+            int runLength = Math.min(remaining, cursor.countRunRows());
+            consumer.accept(cursor, runLength);
+            cursor.advance(runLength);
+            remaining -= runLength;
         }
     }
 
-    private static int emitLowestRun(ShardCursor[] cursors, int maxRowCount, ShardCursor.RunConsumer consumer) {
+    private static ShardCursor findLowestCursor(ShardCursor[] cursors) {
         ShardCursor lowest = cursors[0];
-        long secondLowestKey = Page.NO_KEY;
-        for (int index = 1; index < cursors.length; index++) {
-            ShardCursor cursor = cursors[index];
-            secondLowestKey = Math.min(secondLowestKey, Math.max(cursor.getKey(), lowest.getKey()));
-            if (cursor.getKey() < lowest.getKey()) {
+        for (ShardCursor cursor : cursors) {
+            if (cursor.getAccountId() < lowest.getAccountId()) {
                 lowest = cursor;
             }
         }
-        return lowest.emitRun(secondLowestKey, maxRowCount, consumer);
-    }
-
-    /** Bisects the key space for a key with exactly {@code rowIndex} rows below it, so chunks render independently. */
-    private long findBoundary(long rowIndex) {
-        long low = 0;
-        long high = Page.NO_KEY;
-        while (low < high) {
-            long middle = (low + high) >>> 1;
-            long countBelow = 0;
-            for (ShardSnapshot shard : shards) {
-                countBelow += shard.countRowsBelow(middle);
-            }
-            if (countBelow == rowIndex) {
-                return middle;
-            } else if (countBelow < rowIndex) {
-                low = middle + 1;
-            } else {
-                high = middle - 1;
-            }
-        }
-        return low;
+        return lowest;
     }
 }

@@ -13,15 +13,12 @@ final class PositionTable {
     /** The words of a queued delta: key, trade date, quantity, high half of cash, low half of cash. */
     static final int DELTA_LENGTH = 5;
 
-    static final int MAX_GROUP_SIZE = 32;
-
-    /** Ascending inserts leave this many rows in a page, so that later inserts do not split every page. */
-    private static final int ASCENDING_SPLIT_ROW_COUNT = Page.ROW_CAPACITY - 4;
+    /** Ascending inserts move this many rows out of a full page, so that later inserts do not split every page. */
+    private static final int ASCENDING_SPLIT_ROW_COUNT = 4;
 
     private final PagePool pool = new PagePool();
     private final InstrumentIndex instrumentIndex = new InstrumentIndex();
-    private final int[] groupPageIds = new int[MAX_GROUP_SIZE];
-    private final int[] groupSlots = new int[MAX_GROUP_SIZE];
+    private final GroupLookup lookup = new GroupLookup(pool);
     private long[] lowerBounds = {0};
     private PageDirectory[] directories = {new PageDirectory()};
     private int directoryCount = 1;
@@ -30,7 +27,7 @@ final class PositionTable {
 
     PositionTable() {
         int pageId = pool.allocatePage();
-        Page.truncate(pool.getSlab(pageId), Page.getBase(pageId), 0);
+        Page.clear(pool.getSlab(pageId), Page.getBase(pageId));
         directories[0].insertPage(0, 0, pageId, pool.getEpoch(), 0);
     }
 
@@ -42,39 +39,40 @@ final class PositionTable {
         return pool;
     }
 
-    /**
-     * Adds {@code count} deltas, creating missing rows. Addition commutes, so each step of the lookup runs for the whole
-     * group before the next step does, and the cache misses of different deltas overlap.
-     */
+    /** Adds up to {@link GroupLookup#MAX_KEY_COUNT} deltas, in any order because addition commutes. Creates missing rows. */
     void addDeltas(long[] deltas, int offset, int count) {
-        int deferredBits = 0;
+        lookup.setKeys(deltas, offset, count);
+        lookup.locateRows(lowerBounds, directories, directoryCount);
+        long deferredBits = 0;
         for (int index = 0; index < count; index++) {
-            long key = deltas[offset + index * DELTA_LENGTH];
-            PageDirectory directory = directories[findDirectory(key)];
-            int pageIndex = directory.findPage(key);
-            groupPageIds[index] = directory.pageIds[pageIndex];
-            deferredBits |= pool.isPinned(directory.allocationEpochs[pageIndex]) ? 1 << index : 0;
-        }
-        for (int index = 0; index < count; index++) {
-            long key = deltas[offset + index * DELTA_LENGTH];
-            groupSlots[index] =
-                    Page.countKeysBelow(pool.getSlab(groupPageIds[index]), Page.getBase(groupPageIds[index]), key);
-        }
-        for (int index = 0; index < count; index++) {
-            long[] slab = pool.getSlab(groupPageIds[index]);
-            int base = Page.getBase(groupPageIds[index]);
-            int deltaOffset = offset + index * DELTA_LENGTH;
-            if ((deferredBits & (1 << index)) == 0
-                    && Page.hasKeyAt(slab, base, groupSlots[index], deltas[deltaOffset])) {
-                updateRow(slab, base, groupSlots[index], deltas, deltaOffset);
-            } else {
-                deferredBits |= 1 << index;
+            if (!tryUpdateInPlace(index, deltas, offset + index * DELTA_LENGTH)) {
+                deferredBits |= 1L << index;
             }
         }
         // Copying a page or inserting a row invalidates the locations above, so these deltas come last.
         for (; deferredBits != 0; deferredBits &= deferredBits - 1) {
-            addDelta(deltas, offset + Integer.numberOfTrailingZeros(deferredBits) * DELTA_LENGTH);
+            addDelta(deltas, offset + Long.numberOfTrailingZeros(deferredBits) * DELTA_LENGTH);
         }
+    }
+
+    private boolean tryUpdateInPlace(int lookupIndex, long[] deltas, int deltaOffset) {
+        PageDirectory directory = directories[lookup.getDirectoryIndex(lookupIndex)];
+        int pageIndex = lookup.getPageIndex(lookupIndex);
+        byte[] slab = pool.getSlab(directory.pageIds[pageIndex]);
+        int base = Page.getBase(directory.pageIds[pageIndex]);
+        int slot = lookup.getSlot(lookupIndex);
+        if (isPinned(directory, pageIndex)
+                || Page.getKey(slab, base, slot) != deltas[deltaOffset]
+                || !Page.hasFreeBytes(slab, base)) {
+            return false;
+        }
+        updateRow(slab, base, slot, deltas, deltaOffset);
+        return true;
+    }
+
+    /** The first condition saves a cache miss while no snapshot is open. */
+    private boolean isPinned(PageDirectory directory, int pageIndex) {
+        return pool.hasPins() && pool.isPinned(directory.allocationEpochs[pageIndex]);
     }
 
     private void addDelta(long[] deltas, int deltaOffset) {
@@ -82,53 +80,45 @@ final class PositionTable {
         int directoryIndex = findDirectory(key);
         PageDirectory directory = directories[directoryIndex];
         int pageIndex = directory.findPage(key);
-        if (pool.isPinned(directory.allocationEpochs[pageIndex])) {
+        if (isPinned(directory, pageIndex)) {
             copyPage(directory, pageIndex);
         }
         int pageId = directory.pageIds[pageIndex];
-        long[] slab = pool.getSlab(pageId);
+        byte[] slab = pool.getSlab(pageId);
         int base = Page.getBase(pageId);
         int slot = Page.countKeysBelow(slab, base, key);
-        if (!Page.hasKeyAt(slab, base, slot, key)) {
-            if (directory.rowCounts[pageIndex] == Page.ROW_CAPACITY) {
-                splitPage(directoryIndex, pageIndex, slot);
-                addDelta(deltas, deltaOffset);
-                return;
-            }
+        boolean isNewRow = !Page.hasKeyAt(slab, base, slot, key);
+        if (!Page.hasFreeBytes(slab, base) || (isNewRow && directory.rowCounts[pageIndex] == Page.ROW_CAPACITY)) {
+            splitPage(directoryIndex, pageIndex, slot);
+            addDelta(deltas, deltaOffset);
+            return;
+        }
+        if (isNewRow) {
             insertRow(slab, base, slot, directory.rowCounts[pageIndex]++, key);
         }
         updateRow(slab, base, slot, deltas, deltaOffset);
     }
 
-    /** Wraps on overflow. The state machine has checked the net result of each command. */
-    private static void updateRow(long[] slab, int base, int slot, long[] deltas, int deltaOffset) {
-        int valueOffset = Page.getValueOffset(base, slot);
-        long oldLow = slab[valueOffset + 1];
-        long addedLow = deltas[deltaOffset + 4];
-        long newLow = oldLow + addedLow;
-        long carry = ((oldLow & addedLow) | ((oldLow | addedLow) & ~newLow)) >>> 63;
-        slab[valueOffset] += deltas[deltaOffset + 2];
-        slab[valueOffset + 1] = newLow;
-        slab[valueOffset + 2] += deltas[deltaOffset + 3] + carry;
-        int dateOffset = Page.getDateOffset(base, slot);
-        if (deltas[deltaOffset + 1] < slab[dateOffset]) {
-            slab[dateOffset] = deltas[deltaOffset + 1];
-        }
+    private static void updateRow(byte[] slab, int base, int slot, long[] deltas, int deltaOffset) {
+        Page.addToRow(slab, base, slot, deltas[deltaOffset + 2], deltas[deltaOffset + 3], deltas[deltaOffset + 4]);
+        Page.recordTradeDate(slab, base, slot, (int) deltas[deltaOffset + 1]);
     }
 
     @Nullable
     Balance findBalance(long key) {
         PageDirectory directory = directories[findDirectory(key)];
         int pageId = directory.pageIds[directory.findPage(key)];
-        long[] slab = pool.getSlab(pageId);
+        byte[] slab = pool.getSlab(pageId);
         int base = Page.getBase(pageId);
         int slot = Page.countKeysBelow(slab, base, key);
         if (!Page.hasKeyAt(slab, base, slot, key)) {
             return null;
         }
-        int offset = Page.getValueOffset(base, slot);
         return new Balance(
-                slab[offset], slab[offset + 2], slab[offset + 1], (int) slab[Page.getDateOffset(base, slot)]);
+                Page.getQuantity(slab, base, slot),
+                Page.getCashHigh(slab, base, slot),
+                Page.getCashLow(slab, base, slot),
+                Page.getFirstTradeDate(slab, base, slot));
     }
 
     /** Appends the rows with keys from {@code firstKey} to {@code lastKey} inclusive. */
@@ -139,11 +129,11 @@ final class PositionTable {
                 if (directory.lowerBounds[pageIndex] > lastKey) {
                     return;
                 }
-                long[] slab = pool.getSlab(directory.pageIds[pageIndex]);
+                byte[] slab = pool.getSlab(directory.pageIds[pageIndex]);
                 int base = Page.getBase(directory.pageIds[pageIndex]);
                 int startSlot = Page.countKeysBelow(slab, base, firstKey);
                 int endSlot = Page.countKeysBelow(slab, base, lastKey + 1);
-                output.addRows(slab, base + startSlot, Page.getValueOffset(base, startSlot), endSlot - startSlot);
+                Page.decodeRows(slab, base, startSlot, endSlot, output);
             }
         }
     }
@@ -167,43 +157,34 @@ final class PositionTable {
     }
 
     private int findDirectory(long key) {
-        return SortedKeys.findFloor(lowerBounds, directoryCount, key);
+        return SortedKeys.findFloor(lowerBounds, 0, directoryCount, key);
     }
 
     private void copyPage(PageDirectory directory, int pageIndex) {
         int original = directory.pageIds[pageIndex];
-        int copy = pool.allocatePage();
-        System.arraycopy(
-                pool.getSlab(original), Page.getBase(original), pool.getSlab(copy), Page.getBase(copy), Page.LENGTH);
+        directory.pageIds[pageIndex] = pool.copyPage(original);
         pool.retirePage(original, directory.allocationEpochs[pageIndex]);
-        directory.pageIds[pageIndex] = copy;
         directory.allocationEpochs[pageIndex] = pool.getEpoch();
     }
 
-    private void insertRow(long[] slab, int base, int slot, int pageRowCount, long key) {
-        Page.copyRows(slab, base, slot, slab, base, slot + 1, pageRowCount - slot);
-        slab[base + slot] = key;
-        Arrays.fill(slab, Page.getValueOffset(base, slot), Page.getValueOffset(base, slot + 1), 0);
-        slab[Page.getDateOffset(base, slot)] = Long.MAX_VALUE;
+    private void insertRow(byte[] slab, int base, int slot, int pageRowCount, long key) {
+        Page.insertRow(slab, base, slot, pageRowCount, key);
         instrumentIndex.addRow(RowKey.getAccountId(key), RowKey.getInstrumentId(key));
         rowCount++;
     }
 
     private void splitPage(int directoryIndex, int pageIndex, int insertSlot) {
         PageDirectory directory = directories[directoryIndex];
-        boolean ascending = insertSlot == Page.ROW_CAPACITY;
-        int keptCount = ascending ? ASCENDING_SPLIT_ROW_COUNT : Page.ROW_CAPACITY / 2;
-        int movedCount = Page.ROW_CAPACITY - keptCount;
-        int upperId = pool.allocatePage();
-        long[] upperSlab = pool.getSlab(upperId);
-        int upperBase = Page.getBase(upperId);
-        long[] lowerSlab = pool.getSlab(directory.pageIds[pageIndex]);
-        int lowerBase = Page.getBase(directory.pageIds[pageIndex]);
-        Page.copyRows(lowerSlab, lowerBase, keptCount, upperSlab, upperBase, 0, movedCount);
-        Page.truncate(lowerSlab, lowerBase, keptCount);
-        Page.truncate(upperSlab, upperBase, movedCount);
+        int pageRowCount = directory.rowCounts[pageIndex];
+        int movedCount = insertSlot == pageRowCount ? ASCENDING_SPLIT_ROW_COUNT : pageRowCount / 2;
+        int keptCount = pageRowCount - movedCount;
+        int lowerId = directory.pageIds[pageIndex];
+        int upperId = pool.copyPage(lowerId);
+        Page.truncate(pool.getSlab(lowerId), Page.getBase(lowerId), keptCount);
+        Page.removeFirstRows(pool.getSlab(upperId), Page.getBase(upperId), keptCount, pageRowCount);
+        long upperFirstKey = Page.getKey(pool.getSlab(upperId), Page.getBase(upperId), 0);
         directory.rowCounts[pageIndex] = (byte) keptCount;
-        directory.insertPage(pageIndex + 1, upperSlab[upperBase], upperId, pool.getEpoch(), movedCount);
+        directory.insertPage(pageIndex + 1, upperFirstKey, upperId, pool.getEpoch(), movedCount);
         pageCount++;
         if (directory.pageCount == PageDirectory.CAPACITY) {
             insertDirectory(directoryIndex + 1, directory.split());

@@ -118,7 +118,7 @@ final class Shard {
         }
         while (next < endCount) {
             int countBeforeWrap = capacity - ((int) next & (capacity - 1));
-            int count = (int) Math.min(endCount - next, Math.min(countBeforeWrap, PositionTable.MAX_GROUP_SIZE));
+            int count = (int) Math.min(endCount - next, Math.min(countBeforeWrap, GroupLookup.MAX_KEY_COUNT));
             table.addDeltas(ring, getOffset(next), count);
             next += count;
         }

@@ -1,26 +1,27 @@
 package io.ruthven.state.position;
 
-/** Iterates over a {@link ShardSnapshot} in runs of rows that are adjacent in one page. */
-final class ShardCursor {
-    /** Receives {@code rowCount} rows from {@code slot} of the page at {@code base}. */
-    @FunctionalInterface
-    interface RunConsumer {
-        void acceptRun(long[] slab, int base, int slot, int rowCount);
-    }
+import io.ruthven.protocol.cut.ChunkWriter;
+import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.cut.RowKey;
+import java.nio.IntBuffer;
 
+/** Iterates over a {@link ShardSnapshot} in runs. A run is the adjacent rows of one account in one page. */
+final class ShardCursor {
+    private static final long END_ACCOUNT_ID = Long.MAX_VALUE;
     private static final int PREFETCH_PAGE_COUNT = 8;
 
     private final ShardSnapshot snapshot;
     private int pageIndex;
-    private long[] slab;
+    private byte[] slab;
     private int base;
     private int pageRowCount;
     private int slot;
-    private long key;
+    private long accountId;
+    private long writtenAccountId;
     private int prefetchEnd;
 
     @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the prefetching loads.
-    private long prefetchSink;
+    private int prefetchSink;
 
     ShardCursor(ShardSnapshot snapshot, long firstKey) {
         this.snapshot = snapshot;
@@ -28,33 +29,70 @@ final class ShardCursor {
         advance(Page.countKeysBelow(slab, base, firstKey));
     }
 
-    /** Returns the key of the next row, or {@link Page#NO_KEY} after the last row. */
-    long getKey() {
-        return key;
+    /** Returns the account of the next row, or a value above every account ID after the last row. */
+    long getAccountId() {
+        return accountId;
     }
 
-    /** Emits up to {@code maxRowCount} rows of the current page with keys below {@code endKey}; returns their count. */
-    int emitRun(long endKey, int maxRowCount, RunConsumer consumer) {
-        int rowCount = Math.min(maxRowCount, Page.countKeysBelow(slab, base, endKey) - slot);
-        consumer.acceptRun(slab, base, slot, rowCount);
-        advance(rowCount);
-        return rowCount;
+    /** Returns the number of rows that remain in the current run. The other methods accept at most that many. */
+    int countRunRows() {
+        int endSlot = slot + 1;
+        while (endSlot < pageRowCount && !Page.startsAccount(slab, base, endSlot)) {
+            endSlot++;
+        }
+        return endSlot - slot;
     }
 
-    private void advance(int rowCount) {
+    void decodeRows(int rowCount, RowBatch output) {
+        Page.decodeRows(slab, base, slot, slot + rowCount, output);
+    }
+
+    /**
+     * Appends the next rows to {@code output}. They are copied, except a first row that starts an account only in the
+     * page or only in the chunk.
+     */
+    void writeRows(int rowCount, ChunkWriter output) {
+        int startSlot = slot;
+        boolean startsAccount = accountId != writtenAccountId;
+        if (startsAccount != Page.startsAccount(slab, base, slot)) {
+            output.encodeRow(
+                    startsAccount ? 0 : snapshot.getLastKey(pageIndex - 1),
+                    Page.getKey(slab, base, slot),
+                    Page.getQuantity(slab, base, slot),
+                    Page.getCashHigh(slab, base, slot),
+                    Page.getCashLow(slab, base, slot));
+            startSlot++;
+        }
+        Page.copyEncodedRows(slab, base, startSlot, slot + rowCount, output);
+        writtenAccountId = accountId;
+    }
+
+    void copyFirstTradeDates(int rowCount, IntBuffer output) {
+        for (int index = 0; index < rowCount; index++) {
+            output.put(Page.getFirstTradeDate(slab, base, slot + index));
+        }
+    }
+
+    void advance(int rowCount) {
         slot += rowCount;
         if (slot == pageRowCount && pageIndex + 1 < snapshot.pageIds().length) {
             openPage(pageIndex + 1);
         }
-        key = slot < pageRowCount ? slab[base + slot] : Page.NO_KEY;
+        if (slot == pageRowCount) {
+            accountId = END_ACCOUNT_ID;
+        } else if (Page.startsAccount(slab, base, slot)) {
+            accountId = Page.getStartedAccountId(slab, base, slot);
+        } else {
+            accountId = RowKey.getAccountId(Page.getKey(slab, base, slot));
+        }
     }
 
     private void openPage(int index) {
         if (index >= prefetchEnd) {
             prefetchEnd = Math.min(index + PREFETCH_PAGE_COUNT, snapshot.pageIds().length);
             for (int next = index; next < prefetchEnd; next++) {
-                prefetchSink +=
-                        Page.touchRows(snapshot.getSlab(next), snapshot.getBase(next), snapshot.countPageRows(next));
+                prefetchSink += Page.touchEncodedRows(
+                        snapshot.getSlab(next), snapshot.getBase(next), snapshot.countPageRows(next));
             }
         }
         pageIndex = index;

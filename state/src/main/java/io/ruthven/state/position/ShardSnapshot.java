@@ -5,7 +5,7 @@ package io.ruthven.state.position;
  *
  * @param rowOffsets the number of rows before each page, followed by the total
  */
-record ShardSnapshot(long[][] slabs, long[] lowerBounds, int[] pageIds, int[] rowOffsets, PagePool.Pin pin) {
+record ShardSnapshot(byte[][] slabs, long[] lowerBounds, int[] pageIds, int[] rowOffsets, PagePool.Pin pin) {
     int getRowCount() {
         return rowOffsets[pageIds.length];
     }
@@ -15,10 +15,10 @@ record ShardSnapshot(long[][] slabs, long[] lowerBounds, int[] pageIds, int[] ro
     }
 
     int findPage(long key) {
-        return SortedKeys.findFloor(lowerBounds, lowerBounds.length, key);
+        return SortedKeys.findFloor(lowerBounds, 0, lowerBounds.length, key);
     }
 
-    long[] getSlab(int pageIndex) {
+    byte[] getSlab(int pageIndex) {
         return slabs[Page.getSlabIndex(pageIds[pageIndex])];
     }
 
@@ -26,8 +26,7 @@ record ShardSnapshot(long[][] slabs, long[] lowerBounds, int[] pageIds, int[] ro
         return Page.getBase(pageIds[pageIndex]);
     }
 
-    int countRowsBelow(long key) {
-        int pageIndex = findPage(key);
-        return rowOffsets[pageIndex] + Page.countKeysBelow(getSlab(pageIndex), getBase(pageIndex), key);
+    long getLastKey(int pageIndex) {
+        return Page.getKey(getSlab(pageIndex), getBase(pageIndex), countPageRows(pageIndex) - 1);
     }
 }

@@ -4,14 +4,18 @@ package io.ruthven.state.position;
 final class SortedKeys {
     private SortedKeys() {}
 
-    /** Returns the highest index below {@code count} whose key is at most {@code key}, or 0 if there is none. */
-    static int findFloor(long[] keys, int count, long key) {
-        int index = 0;
-        for (int remaining = count; remaining > 1; ) {
+    /** Returns the highest index below {@code end} whose key is at most {@code key}, but at least {@code start}. */
+    static int findFloor(long[] keys, int start, int end, long key) {
+        int index = start;
+        for (int remaining = end - start; remaining > 1; remaining -= remaining >>> 1) {
             int half = remaining >>> 1;
-            index += half & ~(int) ((key - keys[index + half]) >> 63);
-            remaining -= half;
+            index += selectStep(half, keys[index + half], key);
         }
         return index;
+    }
+
+    /** Returns {@code step} if {@code probedKey} is at most {@code key}, and otherwise 0. */
+    static int selectStep(int step, long probedKey, long key) {
+        return step & ~(int) ((key - probedKey) >> 63);
     }
 }

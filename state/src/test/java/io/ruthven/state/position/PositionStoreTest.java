@@ -3,13 +3,16 @@ package io.ruthven.state.position;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.cut.RowCodec;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.number.Int128;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PositionStoreTest {
@@ -152,6 +156,31 @@ class PositionStoreTest {
                 .isInstanceOf(MalformedDataException.class);
     }
 
+    /** Long rows fill a page before it has 64 of them, and a row that returns to zero shrinks. */
+    @ParameterizedTest
+    @CsvSource({"1, 20", "3, 63", "4, 120"})
+    void encodedRowsEqualThoseOfTheModelWhileRowsGrowAndShrink(int shardCount, int maxBitCount) {
+        PositionStore store = new PositionStore(PositionSettings.createSmall(shardCount), Runnable::run);
+        for (int step = 0; step < 100; step++) {
+            for (int index = 0; index < 500; index++) {
+                int accountId = 1 << random.nextInt(31);
+                int instrumentId = random.nextInt(1, 32) << random.nextInt(27);
+                Balance old = model.getOrDefault(RowKey.pack(accountId, instrumentId), new Balance(0, 0, 0, 0));
+                long quantity = generateValue(Math.min(60, maxBitCount)).longValueExact() - old.quantity();
+                Int128 cash = Int128.valueOf(
+                        generateValue(maxBitCount).subtract(new Int128(old.cashHigh(), old.cashLow()).toBigInteger()));
+                addDelta(store, accountId, instrumentId, new Balance(quantity, cash.high(), cash.low(), 1));
+            }
+            int firstRow = random.nextInt(model.size());
+            List<Row> expectedRows = toRows(model).subList(firstRow, random.nextInt(firstRow, model.size()) + 1);
+            ByteWriter encoded = new ByteWriter();
+            try (PositionSnapshot snapshot = store.takeSnapshot().join()) {
+                snapshot.encodeRows(firstRow, expectedRows.size(), encoded);
+            }
+            assertThat(encoded.toByteArray()).isEqualTo(encodeRows(expectedRows));
+        }
+    }
+
     @Test
     void closedSnapshotRefusesReads() {
         PositionStore store = new PositionStore(PositionSettings.createSmall(1), Runnable::run);
@@ -176,6 +205,10 @@ class PositionStoreTest {
     private void addDelta(PositionStore store, int accountId, int instrumentId) {
         Balance delta =
                 new Balance(random.nextInt(), random.nextInt(-1, 1), random.nextLong(), random.nextInt(20_000, 20_003));
+        addDelta(store, accountId, instrumentId, delta);
+    }
+
+    private void addDelta(PositionStore store, int accountId, int instrumentId, Balance delta) {
         store.addDelta(
                 accountId, instrumentId, delta.firstTradeDate(), delta.quantity(), delta.cashHigh(), delta.cashLow());
         model.merge(RowKey.pack(accountId, instrumentId), delta, (left, right) -> {
@@ -187,6 +220,21 @@ class PositionStoreTest {
                     cash.low(),
                     Math.min(left.firstTradeDate(), right.firstTradeDate()));
         });
+    }
+
+    /** Returns a value of random length and sign that often has trailing decimal zeros. */
+    private BigInteger generateValue(int maxBitCount) {
+        BigInteger value = new BigInteger(random.nextInt(maxBitCount + 1), random);
+        BigInteger rounded = value.subtract(value.mod(BigInteger.TEN.pow(random.nextInt(6))));
+        return random.nextBoolean() ? rounded : rounded.negate();
+    }
+
+    private static byte[] encodeRows(List<Row> rows) {
+        RowBatch batch = new RowBatch();
+        rows.forEach(row -> batch.addRow(row.key, row.quantity, row.cashHigh, row.cashLow));
+        ByteWriter writer = new ByteWriter();
+        RowCodec.encodeRows(batch, writer);
+        return writer.toByteArray();
     }
 
     private static void verifyAndClose(OpenSnapshot open) {

@@ -1,0 +1,90 @@
+package io.ruthven.state.position;
+
+/**
+ * Locates the rows of a group of deltas. Each step of each binary search runs for the whole group before the next step
+ * does, so the cache misses of different keys overlap.
+ */
+final class GroupLookup {
+    static final int MAX_KEY_COUNT = Long.SIZE;
+
+    private final PagePool pool;
+    private final long[] keys = new long[MAX_KEY_COUNT];
+    private final int[] directoryIndexes = new int[MAX_KEY_COUNT];
+    private final int[] pageIndexes = new int[MAX_KEY_COUNT];
+    private final int[] pageIds = new int[MAX_KEY_COUNT];
+    private final int[] slots = new int[MAX_KEY_COUNT];
+    private int keyCount;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the prefetching loads.
+    private int prefetchSink;
+
+    GroupLookup(PagePool pool) {
+        this.pool = pool;
+    }
+
+    void setKeys(long[] deltas, int offset, int count) {
+        keyCount = count;
+        for (int index = 0; index < count; index++) {
+            keys[index] = deltas[offset + index * PositionTable.DELTA_LENGTH];
+            directoryIndexes[index] = 0;
+            pageIndexes[index] = 0;
+            slots[index] = 0;
+        }
+    }
+
+    /** Finds the page of each key, and prefetches the slot that holds it if any does. */
+    void locateRows(long[] lowerBounds, PageDirectory[] directories, int directoryCount) {
+        for (int remaining = directoryCount; remaining > 1; remaining -= remaining >>> 1) {
+            probeRoot(lowerBounds, remaining >>> 1);
+        }
+        for (int step = PageDirectory.CAPACITY / 2; step > 0; step /= 2) {
+            probeDirectories(directories, step);
+        }
+        for (int index = 0; index < keyCount; index++) {
+            pageIds[index] = directories[directoryIndexes[index]].pageIds[pageIndexes[index]];
+        }
+        for (int step = Page.ROW_CAPACITY / 2; step > 0; step /= 2) {
+            probePages(step);
+        }
+        for (int index = 0; index < keyCount; index++) {
+            prefetchSink += Page.touchColumns(pool.getSlab(pageIds[index]), Page.getBase(pageIds[index]), slots[index]);
+        }
+        for (int index = 0; index < keyCount; index++) {
+            prefetchSink += Page.touchFields(pool.getSlab(pageIds[index]), Page.getBase(pageIds[index]), slots[index]);
+        }
+    }
+
+    int getDirectoryIndex(int index) {
+        return directoryIndexes[index];
+    }
+
+    int getPageIndex(int index) {
+        return pageIndexes[index];
+    }
+
+    int getSlot(int index) {
+        return slots[index];
+    }
+
+    private void probeRoot(long[] lowerBounds, int step) {
+        for (int index = 0; index < keyCount; index++) {
+            long probedKey = lowerBounds[directoryIndexes[index] + step];
+            directoryIndexes[index] += SortedKeys.selectStep(step, probedKey, keys[index]);
+        }
+    }
+
+    private void probeDirectories(PageDirectory[] directories, int step) {
+        for (int index = 0; index < keyCount; index++) {
+            long probedKey = directories[directoryIndexes[index]].lowerBounds[pageIndexes[index] + step];
+            pageIndexes[index] += SortedKeys.selectStep(step, probedKey, keys[index]);
+        }
+    }
+
+    private void probePages(int step) {
+        for (int index = 0; index < keyCount; index++) {
+            long probedKey =
+                    Page.getKey(pool.getSlab(pageIds[index]), Page.getBase(pageIds[index]), slots[index] + step);
+            slots[index] += SortedKeys.selectStep(step, probedKey, keys[index]);
+        }
+    }
+}
