@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Creates and downloads cuts. A future yields a complete, verified {@link Cut} or fails with {@link
@@ -50,13 +51,17 @@ public final class CutClient implements AutoCloseable {
         this(client, Math.max(1, Math.min(3, Runtime.getRuntime().availableProcessors() / 2)));
     }
 
+    /** Starts {@code streamsPerReplica} threads, each of which receives and hashes one stream of every replica. */
     public CutClient(RuthvenClient client, int streamsPerReplica) {
         this.client = client;
         clock = client.getPlatform().getClock();
+        List<EventLoop> loops = IntStream.range(0, streamsPerReplica)
+                .mapToObj(index -> client.getPlatform().startEventLoop("cut-" + index, 0))
+                .toList();
         int onlyReplicaId = client.getSettings().replicaId();
         for (int replicaId : client.getConfig().getReplicaIds()) {
             if (onlyReplicaId == ClientSettings.ANY_REPLICA || onlyReplicaId == replicaId) {
-                replicas.add(new CutDownload.Replica(replicaId, startStreams(replicaId, streamsPerReplica)));
+                replicas.add(new CutDownload.Replica(replicaId, startStreams(replicaId, loops)));
             }
         }
         streams.forEach(BulkStream::connect);
@@ -92,11 +97,10 @@ public final class CutClient implements AutoCloseable {
         streams.forEach(BulkStream::close);
     }
 
-    private List<BulkStream> startStreams(int replicaId, int streamCount) {
+    private List<BulkStream> startStreams(int replicaId, List<EventLoop> loops) {
         Dialer dialer = new Dialer(client.getPlatform(), client.getConfig());
         List<BulkStream> started = new ArrayList<>();
-        for (int index = 0; index < streamCount; index++) {
-            EventLoop loop = client.getPlatform().startEventLoop("cut-" + replicaId + "-" + index, 0);
+        for (EventLoop loop : loops) {
             started.add(new BulkStream(
                     loop,
                     clock,
