@@ -4,7 +4,7 @@ import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.state.cut.CutSource;
-import java.util.List;
+import java.util.Collection;
 import java.util.concurrent.CompletionStage;
 
 /** What a {@link CutService} needs from its replica. Called on the sequencer; the stages may complete on any thread. */
@@ -21,7 +21,7 @@ public interface CutHost {
     CompletionStage<CutSource> rebuildCut(CutInfo cut);
 
     /** Returns the retained cuts without a confirmed checksum; none while the replica is not serving. */
-    List<CutInfo> listUnconfirmedCuts();
+    Collection<CutInfo> listUnconfirmedCuts();
 
     /** Proposes {@code report} until a checksum is confirmed, and stops the replica if that checksum differs. */
     void reportChecksum(ChecksumReport report);

@@ -56,7 +56,7 @@ public final class CutService {
 
     /** Starts to render a cut whose command has just applied. Sequencer only. */
     public void onCut(CutSource source) {
-        if (isSaturated()) {
+        if (cache.listCutsInProgress().size() >= settings.maxRenderBacklog()) {
             // A replica that replays its log meets cuts faster than it renders. They are rebuilt if they are needed.
             source.discard();
         } else {

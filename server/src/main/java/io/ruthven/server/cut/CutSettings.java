@@ -5,16 +5,19 @@ package io.ruthven.server.cut;
  *
  * @param renderParallelism the number of threads of the render pool
  * @param maxCutsInProgress cuts that may be rendering or unconfirmed at once; beyond it new cuts are refused
+ * @param maxRenderBacklog the count beyond which an applied cut is not rendered. It is higher, because the leader admits
+ *     all cuts that arrive before the first of them applies
  * @param maxCachedCuts confirmed cuts that stay in memory; older ones are rebuilt on request
  * @param maxCacheBytes the size limit of those cuts, which the most recently used one may exceed
  */
-public record CutSettings(int renderParallelism, int maxCutsInProgress, int maxCachedCuts, long maxCacheBytes) {
+public record CutSettings(
+        int renderParallelism, int maxCutsInProgress, int maxRenderBacklog, int maxCachedCuts, long maxCacheBytes) {
     public static CutSettings createDefault(int renderParallelism) {
-        return new CutSettings(renderParallelism, 8, 32, 1L << 30);
+        return new CutSettings(renderParallelism, 8, 32, 32, 1L << 30);
     }
 
     /** Returns settings that evict and rebuild often, for tests and simulation. */
     public static CutSettings createSmall() {
-        return new CutSettings(2, 4, 2, 1 << 20);
+        return new CutSettings(2, 4, 5, 2, 1 << 20);
     }
 }

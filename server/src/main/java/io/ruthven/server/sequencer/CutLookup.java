@@ -11,6 +11,7 @@ import io.ruthven.server.cut.CutHost;
 import io.ruthven.server.store.StateStore;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.cut.CutSource;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -40,12 +41,8 @@ record CutLookup(RaftNode raft, Applier applier, ReadBarriers barriers, StateSto
     }
 
     @Override
-    public List<CutInfo> listUnconfirmedCuts() {
-        return raft.isServing()
-                ? applier.getState().getCuts().getRetainedCuts().stream()
-                        .filter(cut -> !cut.isConfirmed())
-                        .toList()
-                : List.of();
+    public Collection<CutInfo> listUnconfirmedCuts() {
+        return raft.isServing() ? applier.getState().getCuts().getUnconfirmedCuts() : List.of();
     }
 
     @Override

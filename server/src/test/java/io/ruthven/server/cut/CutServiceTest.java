@@ -106,7 +106,7 @@ class CutServiceTest {
 
     @Test
     void cutsBeyondTheLimitAreSkippedAndReportedLater() throws InterruptedException {
-        int limit = CutSettings.createSmall().maxCutsInProgress();
+        int limit = CutSettings.createSmall().maxRenderBacklog();
         for (long position = 1; position <= limit + 2; position++) {
             applyCut(position);
         }

@@ -15,6 +15,7 @@ public final class CutCatalog {
 
     private PersistentMap<Long, CutInfo> cuts = new PersistentMap<>();
     private PersistentMap<Long, CutInfo> retainedCuts = new PersistentMap<>();
+    private PersistentMap<Long, CutInfo> unconfirmedCuts = new PersistentMap<>();
     private PersistentMap<String, CutInfo> cutsByRequestId = new PersistentMap<>();
     private PersistentMap<LocalDate, CutInfo> latestRevisions = new PersistentMap<>();
     private long retentionSeconds;
@@ -31,6 +32,11 @@ public final class CutCatalog {
     /** Returns an immutable view in position order. */
     public Collection<CutInfo> getRetainedCuts() {
         return retainedCuts.values();
+    }
+
+    /** Returns an immutable view of the retained cuts without a confirmed checksum, in position order. */
+    public Collection<CutInfo> getUnconfirmedCuts() {
+        return unconfirmedCuts.values();
     }
 
     public @Nullable CutInfo findCutByRequestId(String requestId) {
@@ -64,6 +70,8 @@ public final class CutCatalog {
     public void putCut(CutInfo cut) {
         cuts = cuts.put(cut.position(), cut);
         retainedCuts = retainedCuts.put(cut.position(), cut);
+        unconfirmedCuts =
+                cut.isConfirmed() ? unconfirmedCuts.remove(cut.position()) : unconfirmedCuts.put(cut.position(), cut);
         cutsByRequestId = cutsByRequestId.put(cut.requestId(), cut);
         EndOfDay endOfDay = cut.endOfDay();
         if (endOfDay != null) {
@@ -77,6 +85,7 @@ public final class CutCatalog {
     /** Releases a cut, which may already be released. Returns false if no cut was taken at {@code position}. */
     public boolean releaseCut(long position) {
         retainedCuts = retainedCuts.remove(position);
+        unconfirmedCuts = unconfirmedCuts.remove(position);
         return cuts.get(position) != null;
     }
 
@@ -102,6 +111,7 @@ public final class CutCatalog {
         CutCatalog copy = new CutCatalog();
         copy.cuts = cuts;
         copy.retainedCuts = retainedCuts;
+        copy.unconfirmedCuts = unconfirmedCuts;
         copy.cutsByRequestId = cutsByRequestId;
         copy.latestRevisions = latestRevisions;
         copy.retentionSeconds = retentionSeconds;
