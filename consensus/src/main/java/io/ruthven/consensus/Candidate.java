@@ -16,6 +16,9 @@ final class Candidate implements Role {
     private long attemptStartNs;
     private long attemptTimeoutNs;
 
+    /** Until this time a won pre-vote starts no election. Zero if this attempt has not deferred to another voter. */
+    private long deferralEndNs;
+
     Candidate(RaftContext context) {
         this.context = context;
     }
@@ -52,7 +55,7 @@ final class Candidate implements Role {
             context.becomeFollower("log writes do not complete");
         } else if (votes != null && votes.isWon()) {
             new Leader(context).startTerm();
-        } else if (preVotes != null && preVotes.isWon()) {
+        } else if (preVotes != null && preVotes.isWon() && context.getRunningTimeNs() >= deferralEndNs) {
             startElection("a quorum granted the pre-vote");
         } else if (preVotes != null) {
             if (getAttemptAgeNs() >= attemptTimeoutNs) {
@@ -81,19 +84,27 @@ final class Candidate implements Role {
 
     /**
      * Of two simultaneous pre-candidates with equal logs, the lower slot proceeds. The preference expires, since that
-     * voter may be unable to reach a quorum.
+     * voter may be unable to reach a quorum. A voter that grants despite its preference, or to a longer log, defers its
+     * own election once per attempt, so that the two do not split the votes.
      */
     @Override
     public boolean onPreVoteRequest(int slot, int logComparison) {
-        boolean winsTie =
-                context.voters.getOwnSlot() < slot && getAttemptAgeNs() < context.settings.heartbeatIntervalNs();
-        return preVotes != null && (logComparison > 0 || (logComparison == 0 && !winsTie));
+        boolean isPreferred = logComparison == 0 && context.voters.getOwnSlot() < slot;
+        long heartbeatIntervalNs = context.settings.heartbeatIntervalNs();
+        if (preVotes == null || logComparison < 0 || (isPreferred && getAttemptAgeNs() < heartbeatIntervalNs)) {
+            return false;
+        }
+        if ((isPreferred || logComparison > 0) && deferralEndNs == 0) {
+            deferralEndNs = context.getRunningTimeNs() + 2 * heartbeatIntervalNs;
+        }
+        return true;
     }
 
     private Ballot startAttempt(boolean preVote) {
         long electionTimeoutNs = context.settings.electionTimeoutNs();
         attemptStartNs = context.getRunningTimeNs();
         attemptTimeoutNs = electionTimeoutNs / 2 + context.random.nextLong(electionTimeoutNs);
+        deferralEndNs = 0;
         return new Ballot(context, preVote);
     }
 

@@ -57,7 +57,7 @@ final class Follower implements Role {
         if (!context.persistent.isDurable()) {
             // The candidate or leader has not received this voter's response yet, so its silence means nothing.
             lastContactNs = context.getRunningTimeNs();
-        } else if (getSilenceNs() >= getCampaignDelayNs()) {
+        } else if (isCampaignDue()) {
             startPreVote(
                     leaderDisconnected
                             ? "the connection to leader " + context.voters.getId(leaderSlot) + " closed"
@@ -78,7 +78,7 @@ final class Follower implements Role {
     @Override
     public boolean onPreVoteRequest(int slot, int logComparison) {
         // Two followers' last contacts with the same leader can differ by a heartbeat and a tick.
-        long minSilenceNs = settings.electionTimeoutNs() - 2 * settings.heartbeatIntervalNs();
+        long minSilenceNs = getElectionTimeoutNs() - 2 * settings.heartbeatIntervalNs();
         if (getLeaderSlot() != NO_SLOT && getSilenceNs() < minSilenceNs) {
             return false;
         }
@@ -107,13 +107,23 @@ final class Follower implements Role {
         return context.getRunningTimeNs() - lastContactNs;
     }
 
+    private long getElectionTimeoutNs() {
+        return context.electionTimeout.getTimeoutNs(context.getRunningTimeNs());
+    }
+
+    /** The first condition keeps the computation of the timeout out of every tick of a healthy cluster. */
+    private boolean isCampaignDue() {
+        boolean hasRecentContact = getLeaderSlot() != NO_SLOT && getSilenceNs() < settings.electionTimeoutNs();
+        return !hasRecentContact && getSilenceNs() >= getCampaignDelayNs();
+    }
+
     /** Followers campaign in the order of their slots after the leader's, and last if they could not serve yet. */
     private long getCampaignDelayNs() {
         VoterSet voters = context.voters;
         int rank = Math.floorMod(voters.getOwnSlot() - leaderSlot - 1, voters.getCount());
         long delayNs = rank * settings.getTickIntervalNs();
         if (!leaderDisconnected && voters.getCount() > 1) {
-            delayNs += settings.electionTimeoutNs() + jitterNs;
+            delayNs += getElectionTimeoutNs() + jitterNs;
         }
         return context.isRestoringState() ? delayNs + settings.electionTimeoutNs() : delayNs;
     }
@@ -125,8 +135,10 @@ final class Follower implements Role {
     }
 
     private void recordLeaderContact(int slot) {
+        long silenceNs = getSilenceNs();
         lastContactNs = context.getRunningTimeNs();
         if (slot == getLeaderSlot()) {
+            context.recordInterval(silenceNs);
             return;
         }
         if (leaderSlot != NO_SLOT && leaderSlot != slot) {
@@ -135,6 +147,7 @@ final class Follower implements Role {
         }
         leaderSlot = slot;
         leaderDisconnected = false;
+        context.electionTimeout.recordContact(lastContactNs);
         context.committed.relaxCheckpointRequest();
         // The cluster ID and the term reach the disk before this leader's entries.
         context.persistent.saveChanges();

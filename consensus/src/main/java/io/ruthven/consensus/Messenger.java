@@ -69,6 +69,15 @@ final class Messenger {
         return peers[slot].connected;
     }
 
+    boolean isConnectedToAllPeers() {
+        for (int slot = 0; slot < peers.length; slot++) {
+            if (slot != voters.getOwnSlot() && !peers[slot].connected) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     void send(int slot, VoterState ownState, Message message) {
         UUID clusterId = persistent.getClusterId();
         UUID recipient = peers[slot].incarnation;

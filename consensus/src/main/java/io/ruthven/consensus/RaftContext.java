@@ -15,6 +15,7 @@ final class RaftContext {
     final PersistentState persistent;
     final Messenger messenger;
     final CommittedLog committed;
+    final ElectionTimeout electionTimeout;
 
     /** The slots of the peers that could take over the leadership without first replaying their log. */
     final BitSet servingPeers = new BitSet();
@@ -36,6 +37,7 @@ final class RaftContext {
         persistent = new PersistentState(log, voters);
         messenger = new Messenger(voters, self.id(), persistent, host);
         committed = new CommittedLog(log, host, self);
+        electionTimeout = new ElectionTimeout(settings);
         role = new Follower(this);
     }
 
@@ -49,11 +51,19 @@ final class RaftContext {
 
     void advanceTime(long nowNs) {
         runningTimeNs += Math.max(0, Math.min(nowNs - lastTickNs, settings.heartbeatIntervalNs()));
+        recordInterval(nowNs - lastTickNs);
         lastTickNs = nowNs;
         long durableIndex = log.getDurableIndex();
         if (durableIndex != observedDurableIndex || durableIndex == log.getLastIndex()) {
             observedDurableIndex = durableIndex;
             lastDiskProgressNs = runningTimeNs;
+        }
+    }
+
+    /** Records the time between two ticks, or between two messages of one leader. */
+    void recordInterval(long intervalNs) {
+        if (electionTimeout.recordInterval(intervalNs, runningTimeNs)) {
+            host.onStatusChanged("extended the election timeout, because this replica or its leader stalls repeatedly");
         }
     }
 

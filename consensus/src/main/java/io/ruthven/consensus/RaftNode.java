@@ -204,6 +204,10 @@ public final class RaftNode {
         return context.getRole() instanceof Leader;
     }
 
+    public boolean isConnectedToAllPeers() {
+        return context.messenger.isConnectedToAllPeers();
+    }
+
     /** Returns the ID of the leader that is believed to be running, or {@link #NO_NODE}. */
     public int getLeaderId() {
         return voters.getId(context.getRole().getLeaderSlot());
@@ -280,6 +284,7 @@ public final class RaftNode {
         if (request.preVote()) {
             return context.getRole().onPreVoteRequest(slot, logComparison);
         }
+        context.electionTimeout.recordContact(context.getRunningTimeNs());
         Incarnation candidate = new Incarnation(voters.getId(slot), envelope.senderIncarnation());
         return logComparison >= 0 && context.persistent.tryVote(candidate);
     }

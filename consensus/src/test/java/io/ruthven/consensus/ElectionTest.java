@@ -3,6 +3,7 @@ package io.ruthven.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.ruthven.consensus.Message.VoteRequest;
 import io.ruthven.consensus.Message.VoteResponse;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,22 @@ class ElectionTest extends ThreeVoterFixture {
         cluster.healNetwork();
 
         assertThat(cluster.runUntil(c.node::isLeader)).isLessThan(10);
+    }
+
+    @Test
+    void preCandidatesThatGrantEachOtherStartOneElection() {
+        cluster.killVoter(a);
+        List<TestCluster.Packet> delayed = new ArrayList<>();
+        cluster.dropFilter = delayed::add;
+        cluster.runForMillis(30);
+        List<Integer> candidateIds = new ArrayList<>();
+        cluster.dropFilter = packet -> packet.decodeMessage() instanceof VoteRequest request
+                && !request.preVote()
+                && !candidateIds.add(packet.senderId());
+        delayed.forEach(cluster::deliverPacket);
+
+        assertThat(cluster.runUntilLeaderChanges(a).node.getTerm()).isEqualTo(initialTerm + 1);
+        assertThat(candidateIds).containsOnly(c.id);
     }
 
     /** F04. */

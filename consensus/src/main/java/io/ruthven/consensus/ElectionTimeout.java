@@ -1,0 +1,63 @@
+package io.ruthven.consensus;
+
+/**
+ * The silence after which a follower suspects its leader. It is the configured election timeout, but rises to the
+ * quorum timeout while stalls are likely: just after start-up, and while this voter or its leader stalls repeatedly.
+ * The constants are derived in journal/failure-detection.md.
+ */
+final class ElectionTimeout {
+    /** A leader that started together with this voter still loads its classes, possibly from a cold disk. */
+    static final long START_UP_NS = 5_000_000_000L;
+
+    private static final double STALL_DECAY_NS = 60e9;
+
+    private final RaftSettings settings;
+    private final long minTimeoutNs;
+    private final long maxTimeoutNs;
+    private long startUpEndNs;
+
+    /** The exponentially decaying sum of recent stalls, as of {@link #lastStallNs}. */
+    private long stallSumNs;
+
+    private long lastStallNs;
+
+    ElectionTimeout(RaftSettings settings) {
+        this.settings = settings;
+        minTimeoutNs = settings.electionTimeoutNs();
+        maxTimeoutNs = Math.max(minTimeoutNs, settings.quorumTimeoutNs());
+    }
+
+    long getTimeoutNs(long nowNs) {
+        return nowNs < startUpEndNs ? maxTimeoutNs : computeStallTimeoutNs(nowNs);
+    }
+
+    /** Reports a message from a leader or a candidate. The first one begins the start-up period. */
+    void recordContact(long nowNs) {
+        if (startUpEndNs == 0) {
+            startUpEndNs = nowNs + START_UP_NS;
+        }
+    }
+
+    /**
+     * Records the time between two ticks, or between two messages of one leader. Returns true if it is the stall that
+     * raises the timeout above the configured one. One stall alone never does, however long it is.
+     */
+    boolean recordInterval(long intervalNs, long nowNs) {
+        long stallNs = intervalNs - 2 * settings.heartbeatIntervalNs();
+        if (stallNs <= 0 || startUpEndNs == 0) {
+            return false;
+        }
+        boolean wasMinimal = computeStallTimeoutNs(nowNs) == minTimeoutNs;
+        stallSumNs = computeStallSumNs(nowNs) + Math.min(stallNs, minTimeoutNs);
+        lastStallNs = nowNs;
+        return wasMinimal && computeStallTimeoutNs(nowNs) > minTimeoutNs;
+    }
+
+    private long computeStallTimeoutNs(long nowNs) {
+        return Math.max(minTimeoutNs, Math.min(maxTimeoutNs, computeStallSumNs(nowNs) - minTimeoutNs));
+    }
+
+    private long computeStallSumNs(long nowNs) {
+        return (long) (stallSumNs * StrictMath.exp((lastStallNs - nowNs) / STALL_DECAY_NS));
+    }
+}
