@@ -1,5 +1,6 @@
 package io.ruthven.cli.cluster;
 
+import ch.qos.logback.classic.Logger;
 import io.ruthven.cli.frame.BaseCommand;
 import io.ruthven.cli.frame.ExitStatus;
 import io.ruthven.http.HttpService;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -45,8 +47,15 @@ public final class ServerCommand extends BaseCommand {
     @Override
     protected ExitStatus runCommand() throws IOException {
         ReplicaMetrics metrics = new ReplicaMetrics();
-        ReplicaProcess process = ReplicaProcess.start(configFile, replicaId, dataDirectory, metrics);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process), "shutdown"));
+        LogQueue logQueue = new LogQueue((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME));
+        ReplicaProcess process;
+        try {
+            process = ReplicaProcess.start(configFile, replicaId, dataDirectory, metrics);
+        } catch (RuntimeException e) {
+            logQueue.close();
+            throw e;
+        }
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process, logQueue), "shutdown"));
         try (HttpService ignored = HttpService.start(replicaId, process, metrics, dataDirectory)) {
             process.startWarmUp(ReplicaMetrics::new);
             CompletableFuture.anyOf(process.getTermination(), watchParentExit()).join();
@@ -63,9 +72,11 @@ public final class ServerCommand extends BaseCommand {
                 .orElse(CompletableFuture.completedFuture(parentPid));
     }
 
-    private static void shutDown(ReplicaProcess process) {
-        if (!process.getTermination().isDone()) {
-            process.shutdown(SHUTDOWN_TIMEOUT);
+    private static void shutDown(ReplicaProcess process, LogQueue logQueue) {
+        try (logQueue) {
+            if (!process.getTermination().isDone()) {
+                process.shutdown(SHUTDOWN_TIMEOUT);
+            }
         }
     }
 }
