@@ -107,6 +107,11 @@ public final class Replica {
         return sendControlRequest(new Request.TransferLeadership(0)).thenApply(Response.Done.class::isInstance);
     }
 
+    /** Returns whether a stall of this replica would delay no fills. Thread-safe. */
+    public boolean isSpare() {
+        return sequencer.isSpare();
+    }
+
     public Acceptor getAcceptor() {
         return acceptor;
     }

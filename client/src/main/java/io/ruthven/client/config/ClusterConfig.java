@@ -65,12 +65,17 @@ public final class ClusterConfig {
         return new ClusterConfig(properties::getValue, directory, token::getValue, null, List.of(properties, token));
     }
 
-    /** Creates a fixed configuration without files. */
-    public static ClusterConfig of(Map<Integer, InetSocketAddress> addresses, Token token) {
+    /** Creates a fixed configuration without files. If {@code token} is null, the platform must have a certificate. */
+    public static ClusterConfig of(Map<Integer, InetSocketAddress> addresses, @Nullable Token token) {
         List<ReplicaAddress> replicas = new ArrayList<>();
         new TreeMap<>(addresses).forEach((id, address) -> replicas.add(new ReplicaAddress(id, address, null)));
         ClusterProperties properties = new ClusterProperties(replicas, false, null, "", "", Map.of());
-        return new ClusterConfig(() -> properties, new CredentialsDirectory(Path.of("")), () -> token, null, List.of());
+        return new ClusterConfig(
+                () -> properties,
+                new CredentialsDirectory(Path.of("")),
+                token == null ? null : () -> token,
+                null,
+                List.of());
     }
 
     /** Starts a production platform that uses this configuration's TLS credentials and reloads its files. */

@@ -9,6 +9,7 @@ import java.security.KeyStore.PrivateKeyEntry;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -17,22 +18,29 @@ import javax.net.ssl.TrustManagerFactory;
 
 /** A principal's key and the trusted authorities. Each new connection uses the current contents of their files. */
 public final class TlsCredentials implements TlsEngineFactory {
-    private final ReloadingFile<PrivateKeyEntry> identityFile;
-    private final ReloadingFile<List<X509Certificate>> authoritiesFile;
+    private final Supplier<KeyMaterial> loader;
     private KeyMaterial material;
     private SSLContext context;
 
     private record KeyMaterial(PrivateKeyEntry identity, List<X509Certificate> authorities) {}
 
     public TlsCredentials(CredentialsDirectory directory, String principal) {
-        identityFile = new ReloadingFile<>(directory.getIdentityFile(principal), Pem::parseIdentity);
-        authoritiesFile = new ReloadingFile<>(directory.getTrustedCertificatesFile(), Pem::parseCertificates);
-        material = new KeyMaterial(identityFile.getValue(), authoritiesFile.getValue());
+        this(openFiles(directory, principal));
+    }
+
+    /** Creates fixed credentials without files. */
+    public TlsCredentials(PrivateKeyEntry identity, List<X509Certificate> authorities) {
+        this(() -> new KeyMaterial(identity, authorities));
+    }
+
+    private TlsCredentials(Supplier<KeyMaterial> loader) {
+        this.loader = loader;
+        material = loader.get();
         context = createContext(material);
     }
 
     public synchronized SSLContext loadContext() {
-        KeyMaterial current = new KeyMaterial(identityFile.reloadValue(), authoritiesFile.reloadValue());
+        KeyMaterial current = loader.get();
         if (!current.equals(material)) {
             context = createContext(current);
             material = current;
@@ -41,7 +49,7 @@ public final class TlsCredentials implements TlsEngineFactory {
     }
 
     public Instant loadExpiryTime() {
-        return ((X509Certificate) identityFile.reloadValue().getCertificate())
+        return ((X509Certificate) loader.get().identity().getCertificate())
                 .getNotAfter()
                 .toInstant();
     }
@@ -59,6 +67,12 @@ public final class TlsCredentials implements TlsEngineFactory {
     @Override
     public SSLEngine createServerEngine() {
         return loadContext().createSSLEngine();
+    }
+
+    private static Supplier<KeyMaterial> openFiles(CredentialsDirectory directory, String principal) {
+        var identityFile = new ReloadingFile<>(directory.getIdentityFile(principal), Pem::parseIdentity);
+        var authoritiesFile = new ReloadingFile<>(directory.getTrustedCertificatesFile(), Pem::parseCertificates);
+        return () -> new KeyMaterial(identityFile.reloadValue(), authoritiesFile.reloadValue());
     }
 
     private static SSLContext createContext(KeyMaterial material) {

@@ -69,7 +69,8 @@ public final class ReplicaProcess {
     /** Starts a {@link WarmUp} in the background, unless the settings disable it. */
     public void startWarmUp(Supplier<ReplicaListener> listenerFactory) {
         if (settings.warmUpRoundCount() > 0) {
-            warmUpThread = WarmUp.startThread(settings, listenerFactory);
+            warmUpThread = WarmUp.startThread(
+                    new WarmUp.Environment(settings, config.isTls(), listenerFactory, replica::isSpare));
         }
     }
 

@@ -40,6 +40,9 @@ import org.slf4j.LoggerFactory;
 public final class Sequencer {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
 
+    /** A leader that has received fewer submissions has seen administration at most, and no load. */
+    private static final int MIN_LOAD_SUBMISSIONS = 1000;
+
     /** What a sequencer is built from. */
     public record Environment(
             int replicaId,
@@ -71,6 +74,8 @@ public final class Sequencer {
     private final ControlService control;
     private final List<Subscriber> subscribers = new ArrayList<>();
     private LeaderNotice notice = new LeaderNotice(0, 0, false);
+    private long submissionCount;
+    private volatile boolean isSpare;
     private volatile @Nullable UUID clusterId;
     private volatile boolean isMemoryLow;
 
@@ -158,6 +163,11 @@ public final class Sequencer {
         return clusterId;
     }
 
+    /** Returns whether this replica follows while every voter is connected, or leads and never had load. Thread-safe. */
+    public boolean isSpare() {
+        return isSpare;
+    }
+
     /** Thread-safe. */
     public void setMemoryLow(boolean isLow) {
         isMemoryLow = isLow;
@@ -168,6 +178,7 @@ public final class Sequencer {
     }
 
     public void addSubmission(Submission submission) {
+        submissionCount++;
         admission.addSubmission(submission);
     }
 
@@ -205,6 +216,8 @@ public final class Sequencer {
         barriers.handleTimeouts(clock.getMonotonicNs());
         duties.proposeIfDue();
         resources.transferLeadershipIfLimited();
+        isSpare = raft.isServing()
+                && (raft.isLeader() ? submissionCount < MIN_LOAD_SUBMISSIONS : raft.isConnectedToAllPeers());
         environment.loop.schedule(environment.settings.raft().getTickIntervalNs(), this::tickPeriodically);
     }
 

@@ -5,16 +5,14 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.history.HistorySettings;
-import io.ruthven.protocol.handshake.Token;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
 import io.ruthven.server.Replica;
 import io.ruthven.server.cut.CutSettings;
+import io.ruthven.server.security.EphemeralCredentials;
 import io.ruthven.server.security.Principal;
-import io.ruthven.server.security.PrincipalRegistry;
 import io.ruthven.server.security.Role;
 import io.ruthven.server.security.SourceSet;
-import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.settings.SequencerSettings;
 import io.ruthven.server.settings.ThreadSettings;
@@ -26,18 +24,18 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.UUID;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
-/** Three replicas without files, on ephemeral loopback ports that admit only random tokens. Not thread-safe. */
+/** Three replicas without files, on ephemeral loopback ports that admit only their own credentials. Not thread-safe. */
 final class InMemoryCluster implements AutoCloseable {
     static final int SOURCE_COUNT = 200;
     static final Principal ADMINISTRATOR = new Principal("administrator", Role.ADMINISTRATOR);
@@ -47,14 +45,12 @@ final class InMemoryCluster implements AutoCloseable {
     private static final long MAX_LIFETIME_SECONDS = 60;
     private static final long POLL_INTERVAL_MS = 5;
 
-    private final ReplicaSettings settings;
-    private final Supplier<ReplicaListener> listenerFactory;
-    private final String secret = UUID.randomUUID().toString();
+    private final WarmUp.Environment environment;
+    private final EphemeralCredentials credentials;
     private final Map<Integer, InetSocketAddress> addresses = new TreeMap<>();
     private final Map<Integer, MemoryDirectory> directories = new TreeMap<>();
     private final Map<Integer, RunningReplica> replicas = new TreeMap<>();
     private final List<Platform> platforms = new ArrayList<>();
-    private final PrincipalRegistry principals;
 
     /** Fails at the first fatal error of any platform, or when the lifetime ends. */
     private final CompletableFuture<Void> termination =
@@ -62,23 +58,23 @@ final class InMemoryCluster implements AutoCloseable {
 
     private record RunningReplica(Replica replica, Platform platform) {}
 
-    InMemoryCluster(ReplicaSettings processSettings, Supplier<ReplicaListener> listenerFactory) {
-        this.settings = reduceSizes(processSettings);
-        this.listenerFactory = listenerFactory;
-        PrincipalRegistry registry = PrincipalRegistry.EMPTY
-                .withToken(ADMINISTRATOR, createToken(ADMINISTRATOR))
-                .withToken(GATEWAY, createToken(GATEWAY));
+    InMemoryCluster(WarmUp.Environment environment) throws GeneralSecurityException, IOException {
+        this.environment = environment;
+        List<Principal> principals = new ArrayList<>(List.of(ADMINISTRATOR, GATEWAY));
         for (int replicaId = 1; replicaId <= REPLICA_COUNT; replicaId++) {
-            Principal principal = Principal.ofReplica(replicaId);
-            registry = registry.withToken(principal, createToken(principal));
+            principals.add(Principal.ofReplica(replicaId));
         }
-        principals = registry;
+        credentials = environment.usesTls()
+                ? EphemeralCredentials.issueCertificates(
+                        principals, InetAddress.getLoopbackAddress().getHostName())
+                : EphemeralCredentials.issueTokens(principals);
     }
 
     void startReplicas() throws IOException {
         while (addresses.size() < REPLICA_COUNT) {
             try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                InetSocketAddress address = (InetSocketAddress) socket.getLocalSocketAddress();
+                InetSocketAddress address =
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), socket.getLocalPort());
                 if (!addresses.containsValue(address)) {
                     addresses.put(addresses.size() + 1, address);
                 }
@@ -88,15 +84,16 @@ final class InMemoryCluster implements AutoCloseable {
     }
 
     void startReplica(int replicaId) {
-        Platform platform = openPlatform();
+        Principal principal = Principal.ofReplica(replicaId);
+        Platform platform = openPlatform(principal);
         Replica replica = new Replica(
                 replicaId,
-                createConfig(Principal.ofReplica(replicaId)),
-                settings,
+                createConfig(principal),
+                reduceSizes(environment.settings()),
                 platform,
                 directories.computeIfAbsent(replicaId, MemoryDirectory::new),
-                () -> principals,
-                listenerFactory.get());
+                credentials::getRegistry,
+                environment.listenerFactory().get());
         replicas.put(replicaId, new RunningReplica(replica, platform));
     }
 
@@ -109,7 +106,7 @@ final class InMemoryCluster implements AutoCloseable {
 
     /** Returns a client that stops with this cluster. */
     RuthvenClient openClient(Principal principal) {
-        Platform platform = openPlatform();
+        Platform platform = openPlatform(principal);
         return new RuthvenClient(
                 platform, platform.startEventLoop("client", 0), createConfig(principal), ClientSettings.DEFAULT);
     }
@@ -122,8 +119,15 @@ final class InMemoryCluster implements AutoCloseable {
         }
     }
 
-    /** Waits for {@code future}, but throws as soon as the cluster has failed. */
+    /**
+     * Waits for {@code future}, but throws as soon as the cluster has failed.
+     *
+     * @throws CancellationException if the real replica is no longer spare
+     */
     <T> T awaitResult(CompletableFuture<T> future) throws InterruptedException, ExecutionException {
+        if (!environment.isReplicaSpare().getAsBoolean()) {
+            throw new CancellationException();
+        }
         CompletableFuture.anyOf(termination, future).get();
         return future.get();
     }
@@ -134,18 +138,17 @@ final class InMemoryCluster implements AutoCloseable {
         platforms.forEach(Platform::close);
     }
 
-    private Platform openPlatform() {
-        Platform platform = new NioPlatform(null, termination::completeExceptionally, WarmUp.THREAD_NAME_PREFIX);
+    private Platform openPlatform(Principal principal) {
+        Platform platform = new NioPlatform(
+                credentials.getTlsCredentials(principal),
+                termination::completeExceptionally,
+                WarmUp.THREAD_NAME_PREFIX);
         platforms.add(platform);
         return platform;
     }
 
     private ClusterConfig createConfig(Principal principal) {
-        return ClusterConfig.of(addresses, createToken(principal));
-    }
-
-    private Token createToken(Principal principal) {
-        return new Token(secret + principal.name());
+        return ClusterConfig.of(addresses, credentials.getToken(principal));
     }
 
     /** Little live data keeps collections short, and small caches add evictions, index merges and file reads. */

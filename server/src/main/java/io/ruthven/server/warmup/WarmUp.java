@@ -3,8 +3,11 @@ package io.ruthven.server.warmup;
 import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
 import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,28 +26,56 @@ public final class WarmUp {
     /** In a smaller heap, the temporary cluster could take memory that the replica needs. */
     private static final long MIN_HEAP_BYTES = 2L << 30;
 
-    private WarmUp() {}
+    private static final long POLL_INTERVAL_MS = 100;
 
     /**
-     * Starts the warm-up on a daemon thread, which an interrupt stops. A failure is only logged.
+     * What the warm-up takes from the real replica.
      *
      * @param listenerFactory creates listeners of the class that the replica uses, because compiled code depends on it
+     * @param isReplicaSpare whether no fill waits for the replica; the temporary cluster runs only while this holds
      */
-    public static Thread startThread(ReplicaSettings settings, Supplier<ReplicaListener> listenerFactory) {
-        Thread thread = new Thread(() -> runAndLogOutcome(settings, listenerFactory), THREAD_NAME_PREFIX + "main");
+    public record Environment(
+            ReplicaSettings settings,
+            boolean usesTls,
+            Supplier<ReplicaListener> listenerFactory,
+            BooleanSupplier isReplicaSpare) {}
+
+    private final Environment environment;
+    private int remainingRoundCount;
+
+    WarmUp(Environment environment) {
+        this.environment = environment;
+        remainingRoundCount = environment.settings.warmUpRoundCount();
+    }
+
+    /** Starts the warm-up on a daemon thread, which an interrupt stops. A failure is only logged. */
+    public static Thread startThread(Environment environment) {
+        Thread thread = new Thread(new WarmUp(environment)::runAndLogOutcome, THREAD_NAME_PREFIX + "main");
         thread.setDaemon(true);
         thread.start();
         return thread;
     }
 
-    /** Returns the number of fills that the temporary cluster acknowledged. */
-    static long runRounds(ReplicaSettings settings, Supplier<ReplicaListener> listenerFactory)
-            throws IOException, InterruptedException, ExecutionException {
-        try (InMemoryCluster cluster = new InMemoryCluster(settings, listenerFactory)) {
-            cluster.startReplicas();
-            WarmUpLoad load = new WarmUpLoad(cluster);
+    /** Returns the number of fills that the temporary clusters acknowledged. */
+    long runRounds() throws IOException, GeneralSecurityException, InterruptedException, ExecutionException {
+        long fillCount = 0;
+        while (remainingRoundCount > 0) {
+            while (!environment.isReplicaSpare.getAsBoolean()) {
+                Thread.sleep(POLL_INTERVAL_MS);
+            }
+            try (InMemoryCluster cluster = new InMemoryCluster(environment)) {
+                cluster.startReplicas();
+                fillCount += runRoundsWhileSpare(cluster);
+            }
+        }
+        return fillCount;
+    }
+
+    private long runRoundsWhileSpare(InMemoryCluster cluster) throws InterruptedException, ExecutionException {
+        WarmUpLoad load = new WarmUpLoad(cluster);
+        try {
             load.initializeCluster();
-            for (int round = 0; round < settings.warmUpRoundCount(); round++) {
+            for (; remainingRoundCount > 0; remainingRoundCount--) {
                 load.sendFills();
                 int leaderId = load.awaitLeader();
                 cluster.stopReplica(leaderId);
@@ -53,23 +84,25 @@ public final class WarmUp {
                 load.takeCutAndCheckpoint();
                 cluster.awaitActiveReplicas();
             }
-            return load.getAcknowledgedCount();
+        } catch (CancellationException e) {
+            LOG.info("Suspended the JVM warm-up, because fills depend on this replica");
         }
+        return load.getAcknowledgedCount();
     }
 
-    private static void runAndLogOutcome(ReplicaSettings settings, Supplier<ReplicaListener> listenerFactory) {
+    private void runAndLogOutcome() {
         if (Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES) {
             LOG.info("Skipping the JVM warm-up because the heap limit is below {} MiB", MIN_HEAP_BYTES >> 20);
             return;
         }
         long startNs = System.nanoTime();
         try {
-            long fillCount = runRounds(settings, listenerFactory);
+            long fillCount = runRounds();
             long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
             LOG.info("Warmed up the JVM with {} synthetic fills in {} ms", fillCount, elapsedMs);
         } catch (InterruptedException e) {
             LOG.debug("The JVM warm-up was cancelled");
-        } catch (IOException | ExecutionException | RuntimeException e) {
+        } catch (IOException | GeneralSecurityException | ExecutionException | RuntimeException e) {
             LOG.warn("The JVM warm-up stopped early, so the first failover may be slower: {}", e.toString());
         }
     }

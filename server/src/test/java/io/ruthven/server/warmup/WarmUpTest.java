@@ -12,22 +12,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WarmUpTest {
     private static final ReplicaSettings SETTINGS = ReplicaSettings.parse(Map.of("warm_up_rounds", "2"), 2);
 
-    @Test
-    void appliesFillsAndRetriesThenReleasesThreadsAndReplicas() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesFillsAndRetriesThenReleasesThreadsAndReplicas(boolean usesTls) throws Exception {
         Set<Status> statuses = ConcurrentHashMap.newKeySet();
         List<WeakReference<ReplicaListener>> listeners = new ArrayList<>();
 
-        long fillCount = WarmUp.runRounds(SETTINGS, () -> {
+        Supplier<ReplicaListener> listenerFactory = () -> {
             ReplicaListener listener = createListener(statuses::add);
             listeners.add(new WeakReference<>(listener));
             return listener;
-        });
+        };
+
+        long fillCount = new WarmUp(new WarmUp.Environment(SETTINGS, usesTls, listenerFactory, () -> true)).runRounds();
 
         assertThat(fillCount).isPositive();
         assertThat(statuses).containsExactlyInAnyOrder(Status.APPLIED, Status.DUPLICATE);
@@ -42,13 +50,40 @@ class WarmUpTest {
             throw new IllegalStateException("injected failure");
         });
 
-        assertThatThrownBy(() -> WarmUp.runRounds(SETTINGS, () -> failing)).hasRootCauseMessage("injected failure");
+        WarmUp warmUp = new WarmUp(new WarmUp.Environment(SETTINGS, false, () -> failing, () -> true));
+
+        assertThatThrownBy(warmUp::runRounds).hasRootCauseMessage("injected failure");
         assertNoWarmUpThreads();
     }
 
+    @Test
+    void stopsItsClusterWhileTheReplicaIsNotSpareAndThenResumes() throws Exception {
+        AtomicBoolean hasAppliedFill = new AtomicBoolean();
+        AtomicBoolean hasStoppedCluster = new AtomicBoolean();
+        BooleanSupplier isReplicaSpare = () -> {
+            if (hasAppliedFill.get() && !hasStoppedCluster.get()) {
+                hasStoppedCluster.set(listWarmUpThreads().isEmpty());
+                return false;
+            }
+            return true;
+        };
+        ReplicaListener listener = createListener(status -> hasAppliedFill.set(true));
+
+        long fillCount =
+                new WarmUp(new WarmUp.Environment(SETTINGS, false, () -> listener, isReplicaSpare)).runRounds();
+
+        assertThat(hasStoppedCluster).isTrue();
+        assertThat(fillCount).isGreaterThan(10_000);
+    }
+
     private static void assertNoWarmUpThreads() {
-        assertThat(Thread.getAllStackTraces().keySet())
-                .noneMatch(thread -> thread.getName().startsWith(WarmUp.THREAD_NAME_PREFIX));
+        assertThat(listWarmUpThreads()).isEmpty();
+    }
+
+    private static List<Thread> listWarmUpThreads() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith(WarmUp.THREAD_NAME_PREFIX))
+                .toList();
     }
 
     private static ReplicaListener createListener(Consumer<Status> consumer) {
