@@ -30,16 +30,27 @@ def measure_warm_export(java, file_format):
 def compare_format(java, directory, file_format):
     command = [ROOT / "bin/ruthven", "cut", "export", directory / "sample.cut", "--format", file_format]
     command += ["--output", directory / f"command.{file_format}"]
-    timings = {"warm": [], "duckdb": [], "command": []}
+    duckdb_command = ["duckdb", "-readonly", directory / "positions.db"]
+    duckdb_command += [f"COPY positions TO '{directory}/duckdb-command.{file_format}'"]
+    timings = {"warm": [], "duckdb": [], "command": [], "duckdb-command": []}
+    sync_timings = []
     for _ in range(WARMUP_COUNT + RUN_COUNT):
         for file in directory.glob(f"*.{file_format}"):
             file.unlink()
         timings["warm"].append(measure_warm_export(java, file_format))
         timings["duckdb"].append(measure_ms(duckdb.execute, f"COPY positions TO '{directory}/duckdb.{file_format}'"))
         timings["command"].append(measure_ms(subprocess.check_output, command))
+        timings["duckdb-command"].append(measure_ms(subprocess.check_output, duckdb_command))
+        with open(directory / f"duckdb-command.{file_format}") as file:
+            sync_timings.append(measure_ms(os.fsync, file))
     for name, runs in timings.items():
         megabytes = (directory / f"{name}.{file_format}").stat().st_size / 1e6
-        print(f"{file_format} {name}: {sorted(round(run) for run in runs[WARMUP_COUNT:])} ms, {megabytes:.0f} MB")
+        print(f"{file_format} {name}: {format_runs(runs)}, {megabytes:.0f} MB")
+    print(f"{file_format} fsync that duckdb-command omits: {format_runs(sync_timings)}")
+
+
+def format_runs(runs):
+    return f"{sorted(round(run) for run in runs[WARMUP_COUNT:])} ms"
 
 
 def check_sums(directory):
@@ -62,7 +73,9 @@ def main():
         env = {**os.environ, "JVM_PROFILE": "batch"}
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=env) as java:
             measure_warm_export(java, "parquet")
-            duckdb.execute(f"CREATE TABLE positions AS FROM '{directory}/warm.parquet'")
+            statement = f"CREATE TABLE positions AS FROM '{directory}/warm.parquet'"
+            duckdb.execute(statement)
+            subprocess.check_call(["duckdb", directory / "positions.db", statement])
             for file_format in ("csv", "parquet"):
                 compare_format(java, directory, file_format)
         check_sums(directory)

@@ -67,6 +67,8 @@ public final class HttpService implements AutoCloseable {
         server.setExecutor(requestThreads);
         server.start();
         sampler.scheduleWithFixedDelay(metrics::recordSample, 1, 1, TimeUnit.SECONDS);
+        // The delay leaves the CPU to the replica while it joins the cluster.
+        sampler.schedule(() -> requestThreads.execute(Json::warmUp), 1, TimeUnit.SECONDS);
     }
 
     /** Starts to serve, or returns null if the configuration gives the replica no HTTP address. */

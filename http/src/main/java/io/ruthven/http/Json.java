@@ -1,5 +1,7 @@
 package io.ruthven.http;
 
+import java.util.List;
+import java.util.UUID;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
@@ -7,7 +9,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The JSON mapper. The first request initializes it, so it does not delay a replica's start. */
+/** The JSON mapper. */
 final class Json {
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -16,6 +18,12 @@ final class Json {
             .build();
 
     private Json() {}
+
+    /** Loads Jackson's classes, which takes a hundred times as long as a request. */
+    static void warmUp() {
+        record Sample(UUID id, long position, List<String> names) {}
+        parseTree(formatValue(new Sample(new UUID(0, 0), 0, List.of(""))));
+    }
 
     static byte[] formatValue(Object value) {
         return MAPPER.writeValueAsBytes(value);
