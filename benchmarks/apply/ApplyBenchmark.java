@@ -19,9 +19,9 @@ import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.booking.FillResolver;
 import io.ruthven.state.booking.PreparedRun;
 import io.ruthven.state.booking.RunParser;
-import io.ruthven.state.booking.RunResolver;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.storage.file.DiskDirectory;
 import io.ruthven.storage.file.IoPacer;
@@ -93,9 +93,9 @@ public final class ApplyBenchmark {
 
     public static void main(String[] arguments) throws Exception {
         ApplyBenchmark benchmark = new ApplyBenchmark(Path.of(arguments[0]));
-        for (Traffic traffic : Traffic.values()) {
+        for (String traffic : System.getProperty("traffic", "FILL,GROUP_OF_TWO,CANCEL,CORRECTION").split(",")) {
             for (int round = 0; round < 4; round++) {
-                benchmark.measureCommands(traffic);
+                benchmark.measureCommands(Traffic.valueOf(traffic));
             }
         }
         System.exit(0);
@@ -103,7 +103,7 @@ public final class ApplyBenchmark {
 
     private void measureCommands(Traffic traffic) {
         RunParser parser = new RunParser();
-        RunResolver resolver = machine.createResolver();
+        FillResolver resolver = machine.createResolver();
         PreparedRun run = new PreparedRun();
         List<Runnable> stages = List.of(
                 () -> parser.parseRun(new ByteReader(commands.getArray(), 0, commands.getLength()), run),
@@ -146,21 +146,20 @@ public final class ApplyBenchmark {
             switch (traffic) {
                 case FILL -> encodeFill(commands);
                 case GROUP_OF_TWO -> Group.of(createFill(), createFill()).encode(commands);
-                case CANCEL -> new Cancel(createFill().id(), applyNewFill()).encode(commands);
-                case CORRECTION ->
-                    new Correction(
-                                    createFill().id(),
-                                    applyNewFill(),
-                                    createFill().execution())
-                            .encode(commands);
+                case CANCEL, CORRECTION -> createAmendment(traffic).encode(commands);
             }
         }
     }
 
-    private FillId applyNewFill() {
-        Fill fill = createFill();
-        applyCommand(fill);
-        return fill.id();
+    /** Applies a new fill and returns its first amendment. */
+    private Command createAmendment(Traffic traffic) {
+        Fill original = createFill();
+        applyCommand(original);
+        Fill other = createFill();
+        FillId id = new FillId(original.id().tradeDate(), original.id().source(), other.id().text());
+        return traffic == Traffic.CANCEL
+                ? new Cancel(id, original.id())
+                : new Correction(id, original.id(), other.execution());
     }
 
     private Fill createFill() {

@@ -18,7 +18,7 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.booking.PreparedRun;
 import io.ruthven.state.booking.RunParser;
-import io.ruthven.state.booking.RunResolver;
+import io.ruthven.state.booking.FillResolver;
 import io.ruthven.state.position.PositionSettings;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -50,7 +50,7 @@ class RepeatPipelineTest {
         applyCommand(new Genesis(new UUID(1, 1), 42, StateMachine.VERSION));
         applyCommand(new PutAccount(new Account(1, "A", "")));
         applyCommand(new PutInstrument(new Instrument(1, "S", ONE)));
-        RunResolver resolver = machine.createResolver();
+        FillResolver resolver = machine.createResolver();
 
         for (int round = 0; round < 3000; round++) {
             submitRun(
@@ -60,7 +60,7 @@ class RepeatPipelineTest {
         assertThat(originals).hasSizeGreaterThan(5000);
     }
 
-    private void submitRun(RunResolver resolver, List<Fill> fills) {
+    private void submitRun(FillResolver resolver, List<Fill> fills) {
         ByteWriter bytes = new ByteWriter();
         fills.forEach(fill -> fill.encode(bytes));
         PreparedRun run = new PreparedRun();

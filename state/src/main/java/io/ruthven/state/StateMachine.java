@@ -17,7 +17,7 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.state.booking.Ledger;
 import io.ruthven.state.booking.PreparedRun;
 import io.ruthven.state.booking.RunParser;
-import io.ruthven.state.booking.RunResolver;
+import io.ruthven.state.booking.FillResolver;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
@@ -52,7 +52,7 @@ public final class StateMachine {
     private final Administration administration;
     private final FillHistory history;
     private final RunParser parser = new RunParser();
-    private final RunResolver resolver;
+    private final FillResolver resolver;
     private final PreparedRun inlineRun = new PreparedRun();
     private StateListener listener = StateListener.NONE;
 
@@ -100,8 +100,8 @@ public final class StateMachine {
     }
 
     /** Returns a resolver through which another thread takes work from {@link #findRepeats} and {@link #applyRun}. */
-    public RunResolver createResolver() {
-        return new RunResolver(history, state::getLedger);
+    public FillResolver createResolver() {
+        return new FillResolver(history, state::getLedger);
     }
 
     /** Does {@link Ledger#findRepeats} for a parsed run that is not yet logged. Changes no state. */

@@ -8,7 +8,7 @@ import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.booking.PreparedRun;
 import io.ruthven.state.booking.RunParser;
-import io.ruthven.state.booking.RunResolver;
+import io.ruthven.state.booking.FillResolver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +101,7 @@ final class EntryPreparer {
     /** Consecutive entries that one worker prepares. Reusable. */
     private final class Batch {
         private final RunParser parser = new RunParser();
-        private final RunResolver resolver = state.createResolver();
+        private final FillResolver resolver = state.createResolver();
         private final List<LoggedRun> runs = new ArrayList<>();
         private int runCount;
         private int appliedRunCount;

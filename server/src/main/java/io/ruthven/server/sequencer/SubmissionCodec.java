@@ -9,7 +9,7 @@ import io.ruthven.protocol.wire.Request.Submit;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.state.booking.PreparedRun;
 import io.ruthven.state.booking.RunParser;
-import io.ruthven.state.booking.RunResolver;
+import io.ruthven.state.booking.FillResolver;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -27,7 +27,7 @@ public final class SubmissionCodec {
     private final ByteWriter results = new ByteWriter();
     private final ResultSink resultEncoder =
             (status, position, reason) -> new Result(status, position, reason).encode(results);
-    private volatile @Nullable RunResolver resolver;
+    private volatile @Nullable FillResolver resolver;
 
     SubmissionCodec(Executor sessionLoop) {
         this.sessionLoop = sessionLoop;
@@ -47,7 +47,7 @@ public final class SubmissionCodec {
                     "a submission has " + byteCount + " bytes of commands; expected 1 to " + Submit.MAX_COMMAND_BYTES);
         }
         Submission submission = new Submission(this, request, queue, arrivalNs, responder);
-        RunResolver currentResolver = resolver;
+        FillResolver currentResolver = resolver;
         ByteReader input = new ByteReader(request.commands());
         while (input.hasRemaining()) {
             PreparedRun commands = spareRuns.isEmpty() ? new PreparedRun() : spareRuns.pop();
@@ -74,7 +74,7 @@ public final class SubmissionCodec {
     }
 
     /** Runs on the sequencer, which itself resolves the runs that arrive while {@code newResolver} is null. */
-    void setResolver(@Nullable RunResolver newResolver) {
+    void setResolver(@Nullable FillResolver newResolver) {
         resolver = newResolver;
     }
 }

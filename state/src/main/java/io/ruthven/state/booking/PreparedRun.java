@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive commands on their way through the pipeline, with what each stage has found out: {@link RunParser} and
- * {@link RunResolver} on any thread, then {@link RepeatFinder} and apply on the sequencer. One thread uses it at a time.
+ * {@link FillResolver} on any thread, then {@link RepeatFinder} and apply on the sequencer. One thread uses it at a time.
  *
  * <p>A <em>plain</em> command is a fill or a group of fills. It is never decoded into objects unless it fails or repeats.
  */

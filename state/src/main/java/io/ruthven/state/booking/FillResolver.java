@@ -11,7 +11,7 @@ import java.util.function.Supplier;
  * <p>No finding becomes wrong later: an account or instrument is never removed, and the run records which keys remain
  * to be checked. Whatever was not found, the sequencer looks up again. Results therefore do not depend on timing.
  */
-public final class RunResolver {
+public final class FillResolver {
     private final FillHistory history;
     private final KeyFilter oldKeys;
     private final Supplier<Ledger> currentLedger;
@@ -21,7 +21,7 @@ public final class RunResolver {
     private long prefetchSink;
 
     /** {@code currentLedger} is thread-safe, and returns another ledger after the hash seed has changed. */
-    public RunResolver(FillHistory history, Supplier<Ledger> currentLedger) {
+    public FillResolver(FillHistory history, Supplier<Ledger> currentLedger) {
         this.history = history;
         this.oldKeys = history.createOldKeyFilter();
         this.currentLedger = currentLedger;
