@@ -4,6 +4,7 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
@@ -14,10 +15,10 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.state.booking.FillResolver;
 import io.ruthven.state.booking.Ledger;
 import io.ruthven.state.booking.PreparedRun;
 import io.ruthven.state.booking.RunParser;
-import io.ruthven.state.booking.FillResolver;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
@@ -108,6 +109,11 @@ public final class StateMachine {
     public CompletableFuture<Void> findRepeats(PreparedRun run) {
         resolver.resolveRun(run);
         return state.getLedger().findRepeats(run);
+    }
+
+    /** Does {@link Ledger#planAhead}. */
+    public CompletableFuture<Void> planAhead(CorporateAction action, Executor workers) {
+        return state.getLedger().planAhead(action, workers);
     }
 
     /**

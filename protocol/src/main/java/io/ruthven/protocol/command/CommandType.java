@@ -80,6 +80,11 @@ public enum CommandType {
         };
     }
 
+    /** Returns whether a command of this type is a {@link CorporateAction}, which should be the first of its log entry. */
+    public boolean isCorporateAction() {
+        return this == SPLIT || this == EXPIRY;
+    }
+
     /** Reads the body of a command of this type. */
     public Command decodeBody(ByteReader reader) {
         return Fields.decodeChecked(() -> switch (this) {
@@ -87,8 +92,8 @@ public enum CommandType {
             case CANCEL -> Cancel.decodeBody(reader);
             case CORRECTION -> Correction.decodeBody(reader);
             case GROUP -> Group.decodeBody(reader);
-            case OPENING_POSITION -> OpeningPosition.decodeBody(reader);
-            case ADJUSTMENT -> Adjustment.decodeBody(reader);
+            case OPENING_POSITION -> RowBooking.decodeBody(reader, OpeningPosition::new);
+            case ADJUSTMENT -> RowBooking.decodeBody(reader, Adjustment::new);
             case TRANSFER -> Transfer.decodeBody(reader);
             case EXPIRY -> Expiry.decodeBody(reader);
             case SPLIT -> Split.decodeBody(reader);

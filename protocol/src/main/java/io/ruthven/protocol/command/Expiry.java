@@ -7,7 +7,7 @@ import java.math.BigDecimal;
 
 /** Closes every account's position in an instrument at {@code settlementPrice}, which is 0 if worthless. */
 public record Expiry(FillId id, int instrumentId, BigDecimal settlementPrice, String reason)
-        implements BackOfficeBooking {
+        implements CorporateAction {
 
     public Expiry {
         Fields.checkBackOfficeSource(id);

@@ -56,6 +56,13 @@ final class Fields {
         }
     }
 
+    static void checkRowBooking(FillId id, int accountId, int instrumentId, String reason) {
+        checkBackOfficeSource(id);
+        checkId("account_id", accountId);
+        checkId("instrument_id", instrumentId);
+        checkReason(reason);
+    }
+
     static void checkAmendment(FillId id, FillId originalId) {
         checkVenueSource(id.source());
         if (id.source() != originalId.source() || id.equals(originalId)) {

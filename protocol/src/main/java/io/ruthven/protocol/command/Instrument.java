@@ -29,9 +29,8 @@ public record Instrument(
         this(id, symbol, DEFAULT_CURRENCY, multiplier, DEFAULT_PRICE_SCALE, DEFAULT_QUANTITY_SCALE);
     }
 
-    /** Returns the scale of a row's cash, at which quantity x price x multiplier is always an integer. */
     public int getCashScale() {
-        return quantityScale + priceScale + multiplier.scale();
+        return new InstrumentUnits(multiplier, priceScale, quantityScale).getCashScale();
     }
 
     /** Returns whether a row's integers mean the same under both definitions. */

@@ -5,7 +5,7 @@ import io.ruthven.protocol.ByteWriter;
 
 /** Multiplies every account's quantity of an instrument by {@code numerator / denominator}. Cash is unchanged. */
 public record Split(FillId id, int instrumentId, int numerator, int denominator, String reason)
-        implements BackOfficeBooking {
+        implements CorporateAction {
 
     public Split {
         Fields.checkBackOfficeSource(id);

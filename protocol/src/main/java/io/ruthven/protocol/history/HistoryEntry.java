@@ -31,10 +31,15 @@ public record HistoryEntry(
 
     /** Writes the value of a {@link RecordKind#COMMAND} record. */
     public void encode(ByteWriter value) {
-        RecordKind.COMMAND.writeTag(value).writeLong(timestampMicros).writeString(principal);
-        command.encode(value);
-        result.encode(value);
+        writeCommandAndResult(value);
         value.writeList(changes, RowChange::encode).writeBoolean(continuation);
+    }
+
+    /** Does the same with one chunk of {@code encodedChanges} instead of {@link #changes}. */
+    public void encode(ByteWriter value, EncodedChanges encodedChanges, int chunkIndex) {
+        writeCommandAndResult(value);
+        encodedChanges.writeChunk(chunkIndex, value);
+        value.writeBoolean(continuation);
     }
 
     /** Writes what follows the fill's body in a {@link RecordKind#FILL} record. */
@@ -60,6 +65,12 @@ public record HistoryEntry(
                         value.readBoolean());
             case CHAIN -> null;
         };
+    }
+
+    private void writeCommandAndResult(ByteWriter value) {
+        RecordKind.COMMAND.writeTag(value).writeLong(timestampMicros).writeString(principal);
+        command.encode(value);
+        result.encode(value);
     }
 
     private static HistoryEntry decodeFill(long position, ByteReader record) {

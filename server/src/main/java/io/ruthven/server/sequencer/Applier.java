@@ -107,7 +107,7 @@ final class Applier {
         if (!proposals.hasOutstandingEntries()) {
             getPreparer().prepareEntries(raft.getAppliedIndex(), raft.getCommitIndex());
         }
-        return getPreparer().isPreparing(raft.getAppliedIndex() + 1) ? null : raft.pollCommittedEntry();
+        return getPreparer().checkEntry(raft.getAppliedIndex() + 1) ? raft.pollCommittedEntry() : null;
     }
 
     private void applyEntry(LogEntry entry) {

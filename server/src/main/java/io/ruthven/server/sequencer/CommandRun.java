@@ -24,6 +24,7 @@ final class CommandRun {
     private boolean addsData;
     private boolean hasCut;
     private boolean needsPrincipal;
+    private boolean startsEntry;
     private boolean endsEntry;
     private @Nullable CompletableFuture<Void> repeatCheck;
 
@@ -38,6 +39,11 @@ final class CommandRun {
                 index < PreparedRun.MAX_COMMAND_COUNT && input.hasRemaining() && !endsEntry && !hasCut;
                 index++) {
             CommandType type = parser.parseCommand(input, commands);
+            if (index > 0 && type != null && type.isCorporateAction()) {
+                int actionOffset = commands.removeLastCommand();
+                input.wrap(input.getArray(), actionOffset, input.getOffset() + input.getRemaining() - actionOffset);
+                break;
+            }
             Reason reason = commands.validateCommand(index, permissions);
             if (type != null && reason == Reason.NONE) {
                 recordType(type);
@@ -52,6 +58,7 @@ final class CommandRun {
         addsData |= type.addsData();
         hasCut |= type == CommandType.CREATE_CUT;
         needsPrincipal |= type != CommandType.FILL;
+        startsEntry |= type.isCorporateAction();
         endsEntry = type.takesCheckpoint();
     }
 
@@ -61,6 +68,11 @@ final class CommandRun {
 
     boolean hasCut() {
         return hasCut;
+    }
+
+    /** Only at the start of an entry can the {@link ActionPlanner} take a split or an expiry off the sequencer. */
+    boolean startsEntry() {
+        return startsEntry;
     }
 
     boolean endsEntry() {

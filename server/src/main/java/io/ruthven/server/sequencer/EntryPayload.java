@@ -3,7 +3,10 @@ package io.ruthven.server.sequencer;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.Bytes;
+import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.CorporateAction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,24 @@ public final class EntryPayload {
             String principal = reader.readString();
             int length = reader.readInt();
             handler.onSection(payload, reader.skip(length), length, principal);
+        }
+    }
+
+    /** Returns the first command if it is a split or an expiry, and otherwise null. */
+    static @Nullable CorporateAction findLeadingAction(byte[] payload) {
+        ByteReader reader = new ByteReader(payload);
+        reader.skip(Long.BYTES);
+        reader.skip(reader.readVarInt(payload.length));
+        int sectionLength = reader.readInt();
+        try {
+            int length = sectionLength == 0 ? 0 : reader.readVarInt(sectionLength);
+            int typeOffset = reader.skip(length);
+            return length > 0 && CommandType.fromCode(payload[typeOffset]).isCorporateAction()
+                    ? (CorporateAction) Command.decodeUnframed(payload, typeOffset, length)
+                    : null;
+        } catch (MalformedDataException e) {
+            // Apply rejects the command.
+            return null;
         }
     }
 

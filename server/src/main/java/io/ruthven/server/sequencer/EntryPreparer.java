@@ -6,9 +6,9 @@ import io.ruthven.consensus.RaftLog;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.booking.FillResolver;
 import io.ruthven.state.booking.PreparedRun;
 import io.ruthven.state.booking.RunParser;
-import io.ruthven.state.booking.FillResolver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +32,7 @@ final class EntryPreparer {
 
     private final Environment environment;
     private final StateMachine state;
+    private final ActionPlanner actionPlanner;
     private final ArrayDeque<Batch> startedBatches = new ArrayDeque<>();
     private final ArrayDeque<Batch> spareBatches = new ArrayDeque<>();
 
@@ -41,6 +42,7 @@ final class EntryPreparer {
     EntryPreparer(Environment environment, StateMachine state) {
         this.environment = environment;
         this.state = state;
+        this.actionPlanner = new ActionPlanner(environment, state);
     }
 
     /** Starts on the entries above {@code appliedIndex} through {@code commitIndex}, as far as they are in memory. */
@@ -59,12 +61,12 @@ final class EntryPreparer {
         }
     }
 
-    /** Returns true while a worker has the next entry to apply, which is at {@code index}. */
-    boolean isPreparing(long index) {
-        return isInBatch(index) && !startedBatches.element().isPrepared;
+    /** Returns false while workers are busy with the next entry to apply, which is at {@code index}. */
+    boolean checkEntry(long index) {
+        return actionPlanner.checkEntry(index) && (!isInBatch(index) || startedBatches.element().isPrepared);
     }
 
-    /** Applies the commands of the next entry, which no worker has. Must be called for entries of every type. */
+    /** Applies the commands of the next entry, which has passed {@link #checkEntry}. It may have any type. */
     void applyEntry(LogEntry entry) {
         if (isInBatch(entry.index())) {
             Batch batch = startedBatches.element();

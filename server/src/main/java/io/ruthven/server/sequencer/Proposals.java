@@ -55,6 +55,9 @@ final class Proposals {
 
     /** Requires {@link RaftNode#canPropose}. */
     void addRun(CommandRun run) {
+        if (run.startsEntry() && !open.runs.isEmpty()) {
+            proposeOpenEntry();
+        }
         ByteWriter entry = payload.openSection(run.getLoggedPrincipal());
         int start = entry.getLength();
         run.commands.copyLoggedCommands(entry);

@@ -2,10 +2,11 @@ package io.ruthven.state.booking;
 
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Execution;
-import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.InstrumentUnits;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.collection.KeyIndexer;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.KeyFilter;
 
@@ -32,12 +33,10 @@ record BookingContext(
                 : getUncheckedKeys(run).mayContain(hash);
     }
 
-    Instrument requireInstrument(int instrumentId) {
-        Instrument instrument = catalogs.getReference().findInstrument(instrumentId);
-        if (instrument == null) {
-            throw new RejectionException(Reason.UNKNOWN_INSTRUMENT);
-        }
-        return instrument;
+    InstrumentUnits requireInstrument(int instrumentId) {
+        int index = book.getInstruments().getIds().findIndex(instrumentId);
+        RejectionException.rejectIf(index == KeyIndexer.NO_INDEX, Reason.UNKNOWN_INSTRUMENT);
+        return book.getInstruments().getUnits(index);
     }
 
     void requireAccount(int accountId) {
@@ -47,7 +46,7 @@ record BookingContext(
     /** Validates the contents of a fill, a correction or one side of a transfer, and returns their effect. */
     RowChange evaluateExecution(Execution execution) {
         requireAccount(execution.accountId());
-        Instrument instrument = requireInstrument(execution.instrumentId());
+        InstrumentUnits instrument = requireInstrument(execution.instrumentId());
         RejectionException.rejectIf(execution.quantity().signum() == 0, Reason.ZERO_QUANTITY);
         RejectionException.rejectIf(execution.price().scale() > instrument.priceScale(), Reason.EXCESS_DECIMALS);
         return RowChange.ofExecution(execution, instrument.multiplier());

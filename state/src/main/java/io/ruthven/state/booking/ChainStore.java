@@ -46,7 +46,7 @@ final class ChainStore {
 
     /** Returns the chain of an applied fill of an open date. */
     Chain getChain(FillId rootId) {
-        return chains.computeIfAbsent(rootId, this::loadChain);
+        return chains.computeIfAbsent(rootId, id -> loadChain(Objects.requireNonNull(recorder.findBooking(id))));
     }
 
     /** Returns the link of {@code id}, or null if it is unknown or a pending amendment. */
@@ -55,11 +55,11 @@ final class ChainStore {
         if (newLinks.containsKey(id)) {
             return newLinks.get(id);
         }
-        HistoryEntry entry = recorder.findBooking(id);
-        if (chains.containsKey(id) || (entry != null && entry.command() instanceof Fill)) {
-            return new Link(id, 0);
+        HistoryEntry entry = chains.containsKey(id) ? null : recorder.findBooking(id);
+        if (entry != null && entry.command() instanceof Fill) {
+            chains.put(id, loadChain(entry));
         }
-        return recorder.findChain(id, LINK_REVISION, Link::decode);
+        return chains.containsKey(id) ? new Link(id, 0) : recorder.findChain(id, LINK_REVISION, Link::decode);
     }
 
     void addLink(FillId amendmentId, Link link) {
@@ -72,11 +72,12 @@ final class ChainStore {
     }
 
     /** Finds the latest revision by galloping: the step doubles after a hit and halves after a miss. */
-    private Chain loadChain(FillId rootId) {
+    private Chain loadChain(HistoryEntry rootEntry) {
+        Fill root = (Fill) rootEntry.command();
         int revision = 0;
         Chain.State state = Chain.State.UNAMENDED;
         for (int step = 1; step > 0; ) {
-            Chain.State later = recorder.findChain(rootId, revision + step, Chain.State::decode);
+            Chain.State later = recorder.findChain(root.id(), revision + step, Chain.State::decode);
             if (later == null) {
                 step /= 2;
             } else {
@@ -85,7 +86,6 @@ final class ChainStore {
                 step *= 2;
             }
         }
-        HistoryEntry root = Objects.requireNonNull(recorder.findBooking(rootId));
-        return new Chain((Fill) root.command(), root.position(), revision, state);
+        return new Chain(root, rootEntry.position(), revision, state);
     }
 }

@@ -3,10 +3,11 @@ package io.ruthven.state.booking;
 import static io.ruthven.state.booking.RejectionException.rejectIf;
 
 import io.ruthven.protocol.command.Booking;
-import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.InstrumentUnits;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.history.RowChange;
+import io.ruthven.protocol.number.Decimals;
 import io.ruthven.protocol.number.Int128;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -14,19 +15,23 @@ import java.math.BigInteger;
 /** A {@link RowChange} in the integer units of its instrument. Both amounts can be negated without overflow. */
 record Delta(int accountId, int instrumentId, int epochDay, long quantity, Int128 cash) {
     /** Converts a change made by {@code booking}, or throws {@link RejectionException} if it is not representable. */
-    static Delta of(RowChange change, Instrument instrument, Booking booking) {
-        long quantity = convertToUnits(change.quantity(), instrument.quantityScale(), Long.SIZE)
-                .longValue();
-        Int128 cash = Int128.valueOf(convertToUnits(change.cash(), instrument.getCashScale(), 2 * Long.SIZE));
+    static Delta of(RowChange change, InstrumentUnits units, Booking booking) {
+        long quantity = convertToUnits(change.quantity(), units.quantityScale(), Long.SIZE)
+                .low();
+        Int128 cash = convertToUnits(change.cash(), units.getCashScale(), 2 * Long.SIZE);
         // An opening position is the balance of the day before, which makes the row refuse a second one.
         int epochDay = booking.id().getEpochDay() - (booking instanceof OpeningPosition ? 1 : 0);
         return new Delta(change.accountId(), change.instrumentId(), epochDay, quantity, cash);
     }
 
-    private static BigInteger convertToUnits(BigDecimal normalized, int scale, int bitCount) {
+    private static Int128 convertToUnits(BigDecimal normalized, int scale, int bitCount) {
         rejectIf(normalized.scale() > scale, Reason.EXCESS_DECIMALS);
-        BigInteger units = normalized.setScale(scale).unscaledValue();
+        BigDecimal rescaled = normalized.setScale(scale);
+        if (rescaled.precision() <= Decimals.MAX_SCALE) {
+            return Int128.valueOf(Decimals.getUnscaledLong(rescaled));
+        }
+        BigInteger units = rescaled.unscaledValue();
         rejectIf(units.abs().bitLength() >= bitCount, Reason.OVERFLOW);
-        return units;
+        return Int128.valueOf(units);
     }
 }

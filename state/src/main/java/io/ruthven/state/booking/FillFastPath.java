@@ -33,6 +33,10 @@ final class FillFastPath {
     private final Reservation single = new Reservation();
     private Reservation[] members = {};
 
+    /** Keeps the compiler from removing prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
     FillFastPath(BookingContext context) {
         this.context = context;
         catalogs = context.catalogs();
@@ -41,6 +45,18 @@ final class FillFastPath {
         instruments = book.getInstruments();
         counters = context.counters();
         pendingFilter = context.pendingFilter();
+    }
+
+    /** The run was written by another core, and the keys and instruments are scattered over memory. */
+    void prefetchRun(PreparedRun run) {
+        FillList fills = run.fills;
+        byte[] buffer = run.getBuffer();
+        long sum = instruments.prefetchInstruments(fills);
+        for (int index = 0; index < fills.getCount(); index++) {
+            sum += buffer[fills.getKeyOffset(index)];
+        }
+        prefetchSink = sum;
+        context.prefetchKeys(run);
     }
 
     boolean tryApplyCommand(PreparedRun run, int commandIndex) {

@@ -8,9 +8,9 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RecordKind;
-import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.history.FillHistory;
@@ -29,6 +29,8 @@ public final class HistoryRecorder {
     /** Keeps the longest command with its principal within one record. */
     private static final int MAX_PRINCIPAL_LENGTH = 100;
 
+    private static final EncodedChanges NO_CHANGES = new EncodedChanges();
+
     private final FillHistory history;
     private final LogState log;
     private final ByteWriter record = new ByteWriter();
@@ -43,7 +45,7 @@ public final class HistoryRecorder {
     public void recordCommand(Command command, Result result, String principal) {
         for (Command member : command instanceof Group group ? group.members() : List.of(command)) {
             record.clear();
-            writeEntry(member, result, principal, List.of(), false);
+            writeEntry(member, result, principal, NO_CHANGES, 0, false);
             appendRecord(NO_DATE, 0);
         }
     }
@@ -81,21 +83,19 @@ public final class HistoryRecorder {
     }
 
     /** Records an applied booking other than a fill under its identity. */
-    void recordBooking(Booking booking, Result result, String principal, List<RowChange> changes) {
-        int changeCount = Math.min(changes.size(), HistoryEntry.MAX_CHANGE_COUNT);
+    void recordBooking(Booking booking, Result result, String principal, EncodedChanges changes) {
         record.clear();
         booking.id().encode(record);
         int keyLength = record.getLength();
-        writeEntry(booking, result, principal, changes.subList(0, changeCount), false);
+        writeEntry(booking, result, principal, changes, 0, false);
         appendRecord(booking.id().getEpochDay(), keyLength);
-        recordContinuations(booking, result, principal, changes.subList(changeCount, changes.size()));
+        recordContinuations(booking, result, principal, changes, 1);
     }
 
-    void recordContinuations(Booking booking, Result result, String principal, List<RowChange> changes) {
-        for (int start = 0; start < changes.size(); start += HistoryEntry.MAX_CHANGE_COUNT) {
-            int end = Math.min(changes.size(), start + HistoryEntry.MAX_CHANGE_COUNT);
+    void recordContinuations(Booking booking, Result result, String principal, EncodedChanges changes, int firstChunk) {
+        for (int chunkIndex = firstChunk; chunkIndex < changes.getChunkCount(); chunkIndex++) {
             record.clear();
-            writeEntry(booking, result, principal, changes.subList(start, end), true);
+            writeEntry(booking, result, principal, changes, chunkIndex, true);
             appendRecord(booking.id().getEpochDay(), 0);
         }
     }
@@ -146,10 +146,15 @@ public final class HistoryRecorder {
     }
 
     private void writeEntry(
-            Command command, Result result, String principal, List<RowChange> changes, boolean continuation) {
+            Command command,
+            Result result,
+            String principal,
+            EncodedChanges changes,
+            int chunkIndex,
+            boolean continuation) {
         String name = principal.substring(0, Math.min(principal.length(), MAX_PRINCIPAL_LENGTH));
-        new HistoryEntry(log.getPosition(), log.getTimestampMicros(), name, command, result, changes, continuation)
-                .encode(record);
+        new HistoryEntry(log.getPosition(), log.getTimestampMicros(), name, command, result, List.of(), continuation)
+                .encode(record, changes, chunkIndex);
     }
 
     private void appendRecord(int epochDay, int keyLength) {

@@ -1,6 +1,7 @@
 package io.ruthven.state.booking;
 
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.InstrumentUnits;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.state.collection.KeyIndexer;
 import java.math.BigDecimal;
@@ -40,6 +41,26 @@ final class InstrumentTable {
         long scales = instrument.quantityScale() | (instrument.priceScale() << 8) | (multiplier.scale() << 16);
         setField(index, SCALES, scales | (getField(index, SCALES) & HAS_ROWS));
         setField(index, MULTIPLIER, Decimals.getUnscaledLong(multiplier));
+    }
+
+    InstrumentUnits getUnits(int index) {
+        return new InstrumentUnits(
+                BigDecimal.valueOf(getUnscaledMultiplier(index), getMultiplierScale(index)),
+                getPriceScale(index),
+                getQuantityScale(index));
+    }
+
+    /** Loads the instruments of resolved {@code fills} with overlapping misses. The caller must use the result. */
+    long prefetchInstruments(FillList fills) {
+        long sum = 0;
+        for (int fill = 0; fill < fills.getCount(); fill++) {
+            int index = fills.getInstrumentIndex(fill);
+            if (index != KeyIndexer.NO_INDEX) {
+                // The fields may span two cache lines.
+                sum += getField(index, SCALES) + getField(index, CASH_BOUND);
+            }
+        }
+        return sum;
     }
 
     int getQuantityScale(int index) {

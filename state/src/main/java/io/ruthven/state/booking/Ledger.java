@@ -3,11 +3,13 @@ package io.ruthven.state.booking;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.FillView;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.InstrumentUnits;
 import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -26,13 +28,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The entry point for everything that changes positions, and for the reference data that bookings are checked against. */
 public final class Ledger {
     private final BookingContext context;
     private final Catalogs catalogs;
     private final FillFastPath fastPath;
+    private final PositionStore positions;
     private final FillList replayedFill = new FillList();
+
+    /** Set by a worker, which {@link #planAhead} has started. */
+    private volatile @Nullable CorporateActionPlan preparedPlan;
 
     /** Builds the primitive tables from {@code catalogs} and {@code positions}, in time linear in their size. */
     public Ledger(
@@ -50,6 +58,7 @@ public final class Ledger {
         PendingFilter pendingFilter = new PendingFilter(history);
         catalogs.getPending().getAll().forEach(pending -> pendingFilter.addAmendment(pending.amendment()));
         this.catalogs = catalogs;
+        this.positions = positions;
         this.context = new BookingContext(
                 catalogs, history, recorder, book, new SourceCounters(statistics, hashSeed), pendingFilter);
         this.fastPath = new FillFastPath(context);
@@ -65,12 +74,28 @@ public final class Ledger {
 
     /** Loads the memory that {@link #tryApplyPlain} needs for a resolved run. */
     public void prefetchRun(PreparedRun run) {
-        context.prefetchKeys(run);
+        fastPath.prefetchRun(run);
     }
 
     /** Applies the command at {@code index} of a resolved run if it is plain and certainly succeeds. */
     public boolean tryApplyPlain(PreparedRun run, int index) {
         return fastPath.tryApplyCommand(run, index);
+    }
+
+    /**
+     * Computes the effect of {@code action} on the shards and {@code workers}. If it is the next command and the future
+     * has completed, applying it takes the sequencer little time however many rows it changes. Changes no result.
+     */
+    public CompletableFuture<Void> planAhead(CorporateAction action, Executor workers) {
+        if (!catalogs.getReference().hasInstrument(action.instrumentId())) {
+            return CompletableFuture.allOf();
+        }
+        long position = catalogs.getLog().getPosition() + 1;
+        InstrumentUnits units = context.requireInstrument(action.instrumentId());
+        return positions
+                .readInstrumentRows(action.instrumentId())
+                .thenAcceptAsync(
+                        rows -> preparedPlan = new CorporateActionPlan(action, position, units, rows), workers);
     }
 
     /** Decides, applies and records a booking or a group. */
@@ -150,17 +175,34 @@ public final class Ledger {
     }
 
     private Result applyNewBookings(List<? extends Booking> bookings, String principal) {
-        Transaction transaction = new Transaction(context);
-        Set<FillId> ids = new HashSet<>();
         try {
-            for (Booking booking : bookings) {
-                RejectionException.rejectIf(!ids.add(booking.id()), Reason.REPEATED_GROUP_MEMBER);
-                transaction.stageBooking(booking);
-            }
-            return transaction.commit(principal);
+            return bookings.get(0) instanceof CorporateAction action
+                    ? takePlan(action).commit(context, principal)
+                    : stageBookings(bookings).commit(principal);
         } catch (RejectionException e) {
             return Result.ofRejected(e.getReason());
         }
+    }
+
+    private Transaction stageBookings(List<? extends Booking> bookings) {
+        Transaction transaction = new Transaction(context);
+        Set<FillId> ids = new HashSet<>();
+        for (Booking booking : bookings) {
+            RejectionException.rejectIf(bookings.size() > 1 && !ids.add(booking.id()), Reason.REPEATED_GROUP_MEMBER);
+            transaction.stageBooking(booking);
+        }
+        return transaction;
+    }
+
+    private CorporateActionPlan takePlan(CorporateAction action) {
+        CorporateActionPlan plan = preparedPlan;
+        preparedPlan = null;
+        long position = catalogs.getLog().getPosition();
+        if (plan != null && plan.isFor(action, position)) {
+            return plan;
+        }
+        InstrumentUnits units = context.requireInstrument(action.instrumentId());
+        return new CorporateActionPlan(action, position, units, positions.findInstrumentRows(action.instrumentId()));
     }
 
     private boolean isInUse(int instrumentId) {

@@ -1,16 +1,13 @@
 package io.ruthven.state.booking;
 
-import static io.ruthven.state.booking.RejectionException.rejectIf;
-
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.number.Int128;
 import io.ruthven.state.collection.KeyIndexer;
 import io.ruthven.state.position.Balance;
 import io.ruthven.state.position.PositionStore;
-import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,16 +23,6 @@ final class PositionBook {
     private final KeyIndexer accountIds;
     private final InstrumentTable instruments;
     private final KeyIndexer instrumentIds;
-
-    private record Total(BigInteger quantity, BigInteger cash) {
-        Total(long quantity, Int128 cash) {
-            this(BigInteger.valueOf(quantity), cash.toBigInteger());
-        }
-
-        Total addTotal(Total other) {
-            return new Total(quantity.add(other.quantity), cash.add(other.cash));
-        }
-    }
 
     PositionBook(PositionStore positions, long hashSeed) {
         this.positions = positions;
@@ -122,37 +109,41 @@ final class PositionBook {
         if (areWithinBounds(deltas)) {
             return;
         }
-        Map<Long, Total> totals = new HashMap<>();
+        Map<Long, RowTotal> totals = new HashMap<>();
         for (Delta delta : deltas) {
-            long key = RowKey.pack(delta.accountId(), delta.instrumentId());
-            totals.computeIfAbsent(key, unused -> readTotal(delta.accountId(), delta.instrumentId()));
-            totals.merge(key, new Total(delta.quantity(), delta.cash()), Total::addTotal);
+            totals.compute(
+                    RowKey.pack(delta.accountId(), delta.instrumentId()),
+                    (key, total) -> (total != null ? total : readTotal(delta)).addDelta(delta));
         }
-        for (Total total : totals.values()) {
-            rejectIf(total.quantity().bitLength() >= Long.SIZE || !Int128.canRepresent(total.cash()), Reason.OVERFLOW);
-        }
+        totals.values().forEach(RowTotal::rejectIfOutOfRange);
     }
 
     /** Adds a checked delta. Shards add modulo 2^64 and 2^128, so only the net effect of a command must be in range. */
     void addDelta(Delta delta) {
-        int index = instrumentIds.findIndex(delta.instrumentId());
         Int128 cash = delta.cash();
-        instruments.markHasRows(index);
-        instruments.setBounds(
-                index,
-                addSaturated(instruments.getQuantityBound(index), getMagnitude(delta.quantity())),
-                addSaturated(instruments.getCashBound(index), getMagnitude(cash.high())));
+        raiseBounds(delta.instrumentId(), getMagnitude(delta.quantity()), getMagnitude(cash.high()));
         positions.addDelta(
                 delta.accountId(), delta.instrumentId(), delta.epochDay(), delta.quantity(), cash.high(), cash.low());
+    }
+
+    /** Adds checked deltas to distinct rows of one instrument. {@code deltas} must not change afterwards. */
+    void addDeltas(int instrumentId, int epochDay, RowBatch deltas) {
+        if (deltas.getRowCount() == 0) {
+            return;
+        }
+        long maxQuantity = 0;
+        long maxCash = 0;
+        for (int row = 0; row < deltas.getRowCount(); row++) {
+            maxQuantity = Math.max(maxQuantity, getMagnitude(deltas.getQuantity(row)));
+            maxCash = Math.max(maxCash, getMagnitude(deltas.getCashHigh(row)));
+        }
+        raiseBounds(instrumentId, maxQuantity, maxCash);
+        positions.addDeltas(deltas, epochDay);
     }
 
     @Nullable
     Balance findBalance(int accountId, int instrumentId) {
         return positions.findBalance(accountId, instrumentId);
-    }
-
-    int[] findAccounts(int instrumentId) {
-        return positions.findAccounts(instrumentId);
     }
 
     /** Assumes the worst case, in which all deltas hit one row. */
@@ -172,11 +163,20 @@ final class PositionBook {
         return true;
     }
 
-    private Total readTotal(int accountId, int instrumentId) {
-        Balance balance = findBalance(accountId, instrumentId);
+    private RowTotal readTotal(Delta delta) {
+        Balance balance = findBalance(delta.accountId(), delta.instrumentId());
         return balance == null
-                ? new Total(0, Int128.ZERO)
-                : new Total(balance.quantity(), new Int128(balance.cashHigh(), balance.cashLow()));
+                ? new RowTotal(0, Int128.ZERO)
+                : new RowTotal(balance.quantity(), new Int128(balance.cashHigh(), balance.cashLow()));
+    }
+
+    private void raiseBounds(int instrumentId, long quantityMagnitude, long cashMagnitude) {
+        int index = instrumentIds.findIndex(instrumentId);
+        instruments.markHasRows(index);
+        instruments.setBounds(
+                index,
+                addSaturated(instruments.getQuantityBound(index), quantityMagnitude),
+                addSaturated(instruments.getCashBound(index), cashMagnitude));
     }
 
     private static long addSaturated(long bound, long magnitude) {

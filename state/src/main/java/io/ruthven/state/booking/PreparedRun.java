@@ -69,6 +69,16 @@ public final class PreparedRun {
         reset(NO_BYTES, 0);
     }
 
+    /** Takes back the last command. Returns its offset in the buffer. */
+    public int removeLastCommand() {
+        commandCount--;
+        fills.truncate(getFirstFill(commandCount));
+        if (details != null) {
+            details[commandCount] = null;
+        }
+        return getOffset(commandCount);
+    }
+
     public int getCommandCount() {
         return commandCount;
     }

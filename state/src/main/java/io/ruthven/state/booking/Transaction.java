@@ -7,15 +7,13 @@ import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
-import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
-import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.PendingAmendments;
@@ -78,8 +76,8 @@ final class Transaction {
         catalogs.setPending(pending);
         deferredAmendments.forEach(context.pendingFilter()::addAmendment);
         resolvedAmendments.forEach(context.pendingFilter()::removeAmendment);
-        boolean hasPending =
-                deferredAmendments.stream().anyMatch(amendment -> pending.findAmendment(amendment.id()) != null);
+        boolean hasPending = !deferredAmendments.isEmpty()
+                && deferredAmendments.stream().anyMatch(amendment -> pending.findAmendment(amendment.id()) != null);
         Result result = new Result(Status.APPLIED, position, hasPending ? Reason.PENDING : Reason.NONE);
         for (StagedBooking entry : staged) {
             recordBooking(entry.booking(), entry.changes(), result, principal);
@@ -165,14 +163,13 @@ final class Transaction {
     private void recordBooking(Booking booking, List<RowChange> changes, Result result, String principal) {
         HistoryRecorder recorder = context.recorder();
         if (booking instanceof Fill fill) {
-            Instrument instrument = context.requireInstrument(fill.execution().instrumentId());
-            recorder.recordFill(fill, instrument.multiplier());
-            recorder.recordContinuations(fill, result, principal, changes.subList(1, changes.size()));
+            recorder.recordFill(
+                    fill,
+                    context.requireInstrument(fill.execution().instrumentId()).multiplier());
+            recorder.recordContinuations(
+                    fill, result, principal, EncodedChanges.of(changes.subList(1, changes.size())), 0);
         } else {
-            recorder.recordBooking(booking, result, principal, changes);
-        }
-        if (booking instanceof Expiry || booking instanceof Split) {
-            catalogs.getReference().recordCorporateAction(((BackOfficeBooking) booking).instrumentId(), position);
+            recorder.recordBooking(booking, result, principal, EncodedChanges.of(changes));
         }
         context.counters().countBooking(booking, position, catalogs.getLog().getTimestampMicros());
     }

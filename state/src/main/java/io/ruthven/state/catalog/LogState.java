@@ -15,6 +15,7 @@ public final class LogState {
     private long position;
     private long timestampMicros;
     private long term;
+    private long termStartPosition;
     private PersistentMap<Long, TermStart> termStarts = new PersistentMap<>();
     private @Nullable Genesis genesis;
 
@@ -46,6 +47,9 @@ public final class LogState {
 
     /** Returns the term of the entry that holds {@code appliedPosition}, or 0 for position 0. */
     public long getTermAt(long appliedPosition) {
+        if (appliedPosition >= termStartPosition) {
+            return term;
+        }
         TermStart start = termStarts.getFloor(appliedPosition);
         return start == null ? 0 : start.term();
     }
@@ -65,6 +69,7 @@ public final class LogState {
         copy.position = position;
         copy.timestampMicros = timestampMicros;
         copy.term = term;
+        copy.termStartPosition = termStartPosition;
         copy.termStarts = termStarts;
         copy.genesis = genesis;
         return copy;
@@ -90,6 +95,7 @@ public final class LogState {
 
     private void addTermStart(TermStart start) {
         term = start.term();
+        termStartPosition = start.position();
         termStarts = termStarts.put(start.position(), start);
     }
 }

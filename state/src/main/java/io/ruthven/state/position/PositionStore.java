@@ -5,10 +5,15 @@ import io.ruthven.protocol.cut.RowKey;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +27,14 @@ public final class PositionStore {
     private static final int SCAN_ROW_COUNT = 8192;
 
     private final Shard[] shards;
+    private final Executor workers;
+    private final AtomicBoolean isWakeUpRequested = new AtomicBoolean();
 
     /** {@code workers} drains the shards; {@code Runnable::run} gives a synchronous store. */
     public PositionStore(PositionSettings settings, Executor workers) {
+        this.workers = workers;
         shards = new Shard[settings.shardCount()];
-        Arrays.setAll(shards, index -> new Shard(settings, workers));
+        Arrays.setAll(shards, index -> new Shard(settings, workers, this::publishBatches));
     }
 
     /** Loads exactly the bytes that {@link PositionSnapshot#writeTo} wrote, with any shard count. */
@@ -50,13 +58,23 @@ public final class PositionStore {
         return getShard(accountId).queryNow(table -> table.findBalance(RowKey.pack(accountId, instrumentId)));
     }
 
-    /** Returns, in ascending order, the accounts that have a row in an instrument. Drains every shard. */
-    public int[] findAccounts(int instrumentId) {
+    /** Does {@link #addDelta} for each of {@code deltas}, in constant time. They must not change afterwards. */
+    public void addDeltas(RowBatch deltas, int tradeDate) {
+        for (Shard shard : shards) {
+            shard.addDeltas(deltas, tradeDate, accountId -> getShard(accountId) == shard);
+        }
+    }
+
+    /** Returns the rows of an instrument, as one batch in key order for each shard. Drains every shard. */
+    public List<RowBatch> findInstrumentRows(int instrumentId) {
         return Arrays.stream(shards)
-                .map(shard -> shard.queryNow(table -> table.findAccounts(instrumentId)))
-                .flatMapToInt(Arrays::stream)
-                .sorted()
-                .toArray();
+                .map(shard -> shard.queryNow(table -> copyInstrumentRows(table, instrumentId)))
+                .toList();
+    }
+
+    /** Does {@link #findInstrumentRows} on the workers. */
+    public CompletableFuture<List<RowBatch>> readInstrumentRows(int instrumentId) {
+        return queryShards(table -> copyInstrumentRows(table, instrumentId));
     }
 
     /** Passes every row to {@code consumer}, in reused batches and in no particular order. Drains every shard. */
@@ -89,19 +107,54 @@ public final class PositionStore {
 
     /** Queues one marker per shard and returns at once. The receiver of the snapshot must close it. */
     public CompletableFuture<PositionSnapshot> takeSnapshot() {
-        CompletableFuture<PositionSnapshot> snapshot = new CompletableFuture<>();
-        ShardSnapshot[] shardSnapshots = new ShardSnapshot[shards.length];
+        return queryShards(PositionTable::takeSnapshot)
+                .thenApply(snapshots -> new PositionSnapshot(snapshots.toArray(ShardSnapshot[]::new)));
+    }
+
+    private <T> CompletableFuture<List<T>> queryShards(Function<PositionTable, T> query) {
+        CompletableFuture<List<T>> completion = new CompletableFuture<>();
+        AtomicReferenceArray<T> results = new AtomicReferenceArray<>(shards.length);
         AtomicInteger remainingCount = new AtomicInteger(shards.length);
         for (int index = 0; index < shards.length; index++) {
             int shardIndex = index;
             shards[index].submitMarker(table -> {
-                shardSnapshots[shardIndex] = table.takeSnapshot();
+                results.set(shardIndex, query.apply(table));
                 if (remainingCount.decrementAndGet() == 0) {
-                    snapshot.complete(new PositionSnapshot(shardSnapshots));
+                    completion.complete(IntStream.range(0, shards.length)
+                            .mapToObj(results::get)
+                            .toList());
                 }
             });
         }
-        return snapshot;
+        return completion;
+    }
+
+    /** Waking a thread can cost the sequencer 20 microseconds, so it wakes one, which wakes those of the other shards. */
+    private void publishBatches() {
+        for (Shard shard : shards) {
+            shard.publishBatch();
+        }
+        if (isWakeUpRequested.compareAndSet(false, true)) {
+            workers.execute(this::scheduleShards);
+        }
+    }
+
+    private void scheduleShards() {
+        isWakeUpRequested.set(false);
+        for (Shard shard : shards) {
+            shard.scheduleWorker();
+        }
+    }
+
+    private static RowBatch copyInstrumentRows(PositionTable table, int instrumentId) {
+        int[] accountIds = table.findAccounts(instrumentId);
+        Arrays.sort(accountIds);
+        RowBatch rows = new RowBatch(accountIds.length);
+        for (int accountId : accountIds) {
+            long key = RowKey.pack(accountId, instrumentId);
+            table.copyRange(key, key, rows);
+        }
+        return rows;
     }
 
     private Shard getShard(int accountId) {

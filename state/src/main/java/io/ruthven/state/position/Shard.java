@@ -1,11 +1,13 @@
 package io.ruthven.state.position;
 
+import io.ruthven.protocol.cut.RowBatch;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
  * One {@link PositionTable} behind an ordered queue. The sequencer is the only producer. Whichever thread holds the
@@ -21,6 +23,7 @@ final class Shard {
     private final int capacity;
     private final int batchSize;
     private final Executor workers;
+    private final Runnable onBatchFull;
     private final Queue<Marker> markers = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean scheduled = new AtomicBoolean();
     private final Runnable drainTask = this::drainOnWorker;
@@ -32,7 +35,9 @@ final class Shard {
     private volatile long publishedCount;
     private volatile long consumedCount;
 
-    Shard(PositionSettings settings, Executor workers) {
+    /** {@code onBatchFull} must call {@link #publishBatch}, and see to it that {@link #scheduleWorker} is called. */
+    Shard(PositionSettings settings, Executor workers, Runnable onBatchFull) {
+        this.onBatchFull = onBatchFull;
         this.workers = workers;
         capacity = settings.queueCapacity();
         batchSize = settings.batchSize();
@@ -41,15 +46,30 @@ final class Shard {
     }
 
     void addDelta(long key, int tradeDate, long quantity, long cashHigh, long cashLow) {
-        int offset = getOffset(producedCount);
-        ring[offset] = key;
-        ring[offset + 1] = tradeDate;
-        ring[offset + 2] = quantity;
-        ring[offset + 3] = cashHigh;
-        ring[offset + 4] = cashLow;
+        writeDelta(ring, getOffset(producedCount), key, tradeDate, quantity, cashHigh, cashLow);
         if (++producedCount == batchEnd) {
-            endBatch();
+            onBatchFull.run();
         }
+    }
+
+    /** Adds those of {@code deltas} whose account ID passes {@code accountFilter}, without copying them to the ring. */
+    void addDeltas(RowBatch deltas, int tradeDate, IntPredicate accountFilter) {
+        submitMarker(target -> {
+            long[] delta = new long[PositionTable.DELTA_LENGTH];
+            for (int row = 0; row < deltas.getRowCount(); row++) {
+                if (accountFilter.test(deltas.getAccountId(row))) {
+                    writeDelta(
+                            delta,
+                            0,
+                            deltas.getKey(row),
+                            tradeDate,
+                            deltas.getQuantity(row),
+                            deltas.getCashHigh(row),
+                            deltas.getCashLow(row));
+                    target.addDeltas(delta, 0, 1);
+                }
+            }
+        });
     }
 
     /** Runs {@code action} later, on the consumer, after the deltas added so far and before any later one. */
@@ -68,10 +88,10 @@ final class Shard {
         }
     }
 
-    private void endBatch() {
+    /** Publishes the deltas added so far, and ensures that the ring has capacity for another batch. */
+    void publishBatch() {
         publishedCount = producedCount;
-        batchEnd += batchSize;
-        scheduleWorker();
+        batchEnd = producedCount + batchSize;
         if (batchEnd - consumedCount > capacity) {
             synchronized (table) {
                 drainQueue(batchEnd - capacity);
@@ -79,8 +99,9 @@ final class Shard {
         }
     }
 
-    private void scheduleWorker() {
-        if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
+    /** Thread-safe. */
+    void scheduleWorker() {
+        if (hasWork() && !scheduled.get() && scheduled.compareAndSet(false, true)) {
             workers.execute(drainTask);
         }
     }
@@ -124,6 +145,15 @@ final class Shard {
         }
 
         consumedCount = endCount;
+    }
+
+    private static void writeDelta(
+            long[] target, int offset, long key, int tradeDate, long quantity, long cashHigh, long cashLow) {
+        target[offset] = key;
+        target[offset + 1] = tradeDate;
+        target[offset + 2] = quantity;
+        target[offset + 3] = cashHigh;
+        target[offset + 4] = cashLow;
     }
 
     private int getOffset(long sequence) {

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,7 +89,7 @@ class PositionStoreTest {
                         .isEqualTo(balance));
         assertThat(store.findBalance(1, 1)).isNull();
         for (int instrumentId : new int[] {1, 77, 1_000_000, Integer.MAX_VALUE}) {
-            assertThat(store.findAccounts(instrumentId))
+            assertThat(findAccounts(store, instrumentId))
                     .isEqualTo(model.keySet().stream()
                             .filter(key -> RowKey.getInstrumentId(key) == instrumentId)
                             .mapToInt(RowKey::getAccountId)
@@ -110,7 +111,7 @@ class PositionStoreTest {
                 .containsExactly(
                         new Row(RowKey.pack(7, 654_321), 654_321, 0, 0),
                         new Row(RowKey.pack(7, 654_322), 654_322, 0, 0));
-        assertThat(store.findAccounts(3)).containsExactly(7);
+        assertThat(findAccounts(store, 3)).containsExactly(7);
         assertThat(store.takeSnapshot().join().getRowCount()).isEqualTo(1_000_000);
         assertThat(empty.getRowCount()).isZero();
     }
@@ -272,5 +273,12 @@ class PositionStoreTest {
             rows.add(new Row(batch.getKey(row), batch.getQuantity(row), batch.getCashHigh(row), batch.getCashLow(row)));
         }
         return rows;
+    }
+
+    private static int[] findAccounts(PositionStore store, int instrumentId) {
+        return store.findInstrumentRows(instrumentId).stream()
+                .flatMapToInt(rows -> IntStream.range(0, rows.getRowCount()).map(rows::getAccountId))
+                .sorted()
+                .toArray();
     }
 }
