@@ -84,7 +84,7 @@ public final class HistoryBenchmark {
                 ownerTasks::add,
                 platform.startWorkerPool("history-writer", 1),
                 platform.startWorkerPool("history-merger", 1),
-                platform.startWorkerPool("history-reader", 8),
+                platform.startWorkerPool("history-reader", 16),
                 name -> {});
         history = DiskFillHistory.create(environment);
         oldKeys = history.createOldKeyFilter();

@@ -9,6 +9,11 @@ final class BlockBuilder {
     /** A 64-bit tag, a trade date, the key length and the value length. */
     private static final int MAX_RECORD_HEADER_BYTES = 10 + Integer.BYTES + 1 + 2;
 
+    /** The header of nearly every fill: one byte each for the tag and the two lengths, and no date. */
+    static final int SHORT_HEADER_BYTES = 3;
+
+    private static final int MAX_ONE_BYTE_VARINT = 0x7F;
+
     private byte[] buffer = {};
     private int blockOffset;
     private int offset;
@@ -30,6 +35,27 @@ final class BlockBuilder {
     }
 
     void writeHeader(long position, int tradeDate, int keyLength, int valueLength) {
+        long tag = 1 + ((position - lastPosition) << 1);
+        if (offset != blockOffset && tradeDate == lastTradeDate && ((tag | valueLength) & ~MAX_ONE_BYTE_VARINT) == 0) {
+            Bytes.putInt(buffer, offset, (int) tag | (keyLength << Byte.SIZE) | (valueLength << Short.SIZE));
+            offset += SHORT_HEADER_BYTES;
+        } else {
+            writeLongHeader(position, tradeDate, keyLength, valueLength);
+        }
+        lastPosition = position;
+    }
+
+    /** Appends a record's bytes and a zero tag after them, which ends the block unless another record overwrites it. */
+    void writeBody(byte[] head, int headOffset, int headLength, byte[] tail, int tailLength) {
+        byte[] target = buffer;
+        int start = offset;
+        offset = start + headLength + tailLength;
+        target[offset] = 0;
+        System.arraycopy(head, headOffset, target, start, headLength);
+        System.arraycopy(tail, 0, target, start + headLength, tailLength);
+    }
+
+    private void writeLongHeader(long position, int tradeDate, int keyLength, int valueLength) {
         boolean hasDate = tradeDate != lastTradeDate;
         if (offset == blockOffset) {
             Bytes.putLong(buffer, offset, position);
@@ -45,19 +71,11 @@ final class BlockBuilder {
         }
         buffer[offset++] = (byte) keyLength;
         writeVarLong(valueLength);
-        lastPosition = position;
-    }
-
-    /** Appends bytes and a zero tag after them, which ends the block unless more bytes overwrite it. */
-    void writeBytes(byte[] source, int sourceOffset, int length) {
-        System.arraycopy(source, sourceOffset, buffer, offset, length);
-        offset += length;
-        buffer[offset] = 0;
     }
 
     private void writeVarLong(long value) {
         long remaining = value;
-        for (; (remaining & ~0x7FL) != 0; remaining >>>= 7) {
+        for (; (remaining & ~MAX_ONE_BYTE_VARINT) != 0; remaining >>>= 7) {
             buffer[offset++] = (byte) (remaining | 0x80);
         }
         buffer[offset++] = (byte) remaining;

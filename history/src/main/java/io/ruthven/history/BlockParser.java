@@ -9,8 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Iterates over the records of one block. A returned record is valid until the next call. */
 final class BlockParser {
+    /** In the first four bytes of a record: the continuation bits of tag and value length, and the tag's lowest bit. */
+    private static final int SHORT_HEADER_MASK = 0x80_00_81;
+
     private final ByteReader reader = new ByteReader(new byte[0]);
     private final HistoryRecord record = new HistoryRecord();
+    private byte[] buffer = {};
+    private int nextOffset;
+    private int endOffset;
     private long position;
     private int tradeDate;
     private int keyOffset;
@@ -21,7 +27,10 @@ final class BlockParser {
     }
 
     BlockParser wrap(byte[] buffer, int blockOffset) {
-        position = reader.wrap(buffer, blockOffset, PAYLOAD_BYTES).readLong();
+        this.buffer = buffer;
+        position = getFirstPosition(buffer, blockOffset);
+        nextOffset = blockOffset + Long.BYTES;
+        endOffset = blockOffset + PAYLOAD_BYTES;
         return this;
     }
 
@@ -32,7 +41,6 @@ final class BlockParser {
 
     @Nullable
     HistoryRecord findKey(byte[] key, int offset, int length) {
-        byte[] buffer = reader.getArray();
         // Keys share their first bytes (date and source), so the last byte rejects most records.
         byte lastByte = key[offset + length - 1];
         while (advance()) {
@@ -46,22 +54,35 @@ final class BlockParser {
     }
 
     private boolean advance() {
-        long tag = reader.hasRemaining() ? reader.readVarLong() : 0;
-        if (tag == 0) {
-            reader.skip(reader.getRemaining());
+        // The block's trailer follows its payload, so these four bytes are within the buffer.
+        int header = nextOffset < endOffset ? Bytes.getInt(buffer, nextOffset) : 0;
+        if ((header & SHORT_HEADER_MASK) == 1) {
+            position += (header & 0xFF) >>> 1;
+            keyLength = (header >>> Byte.SIZE) & 0xFF;
+            keyOffset = nextOffset + BlockBuilder.SHORT_HEADER_BYTES;
+            nextOffset = keyOffset + keyLength + ((header >>> Short.SIZE) & 0xFF);
+        } else if ((byte) header != 0) {
+            parseLongHeader();
+        } else {
+            nextOffset = endOffset;
             return false;
         }
+        return true;
+    }
+
+    private void parseLongHeader() {
+        long tag = reader.wrap(buffer, nextOffset, endOffset - nextOffset).readVarLong();
         position += (tag - 1) >>> 1;
         if ((tag & 1) == 0) {
             tradeDate = reader.readInt();
         }
         keyLength = reader.readUnsignedByte();
         keyOffset = reader.skip(keyLength + reader.readVarInt(PAYLOAD_BYTES));
-        return true;
+        nextOffset = reader.getOffset();
     }
 
     private HistoryRecord getRecord() {
-        int valueLength = reader.getOffset() - keyOffset - keyLength;
-        return record.wrap(position, tradeDate, reader.getArray(), keyOffset, keyLength, valueLength);
+        int valueLength = nextOffset - keyOffset - keyLength;
+        return record.wrap(position, tradeDate, buffer, keyOffset, keyLength, valueLength);
     }
 }

@@ -4,15 +4,19 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Runs tasks in parallel on a pool, but lets each worker wake the next. Waking a thread takes microseconds, and the
- * submitter of a burst of tasks pays that only once.
+ * Runs short tasks in parallel on a pool, but lets each worker wake the next. Waking a thread takes microseconds. The
+ * submitter pays that once for a burst of tasks, and not at all while several workers are about to finish theirs.
  */
 final class CascadingExecutor implements Executor {
+    private static final int MIN_WORKERS_WITHOUT_WAKE_UP = 3;
+
     private final Executor pool;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isWorkerRequested = new AtomicBoolean();
+    private final AtomicInteger busyWorkerCount = new AtomicInteger();
 
     CascadingExecutor(Executor pool) {
         this.pool = pool;
@@ -20,22 +24,26 @@ final class CascadingExecutor implements Executor {
 
     @Override
     public void execute(Runnable task) {
+        // The submitter adds and then reads the count; a worker lowers the count and then reads the queue.
         tasks.add(task);
-        requestWorker();
+        if (busyWorkerCount.get() < MIN_WORKERS_WITHOUT_WAKE_UP) {
+            requestWorker();
+        }
     }
 
     private void requestWorker() {
         if (!tasks.isEmpty() && isWorkerRequested.compareAndSet(false, true)) {
-            pool.execute(this::runNextTask);
+            pool.execute(this::runTasks);
         }
     }
 
-    private void runNextTask() {
-        Runnable task = tasks.poll();
+    private void runTasks() {
         isWorkerRequested.set(false);
-        requestWorker();
-        if (task != null) {
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            busyWorkerCount.incrementAndGet();
+            requestWorker();
             task.run();
+            busyWorkerCount.decrementAndGet();
         }
     }
 }

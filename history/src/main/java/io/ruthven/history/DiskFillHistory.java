@@ -33,6 +33,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     /** Drops the tasks that are still queued when the history is closed. */
     private final HistoryEnvironment environment;
 
+    private final ReaderPool readerPool = new ReaderPool();
     private final SegmentFiles segments;
     private final RecordLog log;
     private final FingerprintIndex index;
@@ -53,11 +54,15 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
                 guardExecutor(host.mergeExecutor()),
                 guardExecutor(host.readExecutor()),
                 name -> runUnlessClosed(() -> host.onCorruptFile().accept(name)));
-        segments = new SegmentFiles(environment.directory(), environment.onCorruptFile());
-        RecentBlocks recentBlocks = new RecentBlocks(settings, environment.writeExecutor());
+        segments = new SegmentFiles(environment.directory(), readerPool, environment.onCorruptFile());
+        RecentBlocks recentBlocks = new RecentBlocks(settings, environment.readExecutor());
         log = new RecordLog(environment, segments, recentBlocks);
         index = new FingerprintIndex(
-                settings.toIndexSettings(), environment.owner(), environment.mergeExecutor(), () -> indexFileWriter);
+                settings.toIndexSettings(),
+                environment.owner(),
+                environment.mergeExecutor(),
+                environment.readExecutor(),
+                () -> indexFileWriter);
         lookup = new KeyLookup(environment, segments, recentBlocks, index);
         indexFileWriter = createIndexFileWriter();
     }
@@ -164,8 +169,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
         FillHistory.validateRecord(position, log.getMinNextPosition(), keyLength, valueLength);
         BlockBuilder builder = log.beginRecord(position, keyLength + valueLength);
         builder.writeHeader(position, tradeDate, keyLength, valueLength);
-        builder.writeBytes(head, headOffset, headLength);
-        builder.writeBytes(tail, 0, tailLength);
+        builder.writeBody(head, headOffset, headLength, tail, tailLength);
         long block = log.publishRecords();
         if (keyLength > 0) {
             index.insert(hash, block, tradeDate);
@@ -207,6 +211,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     /** Stops reading the sealed segment that ends at {@code endPosition}, so that the host may delete its files. */
     public void releaseSegment(long endPosition) {
         segments.removeSegment(endPosition);
+        environment.readExecutor().execute(readerPool::closeIdleReaders);
     }
 
     /** Returns true while the workers are behind. The host bounds memory by not appending until this is false. */
@@ -223,6 +228,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        hostEnvironment.readExecutor().execute(readerPool::close);
         hostEnvironment.writeExecutor().execute(log::closeFile);
         hostEnvironment.mergeExecutor().execute(indexFileWriter::close);
     }

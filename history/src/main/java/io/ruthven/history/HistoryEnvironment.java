@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * @param owner runs tasks on the thread that calls the history
  * @param writeExecutor one thread, which writes history segments
  * @param mergeExecutor one thread, which writes index files and merges the index
- * @param readExecutor reads single blocks for {@link DiskFillHistory#findAsync}
+ * @param readExecutor a pool, which reads single blocks for lookups, loads the index and allocates large arrays
  * @param onCorruptFile receives, on any thread, the name of a file that fails a checksum after loading
  */
 public record HistoryEnvironment(

@@ -1,5 +1,6 @@
 package io.ruthven.history;
 
+import io.ruthven.history.ReaderPool.FileKey;
 import io.ruthven.history.Segment.FileType;
 import io.ruthven.history.index.StoredRun;
 import io.ruthven.storage.file.CorruptFileException;
@@ -16,12 +17,14 @@ import java.util.function.Predicate;
 /** The retained segments, of which the last is open, and reads from their files. Only the owner changes the list. */
 final class SegmentFiles {
     private final DataDirectory directory;
+    private final ReaderPool readerPool;
     private final Consumer<String> onCorruptFile;
     private final Map<FileType, Long> durablePositions = new ConcurrentHashMap<>();
     private volatile List<Segment> segments = List.of(new Segment(0, Segment.OPEN, 0, Segment.OPEN));
 
-    SegmentFiles(DataDirectory directory, Consumer<String> onCorruptFile) {
+    SegmentFiles(DataDirectory directory, ReaderPool readerPool, Consumer<String> onCorruptFile) {
         this.directory = directory;
+        this.readerPool = readerPool;
         this.onCorruptFile = onCorruptFile;
     }
 
@@ -78,14 +81,29 @@ final class SegmentFiles {
         if (segment.firstBlock() > block) {
             return resultIfReleased;
         }
-        // A handle per read costs a few percent of the read, and stays correct when a repair replaces the file.
-        try (BlockReader reader = openReader(segment, type)) {
-            return read.apply(reader, segment);
+        FileKey file = new FileKey(segment.startPosition(), type);
+        BlockReader pooled = readerPool.takeReader(file);
+        try {
+            return useReader(file, pooled != null ? pooled : openReader(segment, type), segment, read);
         } catch (CorruptFileException e) {
-            if (findByBlock(block).firstBlock() > block) {
-                return resultIfReleased;
+            if (pooled != null || findByBlock(block).firstBlock() > block) {
+                // A repair may have replaced the file of a pooled handle, or the segment was released meanwhile.
+                return readFile(type, block, resultIfReleased, read);
             }
             onCorruptFile.accept(e.getFileName());
+            throw e;
+        }
+    }
+
+    /** Returns {@code reader} to the pool afterwards, or closes it if the read fails. */
+    private <T> T useReader(
+            FileKey file, BlockReader reader, Segment segment, BiFunction<BlockReader, Segment, T> read) {
+        try {
+            T result = read.apply(reader, segment);
+            readerPool.returnReader(file, reader);
+            return result;
+        } catch (RuntimeException e) {
+            reader.close();
             throw e;
         }
     }

@@ -109,6 +109,9 @@ class ReferenceModelTest {
                     : random.nextInt(maxValueLength);
             int tradeDate = firstOpenDate + (random.nextInt(100) == 0 ? 2 : 0);
             String value = Character.toString(random.nextInt(128)).repeat(valueLength);
+            if (!key.isEmpty() && random.nextInt(8) != 0) {
+                compareLookup(key);
+            }
             append(fixture.history, position, tradeDate, key, value);
             append(model, position, tradeDate, key, value);
         }

@@ -15,16 +15,20 @@ final class CounterRanges {
         this.wordCount = wordCount;
     }
 
-    /** Extends the newest range, or else starts one. */
-    void addKey(long hash, int blockIndex) {
-        long entry = Entries.encodeEntry(KeyHasher.getSeriesHash(hash), blockIndex);
+    /** Starts a range with one key. */
+    void addRange(long hash, int blockIndex) {
         int counter = KeyHasher.getCounter(hash);
-        if (wordCount > 0 && words[wordCount - 2] == entry && (int) words[wordCount - 1] == counter) {
-            words[wordCount - 1]++;
-        } else {
-            words[wordCount++] = entry;
-            words[wordCount++] = ((long) counter << Integer.SIZE) | (counter + 1);
+        words[wordCount++] = Entries.encodeEntry(KeyHasher.getSeriesHash(hash), blockIndex);
+        words[wordCount++] = ((long) counter << Integer.SIZE) | (counter + 1);
+    }
+
+    /** Adds the next counter to the newest range, if there is one. */
+    boolean tryExtendRange() {
+        if (wordCount == 0) {
+            return false;
         }
+        words[wordCount - 1]++;
+        return true;
     }
 
     boolean isFull() {

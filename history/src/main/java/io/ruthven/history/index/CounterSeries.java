@@ -3,7 +3,7 @@ package io.ruthven.history.index;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The ranges of one series, in the order of their creation. The keys of a range are consecutive and in one block. */
+/** Ascending ranges of one series. The keys of a range are consecutive and in one block. */
 final class CounterSeries {
     private static final int COUNTER_BITS = 14;
     private static final int COUNTER_MASK = (1 << COUNTER_BITS) - 1;
@@ -19,7 +19,7 @@ final class CounterSeries {
 
     private int rangeCount;
     private int keyCount;
-    private int maxEndCounter;
+    private int endCounter;
     private int maxTradeDate = Integer.MIN_VALUE;
 
     CounterSeries(long seriesHash, @Nullable CounterSeries next) {
@@ -27,35 +27,42 @@ final class CounterSeries {
         this.next = next;
     }
 
-    void addRange(int firstCounter, int endCounter, long block, int tradeDate) {
+    /** Adds a range that starts at or above {@link #getEndCounter}. */
+    void addRange(int firstCounter, int count, long block, int tradeDate) {
         if (rangeCount == ranges.length) {
             ranges = Arrays.copyOf(ranges, 2 * rangeCount);
         }
+        keyCount += count;
+        endCounter = firstCounter + count;
+        maxTradeDate = Math.max(maxTradeDate, tradeDate);
         ranges[rangeCount++] = (block << (2 * COUNTER_BITS)) | ((long) firstCounter << COUNTER_BITS) | endCounter;
-        recordKeys(endCounter - firstCounter, endCounter, tradeDate);
     }
 
-    /** Adds the key to the newest range, if it directly follows that. */
-    boolean tryExtendRange(int counter, long block, int tradeDate) {
-        long newest = ranges[rangeCount - 1];
-        if (getEndCounter(newest) != counter || getBlock(newest) != block) {
-            return false;
-        }
-        ranges[rangeCount - 1] = newest + 1;
-        recordKeys(1, counter + 1, tradeDate);
-        return true;
+    /** Adds the next counter to the newest range. */
+    void extendRange() {
+        ranges[rangeCount - 1]++;
+        keyCount++;
+        endCounter++;
     }
 
-    /** Checks every range, because those of two series with the same hash can overlap. */
+    /** Requires a counter below {@link #getEndCounter}. */
     void findCandidates(int counter, Candidates candidates) {
-        if (counter >= maxEndCounter) {
-            return;
+        // Ranges have similar lengths, so interpolation reaches the right cache line at once.
+        int index = counter * rangeCount / endCounter;
+        while (counter >= decodeEndCounter(ranges[index])) {
+            index++;
         }
-        for (int i = 0; i < rangeCount; i++) {
-            if (counter < getEndCounter(ranges[i]) && counter >= getFirstCounter(ranges[i])) {
-                candidates.addBlock(getBlock(ranges[i]));
-            }
+        while (index > 0 && counter < decodeEndCounter(ranges[index - 1])) {
+            index--;
         }
+        if (counter >= decodeFirstCounter(ranges[index])) {
+            candidates.addBlock(decodeBlock(ranges[index]));
+        }
+    }
+
+    /** Returns the counter after the highest in any range. */
+    int getEndCounter() {
+        return endCounter;
     }
 
     int getMeanRangeLength() {
@@ -66,21 +73,15 @@ final class CounterSeries {
         return maxTradeDate;
     }
 
-    private void recordKeys(int count, int endCounter, int tradeDate) {
-        keyCount += count;
-        maxEndCounter = Math.max(maxEndCounter, endCounter);
-        maxTradeDate = Math.max(maxTradeDate, tradeDate);
-    }
-
-    private static long getBlock(long range) {
+    private static long decodeBlock(long range) {
         return range >>> (2 * COUNTER_BITS);
     }
 
-    private static int getFirstCounter(long range) {
+    private static int decodeFirstCounter(long range) {
         return (int) (range >>> COUNTER_BITS) & COUNTER_MASK;
     }
 
-    private static int getEndCounter(long range) {
+    private static int decodeEndCounter(long range) {
         return (int) range & COUNTER_MASK;
     }
 }

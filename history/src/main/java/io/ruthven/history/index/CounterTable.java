@@ -20,6 +20,12 @@ final class CounterTable {
     private long lastHash;
     private int consecutiveCount;
 
+    /** The series whose newest range ends with {@link #lastHash}, and the block and date of that range. */
+    private @Nullable CounterSeries openSeries;
+
+    private long openBlock;
+    private int openTradeDate;
+
     CounterTable(int maxSeriesCount) {
         this.maxSeriesCount = maxSeriesCount;
         this.buckets = new CounterSeries[1 + maxSeriesCount / MAX_MEAN_CHAIN_LENGTH];
@@ -32,10 +38,21 @@ final class CounterTable {
 
     /** Records a key in {@code memtable}: as part of a range if this table accepts it, and otherwise as an entry. */
     void addKey(long hash, long block, int tradeDate, Memtable memtable) {
-        if (KeyHasher.hasCounter(hash) && tryAddCounter(hash, block, tradeDate)) {
-            memtable.addToRange(hash, block, tradeDate);
-        } else {
+        if (!KeyHasher.hasCounter(hash)) {
             memtable.addEntry(hash, block, tradeDate);
+            return;
+        }
+        consecutiveCount = hash == lastHash + KeyHasher.COUNTER_STEP ? consecutiveCount + 1 : 0;
+        lastHash = hash;
+        CounterSeries series = openSeries;
+        if (series != null
+                && consecutiveCount > 0
+                && block == openBlock
+                && tradeDate == openTradeDate
+                && memtable.getRanges().tryExtendRange()) {
+            series.extendRange();
+        } else {
+            startRangeOrAddEntry(hash, block, tradeDate, memtable);
         }
     }
 
@@ -44,19 +61,30 @@ final class CounterTable {
         for (int i = 0; i < ranges.getCount(); i++) {
             int tradeDate = run.maxDates()[ranges.getBlockIndex(i)];
             if (tradeDate >= firstOpenDate) {
-                CounterSeries found = findSeries(ranges.getSeriesHash(i));
-                CounterSeries series = found != null ? found : addSeries(ranges.getSeriesHash(i));
+                int firstCounter = ranges.getFirstCounter(i);
+                CounterSeries series = findSeries(ranges.getSeriesHash(i));
+                if (series == null || firstCounter < series.getEndCounter()) {
+                    // Index files are rebuilt independently, so their ranges need not ascend from one to the next.
+                    series = addSeries(ranges.getSeriesHash(i));
+                }
                 long block = run.stored().getFirstBlock() + ranges.getBlockIndex(i);
-                series.addRange(ranges.getFirstCounter(i), ranges.getEndCounter(i), block, tradeDate);
+                series.addRange(firstCounter, ranges.getEndCounter(i) - firstCounter, block, tradeDate);
             }
         }
     }
 
-    void findCandidates(long hash, Candidates candidates) {
-        CounterSeries series = KeyHasher.hasCounter(hash) ? findSeries(KeyHasher.getSeriesHash(hash)) : null;
-        if (series != null) {
-            series.findCandidates(KeyHasher.getCounter(hash), candidates);
+    /** Adds the blocks for a key with a counter. Returns whether its counter is above all ranges of its series. */
+    boolean findCandidates(long hash, Candidates candidates) {
+        long seriesHash = KeyHasher.getSeriesHash(hash);
+        int counter = KeyHasher.getCounter(hash);
+        boolean isAboveRanges = true;
+        for (CounterSeries series = buckets[getBucket(seriesHash)]; series != null; series = series.next) {
+            if (series.seriesHash == seriesHash && counter < series.getEndCounter()) {
+                series.findCandidates(counter, candidates);
+                isAboveRanges = false;
+            }
         }
+        return isAboveRanges;
     }
 
     /** Drops the series without a date from {@code firstOpenDate} on, in short tasks on {@code owner}. */
@@ -66,24 +94,31 @@ final class CounterTable {
         }
     }
 
-    private boolean tryAddCounter(long hash, long block, int tradeDate) {
-        consecutiveCount = hash == lastHash + KeyHasher.COUNTER_STEP ? consecutiveCount + 1 : 0;
-        lastHash = hash;
-        int counter = KeyHasher.getCounter(hash);
-        CounterSeries series = findSeries(KeyHasher.getSeriesHash(hash));
+    /** Starts a range with a key that does not extend the open one, or else makes it an entry. */
+    private void startRangeOrAddEntry(long hash, long block, int tradeDate, Memtable memtable) {
+        CounterSeries series = selectSeriesForRange(hash);
+        openSeries = series;
         if (series == null) {
-            if (consecutiveCount < MIN_RANGE_LENGTH || seriesCount >= maxSeriesCount) {
-                return false;
-            }
-            series = addSeries(KeyHasher.getSeriesHash(hash));
-        } else if (series.tryExtendRange(counter, block, tradeDate)) {
-            return true;
-        } else if (consecutiveCount < MIN_RANGE_LENGTH && series.getMeanRangeLength() < MIN_RANGE_LENGTH) {
-            return false;
+            memtable.addEntry(hash, block, tradeDate);
+            return;
         }
-        series.addRange(counter, counter + 1, block, tradeDate);
+        series.addRange(KeyHasher.getCounter(hash), 1, block, tradeDate);
+        memtable.addRange(hash, block, tradeDate);
+        openBlock = block;
+        openTradeDate = tradeDate;
         consecutiveCount = 0;
-        return true;
+    }
+
+    /** Returns the series, perhaps a new one, in which a range may start with this key, or null. */
+    private @Nullable CounterSeries selectSeriesForRange(long hash) {
+        long seriesHash = KeyHasher.getSeriesHash(hash);
+        boolean isDense = consecutiveCount >= MIN_RANGE_LENGTH;
+        CounterSeries series = findSeries(seriesHash);
+        if (series == null) {
+            return isDense && seriesCount < maxSeriesCount ? addSeries(seriesHash) : null;
+        }
+        boolean isAscending = KeyHasher.getCounter(hash) >= series.getEndCounter();
+        return isAscending && (isDense || series.getMeanRangeLength() >= MIN_RANGE_LENGTH) ? series : null;
     }
 
     private @Nullable CounterSeries findSeries(long seriesHash) {

@@ -16,9 +16,13 @@ public final class FingerprintIndex {
     private static final int MAX_FROZEN_MEMTABLES = 4;
     private static final int MAX_SPARE_MEMTABLES = 3;
 
+    /** Has a counter of five digits, so no key follows it. */
+    private static final long NO_FRONTIER = 10_000;
+
     private final int memtableSlotCount;
     private final Executor owner;
     private final Executor worker;
+    private final Executor allocator;
     private final Supplier<IndexFileWriter> openFile;
     private final CounterTable counters;
     private final TablePrefetcher prefetcher = new TablePrefetcher();
@@ -33,6 +37,9 @@ public final class FingerprintIndex {
     private int firstOpenDate = Integer.MIN_VALUE;
     private int mergedFirstOpenDate = Integer.MIN_VALUE;
 
+    /** A probed key after which no counter of its series is in a range or in the active memtable. */
+    private long frontierHash = NO_FRONTIER;
+
     /** Java has no prefetch instruction; this store keeps the compiler from removing the loads that stand in for it. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
@@ -41,13 +48,19 @@ public final class FingerprintIndex {
      * Creates an empty index.
      *
      * @param worker one thread
+     * @param allocator creates a memtable while {@code worker} is busy, so that the owner takes no page faults
      * @param openFile returns, on the owner, the writer for the open segment, which only {@code worker} may use
      */
     public FingerprintIndex(
-            IndexSettings settings, Executor owner, Executor worker, Supplier<IndexFileWriter> openFile) {
+            IndexSettings settings,
+            Executor owner,
+            Executor worker,
+            Executor allocator,
+            Supplier<IndexFileWriter> openFile) {
         this.memtableSlotCount = settings.memtableSlotCount();
         this.owner = owner;
         this.worker = worker;
+        this.allocator = allocator;
         this.openFile = openFile;
         this.counters = new CounterTable(CounterTable.getMaxSeriesCount(memtableSlotCount));
         this.merger = new Merger(settings);
@@ -89,12 +102,13 @@ public final class FingerprintIndex {
         if (!active.hasCapacity(block)) {
             freezeMemtable();
         }
+        frontierHash = hash == frontierHash ? hash : NO_FRONTIER;
         counters.addKey(hash, block, tradeDate, active);
         if (active.getEntryCount() == memtableSlotCount / 4 && spares.isEmpty() && !spareRequested) {
             // Half of the capacity is used and the merge has not returned a memtable yet.
             mergeUrgent = merging;
             spareRequested = true;
-            worker.execute(() -> offerSpare(new Memtable(memtableSlotCount)));
+            allocator.execute(() -> offerSpare(new Memtable(memtableSlotCount)));
         }
     }
 
@@ -139,8 +153,14 @@ public final class FingerprintIndex {
 
     private void findNewCandidates(long hash, Candidates candidates) {
         candidates.clear();
-        counters.findCandidates(hash, candidates);
-        active.findCandidates(hash, candidates);
+        if (hash == frontierHash + KeyHasher.COUNTER_STEP
+                || (KeyHasher.hasCounter(hash)
+                        && counters.findCandidates(hash, candidates)
+                        && active.isAboveCounterBound(hash))) {
+            frontierHash = hash;
+        } else {
+            active.findCandidates(hash, candidates);
+        }
     }
 
     private void startMergeIfNeeded() {

@@ -3,16 +3,19 @@ package io.ruthven.history.index;
 import io.ruthven.history.index.IndexFileReader.FileRun;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /** Loads the index of sealed segments on a thread pool, and rebuilds the index files that are missing or corrupt. */
 public final class IndexLoader {
+    /** A power of two. Each task needs a memtable or a read buffer of about 32 MiB. */
+    static final int MAX_PARALLEL_TASKS = 8;
+
     private final DataDirectory directory;
     private final IndexSettings settings;
     private final List<IndexedSegment> segments;
@@ -71,9 +74,13 @@ public final class IndexLoader {
 
     /** Concatenates the results of the tasks. The future completes after all of them, even if one fails. */
     private <T> CompletableFuture<List<T>> runInParallel(int taskCount, IntFunction<List<T>> task) {
-        List<CompletableFuture<List<T>>> results = IntStream.range(0, taskCount)
-                .mapToObj(i -> CompletableFuture.supplyAsync(() -> task.apply(i), pool))
-                .toList();
+        List<CompletableFuture<List<T>>> results = new ArrayList<>();
+        for (int i = 0; i < taskCount; i++) {
+            int taskIndex = i;
+            CompletableFuture<?> predecessor =
+                    i < MAX_PARALLEL_TASKS ? CompletableFuture.allOf() : results.get(i - MAX_PARALLEL_TASKS);
+            results.add(predecessor.thenApplyAsync(unused -> task.apply(taskIndex), pool));
+        }
         return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
                 .thenApply(unused -> results.stream()
                         .flatMap(result -> result.join().stream())

@@ -67,8 +67,8 @@ final class Memtable {
         slots[index] = entry;
     }
 
-    void addToRange(long hash, long block, int tradeDate) {
-        ranges.addKey(hash, recordBlock(block, tradeDate));
+    void addRange(long hash, long block, int tradeDate) {
+        ranges.addRange(hash, recordBlock(block, tradeDate));
     }
 
     void clear() {
@@ -108,6 +108,11 @@ final class Memtable {
         return sum;
     }
 
+    /** Returns true only if no entry has this key or a later counter of its series. */
+    boolean isAboveCounterBound(long hash) {
+        return KeyHasher.hasCounter(hash) && KeyHasher.getCounter(hash) >= counterBounds[getBoundIndex(hash)];
+    }
+
     int getEntryCount() {
         return entryCount;
     }
@@ -137,10 +142,6 @@ final class Memtable {
         blockCount = blockIndex + 1;
         maxDates[blockIndex] = Math.max(maxDates[blockIndex], Math.max(tradeDate, Run.NO_DATE + 1));
         return blockIndex;
-    }
-
-    private boolean isAboveCounterBound(long hash) {
-        return KeyHasher.hasCounter(hash) && KeyHasher.getCounter(hash) >= counterBounds[getBoundIndex(hash)];
     }
 
     private int getBoundIndex(long hash) {

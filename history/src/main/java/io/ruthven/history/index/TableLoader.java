@@ -10,7 +10,6 @@ import java.util.function.IntSupplier;
 
 /** Builds the packed table from index files, as independent partitions of the fingerprint range. Thread-safe. */
 final class TableLoader {
-    private static final int MAX_PARTITION_COUNT = 8;
     private static final int MAX_BLOCKS_PER_READ = 64;
 
     /** The read buffer of a partition, 32 MiB, which all runs share. */
@@ -35,7 +34,7 @@ final class TableLoader {
 
     int getPartitionCount() {
         long sliceCount = layout.getBucketCount() / layout.getBucketsPerSlice(chunkBytes);
-        return pointerMap.isEmpty() ? 0 : (int) Math.min(MAX_PARTITION_COUNT, sliceCount);
+        return pointerMap.isEmpty() ? 0 : (int) Math.min(IndexLoader.MAX_PARALLEL_TASKS, sliceCount);
     }
 
     List<Chunk> loadPartition(int partitionIndex) {

@@ -76,6 +76,17 @@ class CounterTableTest {
         }
     }
 
+    @Test
+    void findsAKeyThatWasInsertedAheadOfTheLastProbe() {
+        IndexFixture fixture = new IndexFixture(new IndexSettings(1 << 12, 4096, 0));
+        assertThat(fixture.findBlocks(hashKey("id-10000"))).isEmpty();
+
+        fixture.index.insert(hashKey("id-10001"), 7, 1);
+        fixture.index.insert(hashKey("id-10000"), 7, 1);
+
+        assertThat(fixture.findBlocks(hashKey("id-10001"))).containsExactly(7);
+    }
+
     private void addKey(int number, int tradeDate) {
         table.addKey(hashKey("id-" + number), number / 100, tradeDate, memtable);
     }

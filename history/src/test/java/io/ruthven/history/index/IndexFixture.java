@@ -20,7 +20,12 @@ final class IndexFixture {
 
     IndexFixture(IndexSettings settings) {
         IndexFileWriter file = new IndexFileWriter(directory, FILE_NAME, IoPacer.UNPACED, 0);
-        index = new FingerprintIndex(settings, scheduler.createExecutor(), scheduler.createExecutor(), () -> file);
+        index = new FingerprintIndex(
+                settings,
+                scheduler.createExecutor(),
+                scheduler.createExecutor(),
+                scheduler.createExecutor(),
+                () -> file);
     }
 
     /** Returns the blocks that memory and the index file name for {@code hash}. */

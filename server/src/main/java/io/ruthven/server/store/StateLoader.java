@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 
 /** Builds a state machine and its history from local files. Successive histories share one set of threads. */
 final class StateLoader {
-    private static final int HISTORY_READ_THREAD_COUNT = 8;
+    private static final int HISTORY_READ_THREAD_COUNT = 16;
 
     private final CheckpointFiles checkpointFiles;
     private final HistoryEnvironment historyEnvironment;
