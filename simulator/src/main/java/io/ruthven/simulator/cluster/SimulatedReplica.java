@@ -126,10 +126,15 @@ public final class SimulatedReplica {
         replaceDisk(new MemoryDirectory(cluster.getRandom().nextLong()), Counter.REJOINED_WITH_EMPTY_DISK);
     }
 
+    /** Lets the current process go back to an earlier checkpoint once, which otherwise fails the simulation. */
+    public void allowReload() {
+        allowedReloadCount++;
+    }
+
     public void flipBit(String fileName, long bitIndex) {
         trace.printEvent(() -> "flipping bit " + bitIndex + " of " + fileName + " on " + getHost());
         flippedBits.add(FlippedBit.flipBit(disk, fileName, bitIndex));
-        allowedReloadCount++;
+        allowReload();
         if (pendingRecovery == null) {
             pendingRecovery = fileName.startsWith("log/")
                     ? Counter.LOG_CORRUPTION_REPAIRED

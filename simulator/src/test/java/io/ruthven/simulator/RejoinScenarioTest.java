@@ -1,0 +1,122 @@
+package io.ruthven.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.wire.ReplicaStatus;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedReplica;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Replicas that wait for a checkpoint or replay their log. A leads at first. Durations are in virtual time. */
+class RejoinScenarioTest {
+    private static final long PERMANENT_STALL_NS = Duration.ofDays(1).toNanos();
+    private static final int FILLS_WITH_ONE_CHECKPOINT = Scenario.CHECKPOINT_COMMAND_COUNT + 10;
+
+    private final Scenario scenario = new Scenario(3);
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final SimulatedReplica a = scenario.leader;
+    private final SimulatedReplica b = scenario.followers.get(0);
+    private final SimulatedReplica c = scenario.followers.get(1);
+
+    @AfterEach
+    void auditCluster() {
+        scenario.auditCluster();
+    }
+
+    /** C can write the lost checkpoint again only after a commit, which needs B to install C's older one. */
+    @Test
+    void replicaAcceptsAnOlderCheckpointWhenTheRequestedOneIsLost() {
+        cluster.isolateReplicas(List.of(b));
+        scenario.commitFills(FILLS_WITH_ONE_CHECKPOINT);
+        loseCheckpointThatBWaitsFor();
+        a.start();
+        restartReplica(c);
+
+        cluster.awaitHealthyReplicas();
+    }
+
+    @Test
+    void replicaReloadsItsOwnCheckpointAfterATimeoutWhenNoPeerWritesANewerOne() {
+        scenario.commitFills(5);
+        cluster.isolateReplicas(List.of(b));
+        loseCheckpointThatBWaitsFor();
+
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(getStatus(b).waitingFor()).contains("a peer that has a checkpoint");
+        b.allowReload();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(getStatus(b).isServing()).isTrue();
+        a.start();
+        restartReplica(c);
+    }
+
+    @Test
+    void restartedReplicaCompletesAQuorumBeforeItHasReplayedItsLog() {
+        scenario.commitFills(20);
+        restartWithStalledReplay(b);
+        cluster.awaitHealthyReplicas();
+        a.kill();
+
+        scenario.commitFills(1);
+        assertThat(getStatus(b).role()).isEqualTo(ReplicaStatus.Role.REPLAYING);
+        a.start();
+        restartReplica(b);
+    }
+
+    /** Only B can win the election, because C lacks the last entry. */
+    @Test
+    void replayingReplicaThatWinsAfterAForcedQuorumHandsOver() {
+        scenario.commitFills(20);
+        cluster.isolateReplicas(List.of(c));
+        restartWithStalledReplay(b);
+        cluster.runFor(Duration.ofMillis(500));
+        a.kill();
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.getNetwork().healPartition();
+        cluster.awaitResult(scenario.client.callAsOperator(RuthvenClient::forceQuorum));
+        cluster.runUntil("the election of B", () -> b.getLeaderTerm() > 0);
+
+        scenario.commitFills(1);
+        assertThat(cluster.findLeader()).contains(c);
+        a.start();
+        restartReplica(b);
+    }
+
+    /** Requires B to be isolated. Leaves A down with an empty disk, and C unable to write checkpoints. */
+    private void loseCheckpointThatBWaitsFor() {
+        c.getProcess().stallThreads("checkpoint-writer", PERMANENT_STALL_NS);
+        // Connections time out, so that B receives none of the entries that were sent during the partition.
+        cluster.runFor(Duration.ofSeconds(5));
+        scenario.commitFills(FILLS_WITH_ONE_CHECKPOINT);
+        cluster.runFor(Duration.ofSeconds(1));
+        b.getProcess().stallThreads("store-recovery", Duration.ofSeconds(6).toNanos());
+        cluster.getNetwork().healPartition();
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(getStatus(b).waitingFor()).contains("a checkpoint at or above log index");
+        a.eraseDisk();
+    }
+
+    private static void restartReplica(SimulatedReplica replica) {
+        replica.kill();
+        replica.start();
+    }
+
+    private static void restartWithStalledReplay(SimulatedReplica replica) {
+        restartReplica(replica);
+        replica.getProcess().stallThreads("log-reader", PERMANENT_STALL_NS);
+    }
+
+    private ReplicaStatus getStatus(SimulatedReplica replica) {
+        List<ReplicaStatus> statuses = cluster.awaitResult(scenario.client.callAsOperator(RuthvenClient::getStatus))
+                .orElseThrow()
+                .replicas();
+        return statuses.stream()
+                .filter(status -> status.replicaId() == replica.getId())
+                .findFirst()
+                .orElseThrow();
+    }
+}
