@@ -110,10 +110,14 @@ public final class HistoryBenchmark {
             appendNewFills();
             waitUntil(() -> !history.isBacklogged() && pendingLookupCount < MAX_PENDING_LOOKUPS);
         }
-        long residentBytes = Long.parseLong(Files.readString(Path.of("/proc/self/statm")).split(" ")[1]) * 4096;
+        long residentBytes =
+                Long.parseLong(Files.readString(Path.of("/proc/self/statm")).split(" ")[1]) * 4096;
         System.out.printf(
                 "%d M %s, B/ID: index %.2f resident %.2f, ns:",
-                position / 1_000_000, IDS, (double) history.getIndexBytes() / position, (double) residentBytes / position);
+                position / 1_000_000,
+                IDS,
+                (double) history.getIndexBytes() / position,
+                (double) residentBytes / position);
         for (Stage stage : Arrays.copyOfRange(Stage.values(), Stage.HASH.ordinal(), stageNs.length)) {
             System.out.printf(" %s %.1f", stage, (double) stageNs[stage.ordinal()] / fillCount);
         }
@@ -184,7 +188,8 @@ public final class HistoryBenchmark {
                 .thenCompose(unused -> isExpected && history.findCached(hash, key, 0, key.length) != null
                         ? CompletableFuture.completedFuture(true)
                         : history.findAsync(hash, key, 0, key.length)
-                                .thenApply(found -> found.isPresent() && found.get().getPosition() <= lookupPosition))
+                                .thenApply(found ->
+                                        found.isPresent() && found.get().getPosition() <= lookupPosition))
                 .whenComplete((isFound, failure) -> {
                     pendingLookupCount--;
                     if (failure != null || isFound != isExpected) {
@@ -197,7 +202,8 @@ public final class HistoryBenchmark {
         for (int i = 0; i < BATCH_SIZE; i++) {
             if (!isRetry[i]) {
                 int offset = i * IDS.headLength;
-                history.append(++position, 1, hashes[i], heads, offset, IDS.keyLength, IDS.headLength, tail, tail.length);
+                history.append(
+                        ++position, 1, hashes[i], heads, offset, IDS.keyLength, IDS.headLength, tail, tail.length);
             }
         }
         if (position - sealedPosition >= FILLS_PER_SEGMENT) {

@@ -9,6 +9,7 @@ import io.ruthven.runtime.Clock;
 import io.ruthven.server.store.FileTransfer.Offer;
 import io.ruthven.state.history.InMemoryFillHistory;
 import io.ruthven.state.position.PositionSettings;
+import io.ruthven.storage.file.AveragingPacer;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.IoPacer;
@@ -55,7 +56,7 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
                 directory,
                 replicas,
                 tasks::add,
-                IoPacer.withDutyCycle(clock, SETTINGS.transferPercent()),
+                new AveragingPacer(clock, SETTINGS.transferPercent()),
                 SETTINGS.chunkBytes(),
                 progressListener);
         long deadlineNs = clock.getMonotonicNs() + timeout.toNanos();

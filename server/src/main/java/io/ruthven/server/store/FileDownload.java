@@ -20,7 +20,9 @@ import org.slf4j.LoggerFactory;
  */
 final class FileDownload {
     private static final Logger LOG = LoggerFactory.getLogger(FileDownload.class);
-    private static final int WINDOW_SIZE = 8;
+
+    /** 4 MiB of default chunks, which sustain 200 MB/s at a response time of 20 ms. */
+    private static final int WINDOW_SIZE = 32;
 
     private final SealedFileInfo file;
     private final SealedFileReceiver receiver;

@@ -1,6 +1,7 @@
 package io.ruthven.server.store;
 
 import io.ruthven.server.store.FileTransfer.Offer;
+import io.ruthven.storage.file.AveragingPacer;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.sealed.SealedFileNames;
@@ -60,7 +61,7 @@ final class FileRecovery {
                 environment.directory(),
                 peers,
                 executor,
-                environment.createPacer(settings.transferPercent()),
+                new AveragingPacer(environment.platform().getClock(), settings.transferPercent()),
                 settings.chunkBytes(),
                 this::setStatusText);
     }

@@ -44,12 +44,12 @@ record FileServer(
                     "offset " + request.offset() + " and length " + request.length() + " are not whole blocks of "
                             + file.name() + " totalling at most " + MAX_CHUNK_BYTES + " bytes");
         } else {
-            executor.execute(() -> responder.respond(readChunk(request)));
+            executor.execute(() -> responder.respond(readChunk(file, request)));
         }
     }
 
-    private Response readChunk(Request.FetchFile request) {
-        try (SealedFile file = SealedFile.open(directory, request.name())) {
+    private Response readChunk(SealedFileInfo info, Request.FetchFile request) {
+        try (SealedFile file = SealedFile.reopen(directory, info)) {
             return new Response.Data(file.readChunk(request.offset(), request.length()));
         } catch (CorruptFileException | UncheckedIOException e) {
             corruptionListener.accept(request.name());

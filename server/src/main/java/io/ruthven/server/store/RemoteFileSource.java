@@ -6,22 +6,29 @@ import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.EventLoop;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reaches a replica over a bulk connection that is opened on demand and replaced after any failure. */
+/** Reaches a replica over bulk connections that are opened on demand and replaced after any failure. */
 public final class RemoteFileSource implements FileSource {
     private static final long LIST_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long FETCH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Between machines, one TCP stream carries less than half of what four do. */
+    private static final int CONNECTION_COUNT = 4;
 
     private final Dialer dialer;
     private final EventLoop loop;
     private final int replicaId;
     private final Supplier<@Nullable UUID> clusterIdSupplier;
-    private @Nullable RequestConnection connection;
+    private final Map<Integer, RequestConnection> connections = new TreeMap<>();
+    private int connectionIndex;
 
     public RemoteFileSource(Dialer dialer, EventLoop loop, int replicaId, Supplier<@Nullable UUID> clusterIdSupplier) {
         this.dialer = dialer;
@@ -35,12 +42,17 @@ public final class RemoteFileSource implements FileSource {
         long timeoutNs = request instanceof Request.ListFiles ? LIST_TIMEOUT_NS : FETCH_TIMEOUT_NS;
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         loop.execute(() -> {
+            if (request instanceof Request.FetchFile) {
+                connectionIndex = (connectionIndex + 1) % CONNECTION_COUNT;
+            }
             RequestConnection used = getConnection();
+            // The others are probably half-open if this one fails, and each would cost a timeout of its own.
+            List<RequestConnection> openConnections = List.copyOf(connections.values());
             var unused = used.call(request, Response.Data.class, timeoutNs).whenComplete((data, error) -> {
                 if (error == null) {
                     result.complete(data.array());
                 } else {
-                    used.close("an earlier request failed");
+                    openConnections.forEach(connection -> connection.close("an earlier request failed"));
                     result.completeExceptionally(error);
                 }
             });
@@ -49,8 +61,10 @@ public final class RemoteFileSource implements FileSource {
     }
 
     private RequestConnection getConnection() {
+        RequestConnection connection = connections.get(connectionIndex);
         if (connection == null || connection.isClosed()) {
             connection = new RequestConnection(dialer, loop, replicaId, Purpose.BULK, clusterIdSupplier.get());
+            connections.put(connectionIndex, connection);
         }
         return connection;
     }

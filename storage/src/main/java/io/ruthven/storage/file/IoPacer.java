@@ -16,13 +16,17 @@ public interface IoPacer {
 
     /** Returns a pacer that occupies the disk for {@code percent} of the time, whatever the speed of the disk. */
     static IoPacer withDutyCycle(Clock clock, int percent) {
-        // A step that spans a process pause must not cause a multiple of that pause.
-        long maxPauseNs = 20_000_000;
         return step -> {
             long startNs = clock.getMonotonicNs();
             step.run();
-            long elapsedNs = clock.getMonotonicNs() - startNs;
-            clock.sleepNs(Math.min(maxPauseNs, elapsedNs * (100 - percent) / percent));
+            clock.sleepNs(computePauseNs(clock.getMonotonicNs() - startNs, percent));
         };
+    }
+
+    /** Returns the pause that makes a step of {@code stepNs} take {@code percent} of the time. */
+    static long computePauseNs(long stepNs, int percent) {
+        // A step that spans a process pause must not cause a multiple of that pause.
+        long maxPauseNs = 20_000_000;
+        return Math.min(maxPauseNs, stepNs * (100 - percent) / percent);
     }
 }

@@ -34,6 +34,11 @@ public final class SealedFile implements AutoCloseable {
         }
     }
 
+    /** Opens a file whose footer has been read before. */
+    public static SealedFile reopen(DataDirectory directory, SealedFileInfo info) {
+        return new SealedFile(directory.openFile(info.name()), info);
+    }
+
     /** Reads only the footer. */
     public static SealedFileInfo readInfo(DataDirectory directory, String name) {
         try (SealedFile file = open(directory, name)) {
