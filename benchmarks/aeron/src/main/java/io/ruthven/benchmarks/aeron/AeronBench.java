@@ -1,5 +1,6 @@
 package io.ruthven.benchmarks.aeron;
 
+import io.ruthven.benchmarks.aeron.AeronProcesses.Tuning;
 import io.ruthven.cli.bench.FiguresCommand;
 import io.ruthven.cli.bench.JobOptions;
 import io.ruthven.cli.bench.ReportOptions;
@@ -13,16 +14,17 @@ import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.scenario.LatencyScenarios;
 import io.ruthven.loadgen.scenario.ThroughputScenarios;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** The equivalent of {@code ruthven bench} for a temporary Aeron cluster. */
-@Command(name = "aeron-bench")
+@Command(name = "benchmarks/aeron/run bench", mixinStandardHelpOptions = true)
 public final class AeronBench extends FiguresCommand {
     /** Aeron Cluster sequences and logs each ingress message on its own, so its gateways must batch. */
     private static final Duration SEND_INTERVAL = Duration.ofNanos(100_000);
@@ -32,6 +34,19 @@ public final class AeronBench extends FiguresCommand {
 
     @Mixin
     private final JobOptions jobOptions = new JobOptions();
+
+    @Option(
+            names = "--hosts",
+            split = ",",
+            paramLabel = "HOST",
+            description = "The three members of a new, running cluster (default: start one on this machine).")
+    private List<String> hosts = new ArrayList<>();
+
+    @Option(
+            names = "--generator-host",
+            paramLabel = "HOST",
+            description = "With --hosts, the name by which the members reach this machine.")
+    private String generatorHost = Endpoints.LOOPBACK_HOST;
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new AeronBench())
@@ -43,19 +58,25 @@ public final class AeronBench extends FiguresCommand {
     @Override
     protected Figures runBenchmark() throws IOException {
         Function<MainJob, Figures> scenario = chooseScenario();
+        if (!hosts.isEmpty() && jobOptions.getFault().isPresent()) {
+            throw new UsageException("--fault cannot signal the members of --hosts");
+        }
+        Endpoints endpoints = hosts.isEmpty() ? Endpoints.LOOPBACK : new Endpoints(hosts);
         boolean needsLargeBatches =
                 jobOptions.isHighRate() || jobOptions.getFault().isPresent();
         JobSettings settings = jobOptions.createSettings(
                 0, needsLargeBatches ? LONG_SEND_INTERVAL : SEND_INTERVAL, ClientSettings.DEFAULT.timeout());
-        try (TemporaryDirectory sharedMemory = new TemporaryDirectory(Path.of("/dev/shm"), "aeron-bench-");
-                TemporaryDirectory data = new TemporaryDirectory(jobOptions.getParentDirectory(), "aeron-bench-")) {
+        try (TemporaryDirectory sharedMemory = AeronProcesses.createSharedMemoryDirectory();
+                TemporaryDirectory data = AeronProcesses.createDirectory(jobOptions.getParentDirectory())) {
             Figures machine = ReportOptions.measureMachine(data.getPath());
-            printMessage("Starting an Aeron cluster in " + data.getPath());
-            AeronProcesses processes = new AeronProcesses(data.getPath(), sharedMemory.getPath());
-            data.addStopAction(processes::killMembers);
-            sharedMemory.addStopAction(processes::killMembers);
-            processes.startMembers(chooseProfiles());
-            try (AeronTarget target = new AeronTarget(processes, settings.timeout());
+            AeronProcesses processes = new AeronProcesses(data, sharedMemory);
+            if (hosts.isEmpty()) {
+                printMessage("Starting an Aeron cluster in " + data.getPath());
+                for (int memberId = 0; memberId < Endpoints.MEMBER_COUNT; memberId++) {
+                    processes.startMember(memberId, endpoints, chooseTuning());
+                }
+            }
+            try (AeronTarget target = new AeronTarget(processes, endpoints, generatorHost, settings.timeout());
                     MainJob job = new MainJob(target, settings, this::printMessage)) {
                 job.loadBook();
                 return scenario.apply(job).put("machine", machine);
@@ -73,10 +94,10 @@ public final class AeronBench extends FiguresCommand {
         };
     }
 
-    private List<String> chooseProfiles() {
+    private Tuning chooseTuning() {
         if (jobOptions.getFault().isPresent()) {
-            return List.of("common", "replica", "failover");
+            return Tuning.FAILOVER;
         }
-        return jobOptions.isHighRate() ? List.of("common", "replica", "throughput") : List.of("common", "replica");
+        return jobOptions.isHighRate() ? Tuning.THROUGHPUT : Tuning.LATENCY;
     }
 }

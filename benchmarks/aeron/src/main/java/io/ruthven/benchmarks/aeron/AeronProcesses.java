@@ -1,79 +1,93 @@
 package io.ruthven.benchmarks.aeron;
 
+import io.ruthven.cli.bench.TemporaryDirectory;
+import io.ruthven.loadgen.measure.Resources;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** The member processes of a temporary Aeron cluster. */
+/** The members of a temporary Aeron cluster that run on this machine. They stop before their directories are deleted. */
 final class AeronProcesses {
-    private final Path dataDirectory;
-    private final Path sharedMemoryDirectory;
-    private final List<Process> members = new CopyOnWriteArrayList<>();
-
-    AeronProcesses(Path dataDirectory, Path sharedMemoryDirectory) {
-        this.dataDirectory = dataDirectory;
-        this.sharedMemoryDirectory = sharedMemoryDirectory;
+    /** Names the options file of {@code benchmarks/aeron/jvm} that is best for one kind of measurement. */
+    enum Tuning {
+        LATENCY,
+        THROUGHPUT,
+        FAILOVER
     }
 
-    /** Returns a path in the checkout, whose root {@code benchmarks/compare} passes as a system property. */
+    private final Path dataDirectory;
+    private final Path sharedMemoryDirectory;
+    private final Map<Integer, Process> members = new ConcurrentHashMap<>();
+
+    AeronProcesses(TemporaryDirectory data, TemporaryDirectory sharedMemory) {
+        dataDirectory = data.getPath();
+        sharedMemoryDirectory = sharedMemory.getPath();
+        data.addStopAction(this::killMembers);
+        sharedMemory.addStopAction(this::killMembers);
+    }
+
+    static TemporaryDirectory createDirectory(Path parent) throws IOException {
+        return new TemporaryDirectory(parent, "aeron-bench-");
+    }
+
+    static TemporaryDirectory createSharedMemoryDirectory() throws IOException {
+        return createDirectory(Path.of("/dev/shm"));
+    }
+
+    /** Returns a path in the checkout, whose root {@code benchmarks/aeron/run} passes as a system property. */
     static Path resolveInCheckout(String path) {
         return Path.of(System.getProperty("ruthven.root", "."), path);
     }
 
-    /** Returns the start of a command line for a JVM with this class path and the options files {@code names}. */
-    static List<String> createJavaCommand(List<String> names) {
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(
-                List.of("-cp", System.getProperty("java.class.path"), "-Druthven.root=" + resolveInCheckout("")));
-        names.forEach(name -> command.add("@" + resolveInCheckout(name + ".options")));
-        return command;
-    }
-
-    /** Starts the members with the named options files of {@code benchmarks/aeron/jvm}. */
-    void startMembers(List<String> profiles) throws IOException {
-        for (int memberId = 0; memberId < AeronReplica.MEMBER_COUNT; memberId++) {
-            List<String> command = createJavaCommand(profiles.stream()
-                    .map(name -> "benchmarks/aeron/jvm/" + name)
-                    .toList());
-            // Memory-mapped mark files are on tmpfs, so that a write fault cannot block on the file system journal.
-            Path markDirectory = sharedMemoryDirectory.resolve("mark-" + memberId);
-            command.addAll(List.of(
-                    "-Daeron.dir=" + sharedMemoryDirectory.resolve("driver-" + memberId),
-                    "-Daeron.archive.mark.file.dir=" + markDirectory,
-                    "-Daeron.cluster.mark.file.dir=" + markDirectory,
-                    AeronReplica.class.getName(),
-                    Integer.toString(memberId),
-                    dataDirectory.resolve("member-" + memberId).toString()));
-            members.add(new ProcessBuilder(command)
-                    .redirectErrorStream(true)
-                    .redirectOutput(sharedMemoryDirectory
-                            .resolve("member-" + memberId + ".log")
-                            .toFile())
-                    .start());
-        }
-    }
-
-    void killMembers() {
-        members.forEach(Process::destroyForcibly);
-        members.forEach(member -> member.onExit().join());
+    /** The member shares this process's standard error, where it reports its roles and Aeron's warnings. */
+    Process startMember(int memberId, Endpoints endpoints, Tuning tuning) throws IOException {
+        // Memory-mapped mark files are on tmpfs, so that a write fault cannot block on the file system journal.
+        Path markDirectory = sharedMemoryDirectory.resolve("mark-" + memberId);
+        Process member = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        formatOptionsFile("common"),
+                        formatOptionsFile("replica"),
+                        formatOptionsFile(tuning.name().toLowerCase(Locale.ROOT)),
+                        "-Daeron.dir=" + sharedMemoryDirectory.resolve("driver-" + memberId),
+                        "-Daeron.archive.mark.file.dir=" + markDirectory,
+                        "-Daeron.cluster.mark.file.dir=" + markDirectory,
+                        AeronReplica.class.getName(),
+                        Integer.toString(memberId),
+                        String.join(",", endpoints.hosts()),
+                        dataDirectory.resolve("member-" + memberId).toString())
+                .redirectOutput(Redirect.DISCARD)
+                .redirectError(Redirect.INHERIT)
+                .start();
+        members.put(memberId, member);
+        return member;
     }
 
     Map<Integer, ProcessHandle> getHandles() {
         Map<Integer, ProcessHandle> handles = new TreeMap<>();
-        members.forEach(member -> handles.put(handles.size(), member.toHandle()));
+        members.forEach((memberId, member) -> handles.put(memberId, member.toHandle()));
         return handles;
     }
 
-    Path getDataDirectory() {
-        return dataDirectory;
+    long estimateFillCapacity() {
+        return members.isEmpty() ? Long.MAX_VALUE : Resources.estimateFillCapacity(dataDirectory, members.size());
     }
 
     Path getClientDirectory() {
         return sharedMemoryDirectory.resolve("client");
+    }
+
+    private static String formatOptionsFile(String name) {
+        return "@" + resolveInCheckout("benchmarks/aeron/jvm/" + name + ".options");
+    }
+
+    private void killMembers() {
+        members.values().forEach(Process::destroyForcibly);
+        members.values().forEach(member -> member.onExit().join());
     }
 }

@@ -5,7 +5,6 @@ import io.aeron.cluster.client.AeronCluster;
 import io.aeron.cluster.client.EgressListener;
 import io.aeron.driver.MediaDriver;
 import io.ruthven.benchmarks.aeron.CutWriter.CompletedCut;
-import io.ruthven.loadgen.measure.Resources;
 import io.ruthven.loadgen.run.Target;
 import io.ruthven.loadgen.traffic.FillSession;
 import io.ruthven.loadgen.verify.ReferenceModel;
@@ -24,13 +23,17 @@ import org.agrona.concurrent.YieldingIdleStrategy;
 /** Connects the load generator to an Aeron cluster through a media driver in this process. */
 final class AeronTarget implements Target, AutoCloseable {
     private final AeronProcesses processes;
+    private final Endpoints endpoints;
+    private final String generatorHost;
     private final Duration timeout;
     private final MediaDriver driver;
     private final Aeron aeron;
     private final ControlSession control;
 
-    AeronTarget(AeronProcesses processes, Duration timeout) {
+    AeronTarget(AeronProcesses processes, Endpoints endpoints, String generatorHost, Duration timeout) {
         this.processes = processes;
+        this.endpoints = endpoints;
+        this.generatorHost = generatorHost;
         this.timeout = timeout;
         String directory = processes.getClientDirectory().toString();
         driver = MediaDriver.launch(new MediaDriver.Context().aeronDirectoryName(directory));
@@ -45,9 +48,9 @@ final class AeronTarget implements Target, AutoCloseable {
                 .egressListener(listener)
                 .messageTimeoutNs(timeout.toNanos())
                 .newLeaderTimeoutNs(timeout.toNanos())
-                .ingressChannel(AeronReplica.INGRESS_CHANNEL)
-                .ingressEndpoints(AeronReplica.formatIngressEndpoints())
-                .egressChannel(AeronReplica.getEgressChannel())
+                .ingressChannel(Endpoints.INGRESS_CHANNEL)
+                .ingressEndpoints(endpoints.formatIngressEndpoints())
+                .egressChannel(Endpoints.formatEgressChannel(generatorHost))
                 .egressStreamId((int) aeron.nextCorrelationId()));
     }
 
@@ -113,7 +116,7 @@ final class AeronTarget implements Target, AutoCloseable {
 
     @Override
     public long getFillCapacity() {
-        return Resources.estimateFillCapacity(processes.getDataDirectory(), AeronReplica.MEMBER_COUNT);
+        return processes.estimateFillCapacity();
     }
 
     @Override

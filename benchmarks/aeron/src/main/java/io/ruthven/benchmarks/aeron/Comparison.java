@@ -62,9 +62,8 @@ public final class Comparison extends BaseCommand {
 
     @Override
     protected ExitStatus runCommand() throws IOException, InterruptedException {
-        List<String> peerCommand = AeronProcesses.createJavaCommand(List.of(
-                "bin/jvm/common", "bin/jvm/server", "benchmarks/aeron/jvm/common", "benchmarks/aeron/jvm/failover"));
-        peerCommand.add(AeronBench.class.getName());
+        List<String> peerCommand =
+                List.of(AeronProcesses.resolveInCheckout("benchmarks/aeron/run").toString(), "bench");
         List<String> ruthvenCommand =
                 List.of(AeronProcesses.resolveInCheckout("bin/ruthven").toString(), "bench");
         List<JsonNode> peerRuns = new ArrayList<>();

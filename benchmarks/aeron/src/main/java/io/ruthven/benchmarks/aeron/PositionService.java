@@ -118,7 +118,9 @@ final class PositionService implements ClusteredService {
     public void onStart(Cluster cluster, Image snapshot) {}
 
     @Override
-    public void onRoleChange(Cluster.Role role) {}
+    public void onRoleChange(Cluster.Role role) {
+        System.err.println("  process " + ProcessHandle.current().pid() + " is " + role);
+    }
 
     @Override
     public void onSessionOpen(ClientSession session, long timestamp) {}
