@@ -28,6 +28,8 @@ public record ReplicaStatus(
         long checkpointPosition,
         String waitingFor)
         implements Response {
+    /** REPLAYING is sent as RECOVERING with this text prefix, because clients refuse an unknown role or field. */
+    private static final String REPLAYING_PREFIX = "replaying; ";
 
     /** The ordinal is the wire value. */
     public enum Role {
@@ -54,15 +56,14 @@ public record ReplicaStatus(
         if (clusterId != null) {
             writer.writeUuid(clusterId);
         }
-        // REPLAYING is an optional last field, so that a client that does not know it sees RECOVERING.
         boolean isReplaying = role == Role.REPLAYING;
         writer.writeUuid(incarnation)
                 .writeEnum(isReplaying ? Role.RECOVERING : role)
                 .writeBoolean(damaged);
         writer.writeVarLong(term).writeByte(leaderId);
         writer.writeVarLong(commitIndex).writeVarLong(appliedIndex);
-        writer.writeVarLong(appliedPosition).writeVarLong(checkpointPosition).writeString(waitingFor);
-        writer.writeBoolean(isReplaying);
+        writer.writeVarLong(appliedPosition).writeVarLong(checkpointPosition);
+        writer.writeString(isReplaying ? REPLAYING_PREFIX + waitingFor : waitingFor);
     }
 
     static ReplicaStatus decode(ByteReader reader) {
@@ -79,15 +80,16 @@ public record ReplicaStatus(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readString());
-        return reader.hasRemaining() && reader.readBoolean() ? status.withRole(Role.REPLAYING) : status;
+        boolean isReplaying = status.role == Role.RECOVERING && status.waitingFor.startsWith(REPLAYING_PREFIX);
+        return isReplaying ? status.toReplaying() : status;
     }
 
-    private ReplicaStatus withRole(Role newRole) {
+    private ReplicaStatus toReplaying() {
         return new ReplicaStatus(
                 replicaId,
                 clusterId,
                 incarnation,
-                newRole,
+                Role.REPLAYING,
                 damaged,
                 term,
                 leaderId,
@@ -95,6 +97,6 @@ public record ReplicaStatus(
                 appliedIndex,
                 appliedPosition,
                 checkpointPosition,
-                waitingFor);
+                waitingFor.substring(REPLAYING_PREFIX.length()));
     }
 }
