@@ -63,6 +63,10 @@ final class CommandQueue {
         }
     }
 
+    synchronized int getPendingCommandCount() {
+        return pendingCommands;
+    }
+
     synchronized void drainBatches(Collection<CommandBatch> target, long nowNs) {
         for (CommandBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
             batch.markSealed(nowNs);

@@ -36,6 +36,15 @@ final class CommandSender {
 
     private static final int PACING_DIVISOR = 16;
 
+    /**
+     * A frame costs the leader as much as a dozen fills. With this many commands unanswered, the next batch therefore
+     * waits for the age of the oldest divided by {@link #BATCHING_DIVISOR}, up to {@link #MAX_BATCHING_DELAY_NS}.
+     */
+    private static final int MAX_UNBATCHED_COMMANDS = 48;
+
+    private static final int BATCHING_DIVISOR = 3;
+    private static final long MAX_BATCHING_DELAY_NS = 750_000;
+
     private final EventLoop loop;
     private final Clock clock;
     private final ClusterSessions sessions;
@@ -136,11 +145,16 @@ final class CommandSender {
     }
 
     private long computePacingDelayNs(long nowNs) {
-        if (inFlight.size() < MAX_UNPACED_BATCHES || !unsent.isEmpty()) {
+        if (inFlight.isEmpty() || !unsent.isEmpty()) {
             return 0;
         }
         long newestNs = inFlight.getLast().getSealedNs();
-        return (newestNs - inFlight.getFirst().getSealedNs()) / PACING_DIVISOR - (nowNs - newestNs);
+        long ageNs = newestNs - inFlight.getFirst().getSealedNs();
+        long pacingNs = inFlight.size() < MAX_UNPACED_BATCHES ? 0 : ageNs / PACING_DIVISOR;
+        long batchingNs = queue.getPendingCommandCount() < MAX_UNBATCHED_COMMANDS
+                ? 0
+                : Math.min(ageNs / BATCHING_DIVISOR, MAX_BATCHING_DELAY_NS);
+        return Math.max(pacingNs, batchingNs) - (nowNs - newestNs);
     }
 
     private void scheduleSend(long delayNs) {
