@@ -24,6 +24,14 @@ import java.util.Arrays;
  */
 final class Session implements ConnectionHandler {
     private static final int WINDOW_BYTES = 1 << 20;
+
+    /**
+     * The window for submissions while those of the whole loop exceed {@link #LOOP_SUBMISSION_BYTES}. An overload then
+     * queues in the clients. In the replica, its commands would lengthen each collection and lose their preparation.
+     */
+    private static final int CONTENDED_SUBMISSION_BYTES = 64 << 10;
+
+    private static final int LOOP_SUBMISSION_BYTES = 3 << 19;
     private static final int MAX_UNSENT_BYTES = 4 << 20;
     private static final int MAX_REQUEST_BYTES = Request.Submit.MAX_COMMAND_BYTES + 1024;
     private static final int FRAGMENT_BYTES = 1 << 20;
@@ -40,6 +48,7 @@ final class Session implements ConnectionHandler {
     private final Principal principal;
     private final SubmissionQueue submissions;
     private int outstandingCost;
+    private int submissionCost;
     private boolean isReading = true;
 
     Session(SessionLoop owner, Connection connection, Principal principal) {
@@ -85,11 +94,12 @@ final class Session implements ConnectionHandler {
     private void handleRequest(long requestId, Request request, int cost) {
         outstandingCost += cost;
         if (request instanceof Request.Submit submit) {
-            Submission submission = owner.codec.decodeSubmission(
-                    submit,
-                    submissions,
-                    owner.clock.getMonotonicNs(),
-                    response -> completeRequest(requestId, cost, response));
+            Submission submission =
+                    owner.codec.decodeSubmission(submit, submissions, owner.clock.getMonotonicNs(), response -> {
+                        addSubmissionCost(-cost);
+                        completeRequest(requestId, cost, response);
+                    });
+            addSubmissionCost(cost);
             owner.toSequencer.execute(() -> sequencer.addSubmission(submission));
         } else if (AccessRules.allowsRequest(principal.role(), request)) {
             routeRequest(
@@ -107,6 +117,11 @@ final class Session implements ConnectionHandler {
                             "principal " + principal.name() + " has role " + principal.role()
                                     + ", which does not allow this request"));
         }
+    }
+
+    private void addSubmissionCost(int cost) {
+        submissionCost += cost;
+        owner.submissionCost += cost;
     }
 
     private void routeRequest(Request request, Responder responder) {
@@ -158,7 +173,10 @@ final class Session implements ConnectionHandler {
     }
 
     private void updateReadInterest() {
-        boolean shouldRead = outstandingCost < WINDOW_BYTES && connection.getUnsentBytes() < MAX_UNSENT_BYTES;
+        boolean isContended =
+                submissionCost >= CONTENDED_SUBMISSION_BYTES && owner.submissionCost >= LOOP_SUBMISSION_BYTES;
+        boolean shouldRead =
+                !isContended && outstandingCost < WINDOW_BYTES && connection.getUnsentBytes() < MAX_UNSENT_BYTES;
         if (shouldRead != isReading) {
             isReading = shouldRead;
             connection.setReadEnabled(shouldRead);

@@ -22,6 +22,9 @@ public final class SessionLoop {
     final Outbox toSequencer;
     final SubmissionCodec codec;
 
+    /** What the unanswered submissions of all sessions count against their windows. */
+    long submissionCost;
+
     private final ByteWriter frameWriter = new ByteWriter();
     private final Set<Connection> noticeReceivers = new LinkedHashSet<>();
     private LeaderNotice notice = new LeaderNotice(0, 0, false);
