@@ -11,7 +11,7 @@ import java.util.Arrays;
  * would touch the whole heap, which is sized for a billion fill IDs.
  */
 @SuppressWarnings("ReachabilityFenceUsage") // The fences keep arrays alive; they guard no clean-up.
-final class HeapPretouch {
+public final class HeapPretouch {
     private static final int REGION_BYTES = 4 << 20;
     private static final int ARRAY_HEADER_BYTES = 64;
     private static final int SMALL_ARRAY_BYTES = 64 << 10;
@@ -20,14 +20,14 @@ final class HeapPretouch {
 
     private HeapPretouch() {}
 
-    static void touchOldGeneration(long byteCount) {
+    public static void touchOldGeneration(long byteCount) {
         long limitedBytes = Math.min(byteCount, Runtime.getRuntime().maxMemory() / 8);
         Reference.reachabilityFence(allocateArrays(limitedBytes, REGION_BYTES - ARRAY_HEADER_BYTES));
         // Until the arrays are collected, the state grows into untouched regions beyond them.
         System.gc();
     }
 
-    static void touchYoungGeneration() {
+    public static void touchYoungGeneration() {
         long collectionCount = countCollections();
         // The arrays that are live at the collection make it touch the survivor space.
         byte[][] survivors = {};
