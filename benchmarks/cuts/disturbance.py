@@ -1,12 +1,15 @@
 """Runs `ruthven bench` with frequent cuts and shows when and why they delay fills. Arguments go to `bench`."""
 
+import contextlib
 import json
+import mmap
 import os
 import re
 import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -14,27 +17,56 @@ LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "ruthven"
 BUCKET_MS = 100
 BUCKETS_PER_CUT = 6
 FIRST_CUT_BUCKET = BUCKETS_PER_CUT // 3
+FILL_THREADS = re.compile("sequencer|session|log-writer|gateways")
 STAGES = re.compile(r"commit (\d+) us, render (\d+) us, confirmation (\d+) us")
 SAFEPOINT = re.compile(r"\[(\d+)ms\].*Reaching safepoint: (\d+) ns.*Total: (\d+) ns")
 
 
-def run_benchmark(directory: Path, arguments: list[str]) -> tuple[dict, float]:
-    """Returns the result and the Unix time at which the last measured period started."""
+class Sampler(threading.Thread):
+    """Follows each process's resident memory, and the run-queue time of its threads on the path of a fill."""
+
+    def __init__(self, process_ids: list[str]) -> None:
+        super().__init__(daemon=True)
+        self.start_time = time.time()
+        self.files = [Path("/proc", process_id, "statm") for process_id in process_ids]
+        for process_id in process_ids:
+            tasks = Path("/proc", process_id, "task").iterdir()
+            self.files += [task / "schedstat" for task in tasks if FILL_THREADS.match((task / "comm").read_text())]
+        self.first_values = self.last_values = self.read_values()
+
+    def read_values(self) -> list[int]:
+        return [int(file.read_text().split()[1]) for file in self.files]
+
+    def run(self) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                time.sleep(BUCKET_MS / 1e3)
+                self.last_values = self.read_values()
+
+    def describe_process(self, process_id: str) -> str:
+        growth = {"statm": 0, "schedstat": 0}
+        for file, first, last in zip(self.files, self.first_values, self.last_values):
+            growth[file.name] += last - first if file.parts[2] == process_id else 0
+        return f"resident {growth['statm'] * mmap.PAGESIZE / 1e6:+.0f} MB; run queue {growth['schedstat'] / 1e6:.0f} ms"
+
+
+def run_benchmark(directory: Path, arguments: list[str]) -> tuple[dict, Sampler]:
+    """Returns the result and the sampler of the last measured period."""
     log_option = f"-Xlog:safepoint:file={directory}/%p.safepoints:timemillis"
     environment = {**os.environ, "RUTHVEN_LOG_LEVEL": "debug"}
     environment["RUTHVEN_JAVA_OPTIONS"] = f"{os.environ.get('RUTHVEN_JAVA_OPTIONS', '')} -Xlog:async {log_option}"
     command = [LAUNCHER, "bench", "--json", "--timeline", "--keep", "--directory", directory, *arguments]
     command += ["--jvm-option=-Xlog:async", f"--jvm-option={log_option}"]
     result_file = directory / "result.json"
-    start_time = 0.0
     with result_file.open("w") as output:
         process = subprocess.Popen(command, env=environment, stdout=output, stderr=subprocess.PIPE, text=True)
         for line in process.stderr:
             if line.startswith("Measuring"):
-                start_time = time.time()
+                sampler = Sampler([file.stem for file in directory.glob("*.safepoints")])
+                sampler.start()
         if process.wait() != 0:
             sys.exit(f"bench exited with status {process.returncode}: {line}")
-    return json.loads(result_file.read_text()), start_time
+    return json.loads(result_file.read_text()), sampler
 
 
 def print_latency_by_offset(timeline: list[dict]) -> None:
@@ -72,7 +104,7 @@ def main() -> None:
         arguments += ["--cut-interval", f"{BUCKETS_PER_CUT * BUCKET_MS}ms"]
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
-        result, start_time = run_benchmark(directory, arguments)
+        result, sampler = run_benchmark(directory, arguments)
         for field, value in result.items():
             if field.endswith("_ms") and isinstance(value, dict):
                 print(field, *(f"{key}={number:.3g}" for key, number in value.items()))
@@ -84,7 +116,8 @@ def main() -> None:
         logs = {file.read_text().split()[0]: file.with_suffix(".log") for file in directory.glob("*/*.pid")}
         for file in sorted(directory.glob("*.safepoints")):
             stages = describe_stages(logs[file.stem], result["cut_ms"]["count"]) if file.stem in logs else "generator"
-            print(f"  {stages}; {describe_pauses(file, start_time, result['measured_seconds'])}")
+            pauses = describe_pauses(file, sampler.start_time, result["measured_seconds"])
+            print(f"  {stages}; {sampler.describe_process(file.stem)}; {pauses}")
 
 
 if __name__ == "__main__":

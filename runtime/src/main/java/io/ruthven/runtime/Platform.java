@@ -16,6 +16,11 @@ public interface Platform extends AutoCloseable {
     /** Starts a loop that, under sustained load, polls for {@code spinNs} after its last event before it blocks. */
     EventLoop startEventLoop(String name, long spinNs);
 
+    /** Starts a loop for large transfers, which never polls and calls {@link #yieldCore} in each iteration. */
+    default EventLoop startBulkEventLoop(String name) {
+        return startEventLoop(name, 0);
+    }
+
     /** Starts threads for file I/O or computation. A pool with one thread runs its tasks in submission order. */
     Executor startWorkerPool(String name, int threadCount);
 
@@ -23,6 +28,12 @@ public interface Platform extends AutoCloseable {
     default Executor startLowPriorityPool(String name, int threadCount) {
         return startWorkerPool(name, threadCount);
     }
+
+    /**
+     * Lets any thread that waits for the calling thread's core run first. A long computation calls this every few hundred
+     * microseconds, because the kernel would otherwise keep that thread waiting for a time slice of several milliseconds.
+     */
+    default void yieldCore() {}
 
     /** Stops every thread and closes every socket. Tasks submitted afterwards are dropped. */
     @Override

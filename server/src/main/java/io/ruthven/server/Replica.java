@@ -156,7 +156,8 @@ public final class Replica {
             sessionLoops.add(new SessionLoop(loop, platform.getClock(), sequencer));
         }
         for (int index = 0; index < threads.bulkLoopCount(); index++) {
-            bulkLoops.add(new SessionLoop(platform.startEventLoop("bulk-" + index, 0), platform.getClock(), sequencer));
+            bulkLoops.add(
+                    new SessionLoop(platform.startBulkEventLoop("bulk-" + index), platform.getClock(), sequencer));
         }
     }
 }

@@ -56,7 +56,7 @@ public final class CutClient implements AutoCloseable {
         this.client = client;
         clock = client.getPlatform().getClock();
         List<EventLoop> loops = IntStream.range(0, streamsPerReplica)
-                .mapToObj(index -> client.getPlatform().startEventLoop("cut-" + index, 0))
+                .mapToObj(index -> client.getPlatform().startBulkEventLoop("cut-" + index))
                 .toList();
         int onlyReplicaId = client.getSettings().replicaId();
         for (int replicaId : client.getConfig().getReplicaIds()) {

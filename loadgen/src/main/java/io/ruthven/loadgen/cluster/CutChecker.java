@@ -9,6 +9,7 @@ import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.protocol.number.Int128;
+import io.ruthven.runtime.Platform;
 import java.util.PrimitiveIterator;
 import java.util.stream.IntStream;
 
@@ -20,7 +21,7 @@ final class CutChecker {
     private CutChecker() {}
 
     /** Checks the marks and every row of this partition's accounts. */
-    static void checkCut(Cut cut, ReferenceModel model, boolean hasOtherPartitions) {
+    static void checkCut(Cut cut, ReferenceModel model, boolean hasOtherPartitions, Platform platform) {
         Book book = model.getBook();
         checkMarks(cut, book);
         int minAccountId = hasOtherPartitions ? book.getAccountId(0) : 0;
@@ -30,6 +31,7 @@ final class CutChecker {
         RowBatch rows = new RowBatch();
 
         for (int chunkIndex = 0; chunkIndex < cut.getChunkCount(); chunkIndex++) {
+            platform.yieldCore();
             cut.decodeChunk(chunkIndex, rows);
             for (int index = 0; index < rows.getRowCount(); index++) {
                 int accountId = rows.getAccountId(index);

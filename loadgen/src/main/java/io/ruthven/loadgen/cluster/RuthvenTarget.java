@@ -108,7 +108,7 @@ public final class RuthvenTarget implements Target, AutoCloseable {
         return new DeliveredCut(
                 cut.getPosition(), cut.getRowCount(), cut.getManifest().getFileLength(), cut.getChecksum(), model -> {
                     try (cut) {
-                        CutChecker.checkCut(cut, model, partitionCount > 1);
+                        CutChecker.checkCut(cut, model, partitionCount > 1, client.getPlatform());
                     }
                 });
     }

@@ -78,6 +78,16 @@ public final class NioPlatform implements Platform {
     }
 
     @Override
+    public EventLoop startBulkEventLoop(String name) {
+        EventLoop loop = startEventLoop(name, 0);
+        loop.addAgent(() -> {
+            yieldCore();
+            return false;
+        });
+        return loop;
+    }
+
+    @Override
     public Executor startWorkerPool(String name, int threadCount) {
         return new WorkerPool(this, name, threadCount, Thread.NORM_PRIORITY);
     }
@@ -85,6 +95,12 @@ public final class NioPlatform implements Platform {
     @Override
     public Executor startLowPriorityPool(String name, int threadCount) {
         return new WorkerPool(this, name, threadCount, Thread.MIN_PRIORITY);
+    }
+
+    @Override
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the scheduler.
+    public void yieldCore() {
+        Thread.yield();
     }
 
     /** Waits for running tasks instead of interrupting them, because an interrupt closes any file channel in use. */

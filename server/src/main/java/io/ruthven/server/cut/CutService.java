@@ -12,11 +12,11 @@ import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
 import io.ruthven.state.cut.CutRenderer;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.cut.RenderedCut;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -41,15 +41,17 @@ public final class CutService {
     private final CutCache cache;
     private int rebuildCount;
 
-    public CutService(
-            int replicaId, CutSettings settings, Clock clock, EventLoop sequencer, Executor renderPool, CutHost host) {
+    public CutService(int replicaId, CutSettings settings, Platform platform, EventLoop sequencer, CutHost host) {
         this.replicaId = replicaId;
         this.settings = settings;
-        this.clock = clock;
+        this.clock = platform.getClock();
         this.sequencer = sequencer;
         this.host = host;
         renderer = new CutRenderer(
-                renderPool, settings.renderParallelism(), new PartPool(PartPool.DEFAULT_MAX_FREE_BYTES));
+                platform.startLowPriorityPool("render", settings.renderParallelism()),
+                settings.renderParallelism(),
+                new PartPool(PartPool.DEFAULT_MAX_FREE_BYTES),
+                platform::yieldCore);
         cache = new CutCache(settings, clock);
         sequencer.execute(() -> sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts));
     }

@@ -114,9 +114,8 @@ public final class Sequencer {
         cuts = new CutService(
                 environment.replicaId,
                 settings.cuts(),
-                clock,
+                platform,
                 environment.loop,
-                platform.startLowPriorityPool("render", settings.cuts().renderParallelism()),
                 new CutLookup(raft, applier, barriers, store, audit));
         queries =
                 new QueryService(applier, barriers, platform.startWorkerPool("query", 2), new HistoryService(platform));

@@ -48,7 +48,7 @@ public record ReplicaSettings(
                 HistorySettings.DEFAULT.withCacheBytes(values.takeMebibytes("history_cache_mb", 256, 16)),
                 PositionSettings.createDefault(
                         values.takeInt("shards", clamp(coreCount / 4, 1, 4), 1, PositionSettings.MAX_SHARD_COUNT)),
-                CutSettings.createDefault(values.takeInt("render_threads", clamp(coreCount / 4, 1, 8), 1, 64)),
+                CutSettings.createDefault(values.takeInt("render_threads", clamp(coreCount / 4, 1, 3), 1, 64)),
                 values.takeInt("max_connections", 4096, 1, 1_000_000),
                 values.takeMebibytes("pretouch_mb", coreCount >= MIN_CORES_TO_SPIN ? 1280 : 0, 0),
                 values.takeInt("warm_up_rounds", coreCount >= MIN_CORES_TO_SPIN ? 6 : 0, 0, 20));
@@ -97,7 +97,7 @@ public record ReplicaSettings(
         boolean maySpin = coreCount >= MIN_CORES_TO_SPIN;
         return new ThreadSettings(
                 values.takeInt("session_threads", clamp(coreCount / 4, 0, 2), 0, 64),
-                values.takeInt("bulk_threads", clamp(coreCount / 8, 1, 4), 1, 64),
+                values.takeInt("bulk_threads", clamp(coreCount / 8, 1, 2), 1, 64),
                 MICROSECONDS.toNanos(values.takeInt("sequencer_spin_us", maySpin ? 1000 : 0, 0, 1_000_000)),
                 MICROSECONDS.toNanos(values.takeInt("session_spin_us", 0, 0, 1_000_000)),
                 MICROSECONDS.toNanos(values.takeInt("log_writer_spin_us", 0, 0, 1_000_000)));

@@ -39,13 +39,7 @@ class CutServiceTest {
     private final Map<Long, CutInfo> catalog = new ConcurrentSkipListMap<>();
     private final BlockingQueue<ChecksumReport> reports = new LinkedBlockingQueue<>();
     private final List<Long> rebuiltPositions = new CopyOnWriteArrayList<>();
-    private final CutService service = new CutService(
-            1,
-            CutSettings.createSmall(),
-            platform.getClock(),
-            sequencer,
-            platform.startWorkerPool("render", 2),
-            new Host());
+    private final CutService service = new CutService(1, CutSettings.createSmall(), platform, sequencer, new Host());
     private volatile CompletableFuture<Boolean> applyBarrier = CompletableFuture.completedFuture(true);
 
     @AfterEach

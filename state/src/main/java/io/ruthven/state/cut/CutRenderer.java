@@ -42,12 +42,18 @@ public final class CutRenderer {
     private final Executor workers;
     private final int parallelism;
     private final PartPool pool;
+    private final Runnable afterPart;
 
-    /** One cut occupies at most {@code parallelism} tasks of {@code workers}. */
     public CutRenderer(Executor workers, int parallelism, PartPool pool) {
+        this(workers, parallelism, pool, () -> {});
+    }
+
+    /** One cut occupies at most {@code parallelism} tasks of {@code workers}. They call {@code afterPart} between parts. */
+    public CutRenderer(Executor workers, int parallelism, PartPool pool, Runnable afterPart) {
         this.workers = workers;
         this.parallelism = parallelism;
         this.pool = pool;
+        this.afterPart = afterPart;
     }
 
     /**
@@ -133,7 +139,9 @@ public final class CutRenderer {
         if (writer == null) {
             writer = new ByteWriter();
         }
-        job.runTasks(writer);
+        while (job.tryRenderPart(writer)) {
+            afterPart.run();
+        }
         idleWriters.add(writer);
     }
 }

@@ -20,7 +20,7 @@ final class RenderJob {
     private final List<Consumer<ByteWriter>> tasks = new ArrayList<>();
     private final AtomicInteger nextTaskIndex = new AtomicInteger();
 
-    /** Adds one task per part. All sections are added before the first call of {@link #runTasks}. */
+    /** Adds one task per part. All sections are added before the first call of {@link #tryRenderPart}. */
     List<CompletableFuture<CutPart>> addSection(CutSection section, int entryCount, PartEncoder encoder) {
         List<CompletableFuture<CutPart>> parts = new ArrayList<>();
         for (int index = 0; index < section.countParts(entryCount); index++) {
@@ -41,12 +41,13 @@ final class RenderJob {
         return tasks.size();
     }
 
-    /** Renders parts until none is unclaimed. Any number of threads may call this at once. */
-    void runTasks(ByteWriter writer) {
-        for (int index = nextTaskIndex.getAndIncrement();
-                index < tasks.size();
-                index = nextTaskIndex.getAndIncrement()) {
-            tasks.get(index).accept(writer);
+    /** Renders the next unclaimed part, or returns false if there is none. Any number of threads may call this at once. */
+    boolean tryRenderPart(ByteWriter writer) {
+        int index = nextTaskIndex.getAndIncrement();
+        if (index >= tasks.size()) {
+            return false;
         }
+        tasks.get(index).accept(writer);
+        return true;
     }
 }
