@@ -6,13 +6,12 @@ import io.ruthven.cli.frame.ExitStatus;
 import io.ruthven.cli.frame.UsageException;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
-import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.risk.scenario.MissingDataException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -58,7 +57,7 @@ final class WatchCommand extends ClientCommand {
             RiskWatcher watcher = new RiskWatcher(
                     cuts, riskOptions.toMarketDataFiles(), riskOptions.toSettings(), outputDirectory, interval);
             if (runCount > 1) {
-                warmUpOnNewestCut(client, cuts, watcher);
+                warmUpOnNewCut(cuts, watcher);
             }
             boolean succeeded = true;
             long nextStartNs = System.nanoTime();
@@ -76,21 +75,12 @@ final class WatchCommand extends ClientCommand {
     }
 
     /** Delays the first report, whose positions are in return as recent as those of later reports. */
-    private void warmUpOnNewestCut(RuthvenClient client, CutClient cuts, RiskWatcher watcher) {
-        try {
-            List<CutInfo> retained = client.listCuts()
-                    .copy()
-                    .orTimeout(WARM_UP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                    .join()
-                    .value();
-            retained.stream().mapToLong(CutInfo::position).max().ifPresent(position -> {
-                try (Cut cut = cuts.getCut(position)
-                        .copy()
-                        .orTimeout(WARM_UP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                        .join()) {
-                    watcher.warmUp(cut);
-                }
-            });
+    private void warmUpOnNewCut(CutClient cuts, RiskWatcher watcher) {
+        try (Cut cut = cuts.createCut("risk-warm-up-" + UUID.randomUUID(), marksVersion)
+                .copy()
+                .orTimeout(WARM_UP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join()) {
+            watcher.warmUp(cut);
         } catch (CompletionException | MissingDataException e) {
             printMessage("Skipped the warm-up: " + ErrorReporter.describeFailure(e));
         }

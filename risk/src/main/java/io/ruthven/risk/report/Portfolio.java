@@ -7,6 +7,7 @@ import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowCodec;
 import io.ruthven.risk.reference.IdIndex;
 import java.util.List;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** The rows of a cut as a compressed sparse row matrix. Accounts and instruments are identified by list index. */
@@ -26,16 +27,18 @@ final class Portfolio {
     final boolean[] hasCash;
 
     private Portfolio(Cut cut) {
-        accounts = cut.decodeAccounts();
+        ForkJoinTask<List<Account>> decodedAccounts =
+                ForkJoinTask.adapt(cut::decodeAccounts).fork();
         instruments = cut.decodeInstruments();
         int rowCount = Math.toIntExact(cut.getRowCount());
-        firstRows = new int[accounts.size() + 1];
         instrumentIndexes = new int[rowCount];
         quantities = new long[rowCount];
         cashLows = new long[rowCount];
         cashHighs = new long[rowCount];
         hasOpenPosition = new boolean[instruments.size()];
         hasCash = new boolean[instruments.size()];
+        accounts = decodedAccounts.join();
+        firstRows = new int[accounts.size() + 1];
     }
 
     static Portfolio decodeCut(Cut cut) {

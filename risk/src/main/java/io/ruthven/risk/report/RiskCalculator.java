@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ForkJoinTask;
 import java.util.stream.IntStream;
 
 /** Historical simulation with a linear model. A desk's and the firm's figures come from summed scenario vectors. */
@@ -18,7 +19,13 @@ public final class RiskCalculator {
     /** Sums are split at fixed boundaries, so their rounding does not depend on the thread count. */
     private static final int ACCOUNTS_PER_PARTIAL_SUM = 1024;
 
-    private record Sum(Amounts amounts, double[] scenarioProfits) {}
+    private static final String NO_DESK = "";
+
+    private record Sum(Amounts amounts, double[] scenarioProfits) {
+        Sum(RiskFigures figures) {
+            this(figures.amounts(), figures.scenarioProfits());
+        }
+    }
 
     private final Portfolio portfolio;
     private final AccountValuation valuation;
@@ -43,7 +50,8 @@ public final class RiskCalculator {
     /** Throws {@link io.ruthven.risk.scenario.MissingDataException} rather than leave a position out. */
     public static RiskReport computeReport(Cut cut, MarketData marketData, RiskSettings settings) {
         RiskCalculator calculator = new RiskCalculator(cut, marketData, settings);
-        ParallelLoop.forEachIndex(calculator.accounts.length, calculator::computeAccount);
+        calculator.computeAccounts();
+        List<DeskRisk> desks = calculator.computeDesks();
         return new RiskReport(
                 cut.getHeader(),
                 cut.getChecksum(),
@@ -52,13 +60,19 @@ public final class RiskCalculator {
                 settings,
                 calculator.valuation.getCurrency(),
                 calculator.matrix.getOverrides(),
-                calculator.combineAccounts(
-                        IntStream.range(0, calculator.accounts.length).boxed().toList()),
-                calculator.computeDesks(),
+                calculator.computeFirm(desks),
+                desks.stream().filter(desk -> !desk.desk().equals(NO_DESK)).toList(),
                 List.of(calculator.accounts));
     }
 
-    private void computeAccount(int account) {
+    private void computeAccounts() {
+        // A pass of its own, because the scenarios would evict the marks from the CPU cache.
+        Amounts[] amounts = new Amounts[accounts.length];
+        ParallelLoop.forEachIndex(amounts.length, account -> amounts[account] = valuation.valueAccount(account));
+        ParallelLoop.forEachIndex(amounts.length, account -> computeAccount(account, amounts[account]));
+    }
+
+    private void computeAccount(int account, Amounts amounts) {
         double[] profits = matrix.computeAccountProfits(account);
 
         LossTail tail = new LossTail(profits, varSize, shortfallSize);
@@ -69,7 +83,7 @@ public final class RiskCalculator {
         accounts[account] = new AccountRisk(
                 portfolio.accounts.get(account),
                 new RiskFigures(
-                        valuation.valueAccount(account),
+                        amounts,
                         tail.getValueAtRisk(),
                         tail.computeShortfall(profits),
                         profits,
@@ -77,6 +91,7 @@ public final class RiskCalculator {
                         List.of()));
     }
 
+    /** The accounts without a desk form the desk {@link #NO_DESK}. */
     private List<DeskRisk> computeDesks() {
         Map<String, List<Integer>> membersByDesk = new TreeMap<>();
         for (int account = 0; account < accounts.length; account++) {
@@ -84,38 +99,47 @@ public final class RiskCalculator {
                     .computeIfAbsent(portfolio.accounts.get(account).desk(), desk -> new ArrayList<>())
                     .add(account);
         }
-        membersByDesk.remove("");
         return List.copyOf(membersByDesk.entrySet()).parallelStream()
                 .map(desk -> new DeskRisk(
                         desk.getKey(),
                         desk.getValue().stream().map(portfolio.accounts::get).toList(),
-                        combineAccounts(desk.getValue())))
+                        describeGroup(desk.getValue(), sumAccounts(desk.getValue()))))
                 .toList();
     }
 
-    private RiskFigures combineAccounts(List<Integer> members) {
-        Sum sum = sumAccounts(members);
+    private RiskFigures computeFirm(List<DeskRisk> desks) {
+        return describeGroup(
+                IntStream.range(0, accounts.length).boxed().toList(),
+                addSums(desks.stream().map(desk -> new Sum(desk.figures())).toList()));
+    }
+
+    private RiskFigures describeGroup(List<Integer> members, Sum sum) {
         double[] profits = sum.scenarioProfits();
         LossTail tail = new LossTail(profits, varSize, shortfallSize);
+        ForkJoinTask<List<Contributor>> topAccounts =
+                ForkJoinTask.adapt(() -> findTopAccounts(members, tail)).fork();
         return new RiskFigures(
                 sum.amounts(),
                 tail.getValueAtRisk(),
                 tail.computeShortfall(profits),
                 profits,
                 findTopInstruments(members, tail),
-                findTopAccounts(members, tail));
+                topAccounts.join());
     }
 
     private Sum sumAccounts(List<Integer> members) {
         List<Sum> summands = members.size() <= ACCOUNTS_PER_PARTIAL_SUM
                 ? members.stream()
-                        .map(account -> accounts[account].figures())
-                        .map(figures -> new Sum(figures.amounts(), figures.scenarioProfits()))
+                        .map(account -> new Sum(accounts[account].figures()))
                         .toList()
                 : List.of(members.subList(0, members.size() / 2), members.subList(members.size() / 2, members.size()))
                         .parallelStream()
                         .map(this::sumAccounts)
                         .toList();
+        return addSums(summands);
+    }
+
+    private Sum addSums(List<Sum> summands) {
         Amounts amounts = Amounts.ZERO;
         double[] profits = new double[scenarioCount];
         for (Sum summand : summands) {

@@ -4,17 +4,16 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.risk.scenario.InstrumentScenarios;
 import io.ruthven.risk.scenario.MarketData;
 import io.ruthven.risk.scenario.MissingDataException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 
 /** The profit of each instrument in each scenario, per unit of unscaled quantity, in the report's currency. */
 final class ScenarioMatrix {
-
     private final Portfolio portfolio;
     private final int scenarioCount;
     private final double[] factors;
@@ -23,7 +22,7 @@ final class ScenarioMatrix {
 
     private final double[] largestMagnitudes;
 
-    private final Map<Instrument, InstrumentScenarios> overrides = new LinkedHashMap<>();
+    private final SortedMap<Integer, InstrumentScenarios> overridesByIndex = new ConcurrentSkipListMap<>();
 
     /** Throws {@link MissingDataException} naming every instrument that has an open position and no scenarios. */
     ScenarioMatrix(Portfolio portfolio, AccountValuation valuation, MarketData marketData) {
@@ -36,33 +35,29 @@ final class ScenarioMatrix {
         Set<String> symbols =
                 portfolio.instruments.stream().map(Instrument::symbol).collect(Collectors.toSet());
         marketData.checkOverriddenSymbols(symbols);
-        List<String> failures = new ArrayList<>();
-        for (int index = 0; index < factors.length; index++) {
+        SortedMap<Integer, String> failures = new ConcurrentSkipListMap<>();
+        ParallelLoop.forEachIndex(factors.length, index -> {
             if (!portfolio.hasOpenPosition[index]) {
-                continue;
+                return;
             }
             Instrument instrument = portfolio.instruments.get(index);
             try {
                 InstrumentScenarios scenarios =
                         marketData.getScenarios(instrument, valuation.getMark(instrument), symbols);
-                factors[index] = scenarios.factor()
-                        * valuation.getQuantityUnit(instrument).doubleValue();
-                changes[index] = scenarios.changes().values();
-                largestMagnitudes[index] =
-                        Math.abs(factors[index]) * scenarios.changes().largestMagnitude();
-                if (!scenarios.isDefault()) {
-                    overrides.put(instrument, scenarios);
-                }
+                setScenarios(
+                        index, scenarios, valuation.getQuantityUnit(instrument).doubleValue());
             } catch (MissingDataException e) {
-                failures.add(instrument.symbol() + " (" + e.getMessage() + ")");
+                failures.put(index, instrument.symbol() + " (" + e.getMessage() + ")");
             }
-        }
+        });
         if (!failures.isEmpty()) {
-            throw new MissingDataException("open positions lack a usable price history", failures);
+            throw new MissingDataException("open positions lack a usable price history", failures.values());
         }
     }
 
     Map<Instrument, InstrumentScenarios> getOverrides() {
+        Map<Instrument, InstrumentScenarios> overrides = new LinkedHashMap<>();
+        overridesByIndex.forEach((index, scenarios) -> overrides.put(portfolio.instruments.get(index), scenarios));
         return overrides;
     }
 
@@ -92,6 +87,16 @@ final class ScenarioMatrix {
     static void addScaled(double[] sums, double weight, double[] values) {
         for (int s = 0; s < sums.length; s++) {
             sums[s] += weight * values[s];
+        }
+    }
+
+    private void setScenarios(int instrument, InstrumentScenarios scenarios, double quantityUnit) {
+        factors[instrument] = scenarios.factor() * quantityUnit;
+        changes[instrument] = scenarios.changes().values();
+        largestMagnitudes[instrument] =
+                Math.abs(factors[instrument]) * scenarios.changes().largestMagnitude();
+        if (!scenarios.isDefault()) {
+            overridesByIndex.put(instrument, scenarios);
         }
     }
 
