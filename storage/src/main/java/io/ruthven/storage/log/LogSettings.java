@@ -19,7 +19,7 @@ public record LogSettings(
         int trailingSegments,
         long cacheBytes,
         int cacheEntryCount) {
-    public static final LogSettings DEFAULT = new LogSettings(32 << 20, 3, 48, 8, 32 << 20, 1024);
+    public static final LogSettings DEFAULT = new LogSettings(32 << 20, 3, 48, 8, 12 << 20, 1024);
 
     /** Causes rollover, recycling and cache misses within a few entries; for tests and simulation. */
     public static final LogSettings TINY = new LogSettings(32 << 10, 1, 2, 0, 8 << 10, 8);
