@@ -17,6 +17,7 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.ResultSink;
+import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.booking.FillResolver;
@@ -28,6 +29,7 @@ import io.ruthven.storage.file.IoPacer;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -39,6 +41,7 @@ import java.util.concurrent.Executors;
 public final class ApplyBenchmark {
     private static final int ACCOUNT_COUNT = 40_000;
     private static final int INSTRUMENT_COUNT = 12_000;
+    private static final int HOLDER_COUNT = 400_000;
     private static final int ROWS_PER_ACCOUNT = 50;
     private static final int RUN_LENGTH = 100;
     private static final int FILLS_PER_FRAME = 20;
@@ -98,7 +101,31 @@ public final class ApplyBenchmark {
                 benchmark.measureCommands(Traffic.valueOf(traffic));
             }
         }
+        benchmark.measureSplits();
         System.exit(0);
+    }
+
+    private void measureSplits() {
+        int instrumentId = INSTRUMENT_COUNT + 1;
+        applyCommand(new PutInstrument(new Instrument(instrumentId, "SPLIT", BigDecimal.ONE)));
+        for (int id = 1; id <= HOLDER_COUNT; id++) {
+            applyCommand(new PutAccount(new Account(id, "A" + id, "")));
+            applyCommand(Fill.of(createFill().id(), id, instrumentId, BigDecimal.valueOf(id), BigDecimal.ONE));
+        }
+        for (int round = 0; round < 6; round++) {
+            FillId id = FillId.ofBackOffice(LocalDate.ofEpochDay(EPOCH_DAY), "split-" + round);
+            Split split = new Split(id, instrumentId, 2, 1, "2 for 1");
+            machine.getPositions().takeSnapshot().join().close();
+            long startNs = System.nanoTime();
+            if (round < 3) {
+                machine.planAhead(split, Runnable::run).join();
+            }
+            long plannedNs = System.nanoTime();
+            applyCommand(split);
+            System.out.printf(
+                    "SPLIT: on workers %.1f ms; on the sequencer %.1f ms%n",
+                    (plannedNs - startNs) / 1e6, (System.nanoTime() - plannedNs) / 1e6);
+        }
     }
 
     private void measureCommands(Traffic traffic) {

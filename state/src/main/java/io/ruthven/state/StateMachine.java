@@ -111,6 +111,11 @@ public final class StateMachine {
         return state.getLedger().findRepeats(run);
     }
 
+    /** Does {@link Ledger#preloadChains}. */
+    public CompletableFuture<Void> preloadChains(PreparedRun run) {
+        return state.getLedger().preloadChains(run);
+    }
+
     /** Does {@link Ledger#planAhead}. */
     public CompletableFuture<Void> planAhead(CorporateAction action, Executor workers) {
         return state.getLedger().planAhead(action, workers);

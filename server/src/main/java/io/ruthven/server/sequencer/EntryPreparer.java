@@ -11,8 +11,11 @@ import io.ruthven.state.booking.PreparedRun;
 import io.ruthven.state.booking.RunParser;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has workers parse and resolve committed entries ahead of apply, as the session loops do for a leader's own entries.
@@ -63,7 +66,8 @@ final class EntryPreparer {
 
     /** Returns false while workers are busy with the next entry to apply, which is at {@code index}. */
     boolean checkEntry(long index) {
-        return actionPlanner.checkEntry(index) && (!isInBatch(index) || startedBatches.element().isPrepared);
+        return actionPlanner.checkEntry(index)
+                && (!isInBatch(index) || startedBatches.element().isPrepared());
     }
 
     /** Applies the commands of the next entry, which has passed {@link #checkEntry}. It may have any type. */
@@ -109,18 +113,24 @@ final class EntryPreparer {
         private int appliedRunCount;
         long firstIndex;
         long lastIndex;
-        boolean isPrepared;
+
+        /** Null while the worker has the batch. A failed read is left to apply, which repeats it. */
+        private @Nullable CompletableFuture<Void> reads;
 
         void start(List<LogEntry> entries) {
             firstIndex = entries.get(0).index();
             lastIndex = firstIndex + entries.size() - 1;
             runCount = 0;
             appliedRunCount = 0;
-            isPrepared = false;
+            reads = null;
             environment.workers.execute(() -> {
                 entries.forEach(this::prepareEntry);
-                environment.sequencer.execute(() -> isPrepared = true);
+                environment.sequencer.execute(this::preloadChains);
             });
+        }
+
+        boolean isPrepared() {
+            return reads != null && reads.isDone();
         }
 
         void applyRuns(long entryIndex) {
@@ -129,6 +139,12 @@ final class EntryPreparer {
                 state.applyRun(run.commands, run.principal);
                 run.commands.clear();
             }
+        }
+
+        private void preloadChains() {
+            CompletableFuture<?>[] runReads = new CompletableFuture<?>[runCount];
+            Arrays.setAll(runReads, index -> state.preloadChains(runs.get(index).commands));
+            reads = CompletableFuture.allOf(runReads);
         }
 
         private void prepareEntry(LogEntry entry) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * revisions 1 to n of a fill's identity are its successive states.
  */
 final class ChainStore {
-    private static final int LINK_REVISION = 0;
+    static final int LINK_REVISION = 0;
 
     /** Where a fill (depth 0) or an attached amendment lies in its chain. */
     record Link(FillId rootId, int depth) {

@@ -17,6 +17,8 @@ import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -110,12 +112,19 @@ public final class HistoryRecorder {
     <T> @Nullable T findChain(FillId id, int revision, Function<ByteReader, T> decoder) {
         int keyLength = writeChainKey(id, revision);
         HistoryRecord found = findRecord(record.getArray(), keyLength);
-        if (found == null) {
-            return null;
-        }
-        ByteReader value = new ByteReader(found.getBuffer(), found.getValueOffset(), found.getValueLength());
-        RecordKind.readTag(value);
-        return decoder.apply(value);
+        return found == null ? null : decoder.apply(openChainValue(found));
+    }
+
+    /** Finds the encoded chain state without blocking. */
+    CompletableFuture<Optional<ByteReader>> findChainAsync(FillId id, int revision) {
+        int keyLength = writeChainKey(id, revision);
+        return findRecordAsync(record.getArray(), keyLength)
+                .thenApply(found -> found.map(HistoryRecorder::openChainValue));
+    }
+
+    CompletableFuture<Optional<HistoryRecord>> findBookingAsync(FillId id) {
+        byte[] key = id.toBytes();
+        return findRecordAsync(key, key.length);
     }
 
     /** Returns the entry of the applied booking with this identity, or null if there is none in an open date. */
@@ -137,6 +146,16 @@ public final class HistoryRecorder {
 
     private @Nullable HistoryRecord findRecord(byte[] key, int keyLength) {
         return history.find(history.hashKey(key, 0, keyLength), key, 0, keyLength);
+    }
+
+    private CompletableFuture<Optional<HistoryRecord>> findRecordAsync(byte[] key, int keyLength) {
+        return history.findAsync(history.hashKey(key, 0, keyLength), key, 0, keyLength);
+    }
+
+    private static ByteReader openChainValue(HistoryRecord found) {
+        ByteReader value = new ByteReader(found.getBuffer(), found.getValueOffset(), found.getValueLength());
+        RecordKind.readTag(value);
+        return value;
     }
 
     private int writeChainKey(FillId id, int revision) {

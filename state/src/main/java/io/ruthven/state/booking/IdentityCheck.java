@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class IdentityCheck {
     private IdentityCheck() {}
 
-    /** Returns the bookings that {@code command} consists of, none for an administrative command. */
-    static List<? extends Booking> getBookings(Command command) {
+    /** Returns the bookings that {@code command} consists of, none for an administrative or malformed one. */
+    static List<? extends Booking> getBookings(@Nullable Command command) {
         if (command instanceof Group group) {
             return group.members();
         }

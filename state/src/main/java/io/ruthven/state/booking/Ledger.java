@@ -36,6 +36,7 @@ public final class Ledger {
     private final BookingContext context;
     private final Catalogs catalogs;
     private final FillFastPath fastPath;
+    private final ChainPreloader preloader;
     private final PositionStore positions;
     private final FillList replayedFill = new FillList();
 
@@ -62,14 +63,21 @@ public final class Ledger {
         this.context = new BookingContext(
                 catalogs, history, recorder, book, new SourceCounters(statistics, hashSeed), pendingFilter);
         this.fastPath = new FillFastPath(context);
+        this.preloader = new ChainPreloader(recorder);
     }
 
     /**
      * Gives each repeat in a resolved run its early result. The future completes on the sequencer, perhaps at once,
-     * after the last. It fails if a lookup did, which leaves that command to apply.
+     * after the last. It fails if a lookup did, which leaves that command to apply. Includes {@link #preloadChains}.
      */
     public CompletableFuture<Void> findRepeats(PreparedRun run) {
-        return RepeatFinder.findRepeats(context, run);
+        CompletableFuture<Void> repeats = RepeatFinder.findRepeats(context, run);
+        return run.isWhollyPlain() ? repeats : CompletableFuture.allOf(repeats, preloadChains(run));
+    }
+
+    /** Starts the disk reads that the amendments of a parsed run need. The future completes on the sequencer. */
+    public CompletableFuture<Void> preloadChains(PreparedRun run) {
+        return preloader.preloadChains(run);
     }
 
     /** Loads the memory that {@link #tryApplyPlain} needs for a resolved run. */

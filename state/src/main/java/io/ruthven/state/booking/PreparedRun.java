@@ -50,6 +50,7 @@ public final class PreparedRun {
     private int[] starts = new int[8];
 
     private int commandCount;
+    private boolean isWhollyPlain;
     private @Nullable Detail @Nullable [] details;
     private long firstPosition;
 
@@ -58,6 +59,7 @@ public final class PreparedRun {
         buffer = newBuffer;
         starts[0] = offset;
         commandCount = 0;
+        isWhollyPlain = true;
         fills.clear();
         details = null;
         resolvedLedger = null;
@@ -85,6 +87,10 @@ public final class PreparedRun {
 
     public boolean isPlain(int index) {
         return getFirstFill(index) < getFirstFill(index + 1);
+    }
+
+    boolean isWhollyPlain() {
+        return isWhollyPlain;
     }
 
     /** Returns the command, or null if it is malformed. Decodes it if it is plain. */
@@ -187,6 +193,7 @@ public final class PreparedRun {
         }
         starts[next] = endOffset;
         starts[next + 1] = fills.getCount();
+        isWhollyPlain &= isPlain(commandCount - 1);
     }
 
     private int getOffset(int index) {

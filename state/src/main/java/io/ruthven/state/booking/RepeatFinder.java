@@ -1,9 +1,6 @@
 package io.ruthven.state.booking;
 
-import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
-import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.state.history.FillHistory;
@@ -123,20 +120,13 @@ final class RepeatFinder {
     }
 
     private CompletableFuture<Void> resolveCommand(int commandIndex) {
-        Command command = run.getCommand(commandIndex);
-        List<? extends Booking> bookings = command == null ? List.of() : IdentityCheck.getBookings(command);
+        List<? extends Booking> bookings = IdentityCheck.getBookings(run.getCommand(commandIndex));
         if (bookings.isEmpty()) {
             return COMPLETED;
         }
         List<CompletableFuture<Optional<HistoryRecord>>> records = new ArrayList<>();
         for (Booking booking : bookings) {
-            records.add(findRecord(booking.id()));
-        }
-        for (Booking booking : bookings) {
-            if (booking instanceof Amendment amendment) {
-                // Loads the original into the cache, so that the leader's apply does not wait for the disk.
-                records.add(findRecord(amendment.originalId()));
-            }
+            records.add(context.recorder().findBookingAsync(booking.id()));
         }
         return CompletableFuture.allOf(records.toArray(CompletableFuture<?>[]::new))
                 .thenRun(() -> {
@@ -150,10 +140,5 @@ final class RepeatFinder {
                         run.setEarlyResult(commandIndex, result);
                     }
                 });
-    }
-
-    private CompletableFuture<Optional<HistoryRecord>> findRecord(FillId id) {
-        byte[] key = id.toBytes();
-        return history.findAsync(history.hashKey(key, 0, key.length), key, 0, key.length);
     }
 }

@@ -1,6 +1,7 @@
 /**
- * Decides and applies the commands that change positions, on the sequencer thread. {@code Transaction} holds every rule
- * in plain decimal arithmetic. {@code FillFastPath} applies the fills that certainly succeed and decides nothing else.
+ * Decides and applies the commands that change positions. Any thread may prepare a {@code PreparedRun}; the rest runs on
+ * the sequencer. {@code Transaction} and {@code CorporateActionPlan} hold every rule in plain decimal arithmetic. {@code
+ * FillFastPath} applies the fills that certainly succeed and decides nothing else.
  */
 @NullMarked
 package io.ruthven.state.booking;

@@ -1,0 +1,58 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.state.booking.ChainStore.Link;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads into the history's cache the records that amendments will need, so that apply does not block for the disk. */
+final class ChainPreloader {
+    /** Apply reads the revisions of a longer chain itself. */
+    private static final int MAX_REVISION = 3;
+
+    private static final CompletableFuture<Void> COMPLETED = CompletableFuture.allOf();
+
+    private final HistoryRecorder recorder;
+
+    ChainPreloader(HistoryRecorder recorder) {
+        this.recorder = recorder;
+    }
+
+    /** The future completes on the sequencer, perhaps at once. */
+    CompletableFuture<Void> preloadChains(PreparedRun run) {
+        if (run.isWhollyPlain()) {
+            return COMPLETED;
+        }
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        for (int index = 0; index < run.getCommandCount(); index++) {
+            if (!run.isPlain(index) && !run.hasEarlyResult(index)) {
+                for (Booking booking : IdentityCheck.getBookings(run.getCommand(index))) {
+                    if (booking instanceof Amendment amendment) {
+                        reads.add(preloadChain(amendment.originalId()));
+                    }
+                }
+            }
+        }
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Only an amendment has a link, which leads directly to its fill. */
+    private CompletableFuture<Void> preloadChain(FillId id) {
+        return CompletableFuture.allOf(
+                recorder.findBookingAsync(id),
+                recorder.findChainAsync(id, ChainStore.LINK_REVISION)
+                        .thenCompose(link -> link.isPresent()
+                                ? preloadChain(Link.decode(link.get()).rootId())
+                                : preloadRevisions(id, 1)));
+    }
+
+    private CompletableFuture<Void> preloadRevisions(FillId rootId, int revision) {
+        return recorder.findChainAsync(rootId, revision)
+                .thenCompose(state -> state.isPresent() && revision < MAX_REVISION
+                        ? preloadRevisions(rootId, revision + 1)
+                        : COMPLETED);
+    }
+}
