@@ -16,6 +16,9 @@
         <include>deploy/**</include>
         <include>docs/**</include>
       </includes>
+      <excludes>
+        <exclude>deploy/alerts-test.yml</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <files>
