@@ -26,7 +26,8 @@ import java.util.stream.Collectors;
  * <p>A replica is first asked for the header and the manifest. Once the header arrives, each of its streams keeps a
  * window of part requests open, so a faster replica sends more and a paused one nothing. A replica that fails or sends
  * a wrong byte is dropped, and the next one is asked. When progress stops, a new round forgets all open requests and
- * asks one more replica than the last round did. Parts are kept across rounds.
+ * asks one more replica than the last round did. Parts are kept across rounds. At the end, an idle stream repeats a
+ * request that is still open at another replica, so that the slower link does not determine the time.
  */
 final class CutDownload {
     /** Requests per stream: about 1 MB, which covers the bandwidth-delay product of a data center link. */
@@ -59,12 +60,16 @@ final class CutDownload {
     private final Map<Integer, Attempt> attempts = new LinkedHashMap<>();
     private final Map<Integer, Response.Failure> failures = new TreeMap<>();
     private final BitSet openIndexes = new BitSet();
+    private final BitSet hedgedIndexes = new BitSet();
     private final CompletableFuture<Cut> result = new CompletableFuture<>();
     private int askedCount;
     private int highestReceivedCount;
     private long lastProgressNs;
     private long roundProgressNs;
     private long roundTimeoutNs;
+
+    /** Set at the first tick after the manifest, when an open request waits for its link and not for the render. */
+    private boolean mayHedge;
 
     /** {@code replicas} is in order of preference; {@code timeoutNs} is the longest wait without progress. */
     CutDownload(long position, List<Replica> replicas, PartPool pool, long timeoutNs) {
@@ -86,6 +91,10 @@ final class CutDownload {
 
     /** Checks the timeouts; called periodically until the result is done. */
     synchronized void onTick(long nowNs) {
+        if (!mayHedge && received.getManifest() != null) {
+            mayHedge = true;
+            attempts.values().forEach(this::hedgeOpenRequests);
+        }
         if (received.countReceived() > highestReceivedCount) {
             highestReceivedCount = received.countReceived();
             lastProgressNs = nowNs;
@@ -135,16 +144,19 @@ final class CutDownload {
         attempt.replica.streams.get(streamIndex).sendRequest(new GetCutPart(position, partIndex), response -> {
             if (response instanceof Response.Data data) {
                 CutPart part = pool.copyPart(data.array(), data.offset(), data.length());
-                handleEvent(attempt, () -> onPart(attempt, streamIndex, partIndex, part));
+                if (!handleEvent(attempt, () -> onPart(attempt, streamIndex, partIndex, part))) {
+                    pool.recyclePart(part);
+                }
             } else {
                 handleEvent(attempt, () -> onFailure(attempt, response));
             }
         });
     }
 
-    private synchronized void handleEvent(Attempt attempt, Runnable event) {
+    /** Returns false, without running {@code event}, if the download has ended. */
+    private synchronized boolean handleEvent(Attempt attempt, Runnable event) {
         if (result.isDone()) {
-            return;
+            return false;
         }
         try {
             event.run();
@@ -156,6 +168,10 @@ final class CutDownload {
             dropReplica(attempt.replica.id, String.valueOf(e.getMessage()));
         }
         fillWindows();
+        if (mayHedge) {
+            attempts.values().forEach(this::hedgeOpenRequests);
+        }
+        return true;
     }
 
     private void onPart(Attempt attempt, int streamIndex, int partIndex, CutPart part) {
@@ -233,6 +249,25 @@ final class CutDownload {
                 }
             }
         }
+    }
+
+    /** Gives each idle stream the missing part that another replica will send last. No part is hedged twice. */
+    private void hedgeOpenRequests(Attempt attempt) {
+        for (int streamIndex = 0; streamIndex < attempt.openCounts.length; streamIndex++) {
+            int partIndex = attempt.openCounts[streamIndex] == 0 ? findHedgeIndex(attempt) : -1;
+            if (partIndex >= 0) {
+                hedgedIndexes.set(partIndex);
+                requestPart(attempt, streamIndex, partIndex);
+            }
+        }
+    }
+
+    private int findHedgeIndex(Attempt attempt) {
+        int index = openIndexes.previousSetBit(attempt.partCount - 1);
+        while (index >= 0 && (attempt.openIndexes.get(index) || hedgedIndexes.get(index) || received.hasPart(index))) {
+            index = openIndexes.previousSetBit(index - 1);
+        }
+        return index;
     }
 
     private int findUnrequestedIndex(int fromIndex) {

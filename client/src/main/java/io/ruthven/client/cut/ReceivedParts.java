@@ -34,6 +34,10 @@ final class ReceivedParts {
         return entries.size() + (manifest == null ? 0 : 1);
     }
 
+    boolean hasPart(int index) {
+        return presentIndexes.get(index);
+    }
+
     int findMissingIndex(int fromIndex) {
         return presentIndexes.nextClearBit(fromIndex);
     }

@@ -71,6 +71,16 @@ class CutDownloadTest {
     }
 
     @Test
+    void idleFollowerTakesOverTheRequestsOfASlowOneBeforeTheLeaderIsAsked() throws IOException {
+        assertDownloadSucceeds(
+                (replicaId, index) -> replicaId == 1 && index > 0 ? List.of() : List.of(createResponse(index)));
+
+        assertThat(requestCounts[1]).isGreaterThan(2);
+        assertThat(requestCounts[2]).isEqualTo(CHUNK_COUNT + 2);
+        assertThat(requestCounts[3]).isZero();
+    }
+
+    @Test
     void replicaThatAltersEveryChunkIsAvoided() throws IOException {
         assertDownloadSucceeds((replicaId, index) ->
                 List.of(replicaId == 1 && index > 0 ? createAlteredResponse(index) : createResponse(index)));
