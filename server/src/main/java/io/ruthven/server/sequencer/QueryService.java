@@ -17,10 +17,8 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.history.HistoryService;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.catalog.RowScales;
 import java.util.Collection;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -34,11 +32,6 @@ final class QueryService {
     private final ReadBarriers barriers;
     private final Executor workers;
     private final HistoryService history;
-
-    /** Never invalidated, because the scales of an instrument that has a row cannot change. */
-    private final Map<Integer, Scales> scalesByInstrument = new ConcurrentHashMap<>();
-
-    private record Scales(int quantity, int cash) {}
 
     QueryService(Applier applier, ReadBarriers barriers, Executor workers, HistoryService history) {
         this.applier = applier;
@@ -94,27 +87,17 @@ final class QueryService {
     private byte[] encodeRows(RowBatch rows, ReferenceCatalog reference) {
         ByteWriter writer = new ByteWriter(rows.getRowCount() * TYPICAL_ROW_BYTES);
         for (int row = 0; row < rows.getRowCount(); row++) {
-            Scales scales = getScales(rows.getInstrumentId(row), reference);
+            RowScales scales = reference.getRowScales(rows.getInstrumentId(row));
             PositionRow.encode(
                     writer,
                     rows.getInstrumentId(row),
                     rows.getQuantity(row),
-                    scales.quantity,
+                    scales.quantityScale(),
                     rows.getCashHigh(row),
                     rows.getCashLow(row),
-                    scales.cash);
+                    scales.cashScale());
         }
         return writer.toByteArray();
-    }
-
-    private Scales getScales(int instrumentId, ReferenceCatalog reference) {
-        Scales scales = scalesByInstrument.get(instrumentId);
-        if (scales == null) {
-            Instrument instrument = Objects.requireNonNull(reference.findInstrument(instrumentId));
-            scales = new Scales(instrument.quantityScale(), instrument.getCashScale());
-            scalesByInstrument.put(instrumentId, scales);
-        }
-        return scales;
     }
 
     /** Returns an encoder of an immutable view of {@code table}. */

@@ -7,6 +7,7 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.state.collection.PackedMap;
 import io.ruthven.state.collection.PersistentMap;
 import java.util.Collection;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Instruments, accounts, and the position of each instrument's latest split or expiry. */
@@ -17,12 +18,26 @@ public final class ReferenceCatalog {
     private PackedMap<Account> accounts = new PackedMap<>(Account::encode, Account::decode);
     private PersistentMap<Integer, CorporateAction> corporateActions = new PersistentMap<>();
 
+    /** Shared with copies. */
+    private ScaleCache scaleCache = new ScaleCache();
+
     public boolean hasInstrument(int instrumentId) {
         return instruments.containsKey(instrumentId);
     }
 
     public @Nullable Instrument findInstrument(int instrumentId) {
         return instruments.get(instrumentId);
+    }
+
+    /** Requires an instrument that has had a row. Its scales can then no longer change, so they are cached. */
+    public RowScales getRowScales(int instrumentId) {
+        RowScales scales = scaleCache.findScales(instrumentId);
+        if (scales == null) {
+            Instrument instrument = Objects.requireNonNull(findInstrument(instrumentId));
+            scales = new RowScales(instrument.quantityScale(), instrument.getCashScale());
+            scaleCache.putScales(instrumentId, scales);
+        }
+        return scales;
     }
 
     /** Returns an immutable view in ID order, which is the same object until an instrument changes. */
@@ -37,6 +52,7 @@ public final class ReferenceCatalog {
 
     public void putInstrument(Instrument instrument) {
         instruments = instruments.put(instrument.id(), instrument);
+        scaleCache = scaleCache.ensureCapacity(instruments.values().size());
     }
 
     public void putAccount(Account account) {
@@ -55,6 +71,7 @@ public final class ReferenceCatalog {
     public ReferenceCatalog copy() {
         ReferenceCatalog copy = new ReferenceCatalog();
         copy.instruments = instruments;
+        copy.scaleCache = scaleCache;
         copy.accounts = accounts;
         copy.corporateActions = corporateActions;
         return copy;
