@@ -30,8 +30,10 @@ class Sampler(threading.Thread):
         self.start_time = time.time()
         self.files = [Path("/proc", process_id, "statm") for process_id in process_ids]
         for process_id in process_ids:
-            tasks = Path("/proc", process_id, "task").iterdir()
-            self.files += [task / "schedstat" for task in tasks if FILL_THREADS.match((task / "comm").read_text())]
+            for task in Path("/proc", process_id, "task").iterdir():
+                with contextlib.suppress(OSError):  # A thread may end meanwhile.
+                    if FILL_THREADS.match((task / "comm").read_text()):
+                        self.files.append(task / "schedstat")
         self.first_values = self.last_values = self.read_values()
 
     def read_values(self) -> list[int]:

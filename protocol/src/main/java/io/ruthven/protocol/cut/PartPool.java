@@ -18,7 +18,7 @@ public final class PartPool {
     /** Keeps a slab and its array header just within 4 MiB, a whole number of heap regions. */
     private static final int SLAB_BYTES = (4 << 20) - 64;
 
-    private static final int MIN_POOLED_BYTES = 32 << 10;
+    private static final int MIN_POOLED_BYTES = 16 << 10;
 
     private record Allocation(byte[] slab, int offset) {}
 

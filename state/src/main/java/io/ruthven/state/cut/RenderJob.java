@@ -5,8 +5,9 @@ import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.CutSection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 
 /** The parts of one cut that need rendering. Workers claim them in file order, the order in which clients fetch them. */
@@ -17,8 +18,10 @@ final class RenderJob {
         CutPart encodePart(int firstEntry, int entryCount, ByteWriter writer);
     }
 
-    private final List<Consumer<ByteWriter>> tasks = new ArrayList<>();
-    private final AtomicInteger nextTaskIndex = new AtomicInteger();
+    /** A claimed task is removed, so a cached cut does not keep its snapshot reachable. */
+    private final Queue<Consumer<ByteWriter>> tasks = new ConcurrentLinkedQueue<>();
+
+    private int taskCount;
 
     /** Adds one task per part. All sections are added before the first call of {@link #tryRenderPart}. */
     List<CompletableFuture<CutPart>> addSection(CutSection section, int entryCount, PartEncoder encoder) {
@@ -34,20 +37,21 @@ final class RenderJob {
                 part.complete(encoder.encodePart(firstEntry, partEntryCount, writer));
             });
         }
+        taskCount += parts.size();
         return parts;
     }
 
     int getTaskCount() {
-        return tasks.size();
+        return taskCount;
     }
 
     /** Renders the next unclaimed part, or returns false if there is none. Any number of threads may call this at once. */
     boolean tryRenderPart(ByteWriter writer) {
-        int index = nextTaskIndex.getAndIncrement();
-        if (index >= tasks.size()) {
+        Consumer<ByteWriter> task = tasks.poll();
+        if (task == null) {
             return false;
         }
-        tasks.get(index).accept(writer);
+        task.accept(writer);
         return true;
     }
 }

@@ -5,6 +5,7 @@ import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.CutSection;
+import io.ruthven.protocol.cut.PartPool;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -22,6 +23,10 @@ final class SectionEncoder<C> {
 
     private final CutSection section;
     private final Function<C, RangeEncoder> encoderFactory;
+
+    /** Keeps the collector from copying a large section. Its parts are shared among cuts, so they are never recycled. */
+    private final PartPool pool = new PartPool(0);
+
     private @Nullable C cachedContents;
     private List<CompletableFuture<CutPart>> cachedParts = List.of();
 
@@ -51,7 +56,7 @@ final class SectionEncoder<C> {
             cachedContents = contents;
             cachedParts = job.addSection(section, entryCount, (firstEntry, count, writer) -> {
                 encoder.encodeRange(firstEntry, firstEntry + count, writer);
-                return CutPart.of(writer.toByteArray());
+                return pool.copyPart(writer.getArray(), 0, writer.getLength());
             });
         }
         return cachedParts;
