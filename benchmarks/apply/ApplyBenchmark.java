@@ -96,7 +96,8 @@ public final class ApplyBenchmark {
 
     public static void main(String[] arguments) throws Exception {
         ApplyBenchmark benchmark = new ApplyBenchmark(Path.of(arguments[0]));
-        for (String traffic : System.getProperty("traffic", "FILL,GROUP_OF_TWO,CANCEL,CORRECTION").split(",")) {
+        for (String traffic : System.getProperty("traffic", "FILL,GROUP_OF_TWO,CANCEL,CORRECTION")
+                .split(",")) {
             for (int round = 0; round < 4; round++) {
                 benchmark.measureCommands(Traffic.valueOf(traffic));
             }
@@ -183,7 +184,8 @@ public final class ApplyBenchmark {
         Fill original = createFill();
         applyCommand(original);
         Fill other = createFill();
-        FillId id = new FillId(original.id().tradeDate(), original.id().source(), other.id().text());
+        FillId id = new FillId(
+                original.id().tradeDate(), original.id().source(), other.id().text());
         return traffic == Traffic.CANCEL
                 ? new Cancel(id, original.id())
                 : new Correction(id, original.id(), other.execution());

@@ -37,11 +37,14 @@ final class ColdReader {
         this.executors = executors;
     }
 
-    /** Returns loaded entries from {@code firstIndex}, or none yet. The disk is current through {@code coldLimit}. */
-    List<LogEntry> getEntries(long firstIndex, long coldLimit) {
-        Range range = findOrLoadRange(firstIndex, coldLimit);
-        if (range.lastIndex < coldLimit) {
-            findOrLoadRange(range.lastIndex + 1, coldLimit);
+    /**
+     * Returns loaded entries from {@code firstIndex}, or none yet. It reads through {@code durableIndex}, also
+     * where the cache overlaps, because a reader that stopped at the cache's first index would find it evicted.
+     */
+    List<LogEntry> getEntries(long firstIndex, long durableIndex) {
+        Range range = findOrLoadRange(firstIndex, durableIndex);
+        if (range.lastIndex < durableIndex) {
+            findOrLoadRange(range.lastIndex + 1, durableIndex);
         }
         List<LogEntry> entries = range.entries;
         return entries.isEmpty() ? entries : entries.subList((int) (firstIndex - range.firstIndex), entries.size());
@@ -68,7 +71,7 @@ final class ColdReader {
         return entries;
     }
 
-    private Range findOrLoadRange(long index, long coldLimit) {
+    private Range findOrLoadRange(long index, long durableIndex) {
         for (Iterator<Range> ranges = rangesByRecency.iterator(); ranges.hasNext(); ) {
             Range range = ranges.next();
             if (range.firstIndex <= index && index <= range.lastIndex) {
@@ -78,7 +81,7 @@ final class ColdReader {
             }
         }
         Extent extent = Objects.requireNonNull(extentIndex.findExtent(index));
-        Range range = new Range(extent.previousIndex() + 1, Math.min(extent.lastIndex(), coldLimit));
+        Range range = new Range(extent.previousIndex() + 1, Math.min(extent.lastIndex(), durableIndex));
         if (rangesByRecency.size() == MAX_RANGE_COUNT) {
             rangesByRecency.removeLast();
         }

@@ -106,8 +106,8 @@ public final class SegmentedLog implements RaftLog {
     @Override
     public List<LogEntry> getEntries(long firstIndex, long lastIndex, int maxBytes) {
         checkIndex(firstIndex, baseIndex + 1, getLastIndex() + 1);
-        long coldLimit = tailCache.getFirstIndex() - 1;
-        List<LogEntry> coldEntries = firstIndex <= coldLimit ? coldReader.getEntries(firstIndex, coldLimit) : null;
+        List<LogEntry> coldEntries =
+                firstIndex < tailCache.getFirstIndex() ? coldReader.getEntries(firstIndex, getDurableIndex()) : null;
         long availableCount = coldEntries == null ? getLastIndex() - firstIndex + 1 : coldEntries.size();
         List<LogEntry> entries = new ArrayList<>();
         long byteCount = 0;

@@ -34,6 +34,19 @@ class SegmentedLogTest {
     }
 
     @Test
+    void readerCatchesUpAlthoughAnEntryIsEvictedDuringEachDiskRead() {
+        LogFixture fixture = createWithEntries(1, 20);
+        long readIndex = 0;
+        for (int round = 0; round < 30; round++) {
+            fixture.appendDurably(1);
+            while (!fixture.log.getEntries(readIndex + 1, readIndex + 1, 0).isEmpty()) {
+                readIndex++;
+            }
+        }
+        assertThat(readIndex).isEqualTo(fixture.log.getLastIndex());
+    }
+
+    @Test
     void savesHardStateWithOneWriteAndOneSync() {
         LogFixture fixture = createWithEntries(1, 1);
         long mutationCount = fixture.directory.getMutationCount();
