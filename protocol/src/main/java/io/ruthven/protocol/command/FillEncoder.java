@@ -2,7 +2,6 @@ package io.ruthven.protocol.command;
 
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.number.Decimals;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes fills from primitives without allocation, to the same bytes as {@link Fill}. Values persist between calls of
@@ -14,11 +13,9 @@ public final class FillEncoder {
 
     private static final long MICROS_PER_DAY = 86_400_000_000L;
 
+    private final ByteWriter encodedText = new ByteWriter();
     private int epochDay;
     private int source;
-    private @Nullable CharSequence idText;
-    private long uuidHighBits;
-    private long uuidLowBits;
     private int accountId;
     private int instrumentId;
     private long quantity;
@@ -27,18 +24,17 @@ public final class FillEncoder {
     private int priceScale;
     private long timeMicros;
 
-    /** Sets the identity. {@code text} is not copied and must not change before {@link #encode}. */
+    /** Sets the identity. {@code text} is copied. */
     public FillEncoder setId(int epochDay, int source, CharSequence text) {
-        FillIdCodec.checkText(text);
-        idText = text;
+        encodedText.clear();
+        FillIdCodec.writeText(encodedText, text);
         return setDateAndSource(epochDay, source);
     }
 
     /** Sets an identity whose text is that of {@code new UUID(highBits, lowBits)}. */
     public FillEncoder setUuid(int epochDay, int source, long highBits, long lowBits) {
-        idText = null;
-        uuidHighBits = highBits;
-        uuidLowBits = lowBits;
+        encodedText.clear();
+        FillIdCodec.writeUuid(encodedText, highBits, lowBits);
         return setDateAndSource(epochDay, source);
     }
 
@@ -74,13 +70,12 @@ public final class FillEncoder {
 
     /** Appends one length-prefixed command. */
     public void encode(ByteWriter writer) {
+        if (encodedText.getLength() == 0) {
+            throw new IllegalStateException("the encoder has no valid identity; call setId or setUuid first");
+        }
         int start = CommandFraming.beginCommand(writer, CommandType.FILL);
         writer.writeShort(epochDay).writeShort(source);
-        if (idText == null) {
-            FillIdCodec.writeUuid(writer, uuidHighBits, uuidLowBits);
-        } else {
-            FillIdCodec.writeText(writer, idText);
-        }
+        writer.writeRaw(encodedText.getArray(), 0, encodedText.getLength());
         writeTerms(writer, accountId, instrumentId, quantity, quantityScale, price, priceScale);
         writeTime(writer, epochDay, timeMicros);
         CommandFraming.endCommand(writer, start);

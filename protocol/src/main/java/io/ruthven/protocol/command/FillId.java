@@ -33,7 +33,6 @@ public final class FillId implements Comparable<FillId> {
     public FillId(LocalDate tradeDate, int source, String text) {
         Fields.checkDate("trade_date", tradeDate);
         Fields.checkRange("source", source, BACK_OFFICE_SOURCE, MAX_SOURCE);
-        FillIdCodec.checkText(text);
         ByteWriter writer = new ByteWriter(FillIdCodec.MAX_ENCODED_LENGTH);
         Fields.writeDate(writer, tradeDate);
         FillIdCodec.writeText(writer.writeShort(source), text);

@@ -2,10 +2,10 @@ package io.ruthven.protocol.command;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.Bytes;
 import io.ruthven.protocol.MalformedDataException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Locale;
 import java.util.UUID;
 
@@ -20,57 +20,44 @@ final class FillIdCodec {
     private static final int UPPER_CASE_UUID = 66;
     private static final int UUID_TEXT_LENGTH = 36;
     private static final int UUID_BYTES = 16;
-    private static final int[] DIGIT_PAIR_OFFSETS = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
+    private static final char FIRST_PRINTABLE = ' ';
+    private static final char LAST_PRINTABLE = '~';
 
-    private static final int LOWER_CASE = 0x10;
-    private static final int UPPER_CASE = 0x20;
-    private static final int NOT_PACKABLE = LOWER_CASE | UPPER_CASE;
+    /** The offsets of every fourth digit in the text of a UUID. Digits are processed eight to a word. */
+    private static final int[] DIGIT_GROUP_OFFSETS = {0, 4, 9, 14, 19, 24, 28, 32};
 
-    /** Maps a byte to its hexadecimal value and letter case. */
-    private static final byte[] DIGITS = new byte[256];
-
-    static {
-        Arrays.fill(DIGITS, (byte) NOT_PACKABLE);
-        for (int value = 0; value < 10; value++) {
-            DIGITS['0' + value] = (byte) value;
-        }
-        for (int value = 10; value < 16; value++) {
-            DIGITS['a' + value - 10] = (byte) (value | LOWER_CASE);
-            DIGITS['A' + value - 10] = (byte) (value | UPPER_CASE);
-        }
-    }
+    private static final int DIGIT_WORD_COUNT = 4;
+    private static final long EACH_BYTE = 0x0101010101010101L;
+    private static final long HIGH_BITS = EACH_BYTE << 7;
 
     private FillIdCodec() {}
 
-    static void checkText(CharSequence text) {
-        boolean valid = !text.isEmpty() && text.length() <= FillId.MAX_TEXT_LENGTH;
-        for (int index = 0; valid && index < text.length(); index++) {
-            valid = isPrintable(text.charAt(index));
-        }
-        if (!valid) {
-            throw new InvalidCommandException(
-                    "fill_id \"" + text + "\" must be 1 to " + FillId.MAX_TEXT_LENGTH + " printable ASCII characters");
-        }
-    }
-
-    /** Writes {@code text}, which has passed {@link #checkText}. */
+    /** Writes {@code text}, or throws {@link InvalidCommandException}. */
     static void writeText(ByteWriter writer, CharSequence text) {
         int length = text.length();
+        if (length == 0 || length > FillId.MAX_TEXT_LENGTH) {
+            throw createInvalidTextError(text);
+        }
         writer.reserve(1 + length);
         byte[] array = writer.getArray();
         int start = writer.getLength() + 1;
+        int outOfRangeBits = 0;
         for (int index = 0; index < length; index++) {
-            array[start + index] = (byte) text.charAt(index);
+            char character = text.charAt(index);
+            outOfRangeBits |= (character - FIRST_PRINTABLE) | (LAST_PRINTABLE - character);
+            array[start + index] = (byte) character;
+        }
+        if (outOfRangeBits < 0) {
+            throw createInvalidTextError(text);
         }
         int tag = selectTag(array, start, length);
-        array[start - 1] = (byte) tag;
-        if (tag != length) {
-            for (int index = 0; index < UUID_BYTES; index++) {
-                int pair = start + DIGIT_PAIR_OFFSETS[index];
-                array[start + index] = (byte) ((DIGITS[array[pair]] << 4) | (DIGITS[array[pair + 1]] & 0xF));
-            }
+        if (tag == length) {
+            writer.writeByte(tag).setLength(start + length);
+            return;
         }
-        writer.setLength(start + (tag == length ? length : UUID_BYTES));
+        long firstHalf = packDigits(loadDigits(array, start, 0)) | (packDigits(loadDigits(array, start, 1)) << 32);
+        long secondHalf = packDigits(loadDigits(array, start, 2)) | (packDigits(loadDigits(array, start, 3)) << 32);
+        writer.writeByte(tag).writeLong(firstHalf).writeLong(secondHalf);
     }
 
     /** Writes the lower-case text of the UUID with the given bits. */
@@ -111,15 +98,41 @@ final class FillIdCodec {
                 || text[start + 23] != '-') {
             return length;
         }
-        int flags = 0;
-        for (int offset : DIGIT_PAIR_OFFSETS) {
-            flags |= DIGITS[text[start + offset] & 0xFF] | DIGITS[text[start + offset + 1] & 0xFF];
+        long lowerCase = 0;
+        long upperCase = 0;
+        for (int index = 0; index < DIGIT_WORD_COUNT; index++) {
+            long digits = loadDigits(text, start, index);
+            long lower = matchRange(digits, 'a', 'f');
+            long upper = matchRange(digits, 'A', 'F');
+            if ((matchRange(digits, '0', '9') | lower | upper) != HIGH_BITS) {
+                return length;
+            }
+            lowerCase |= lower;
+            upperCase |= upper;
         }
-        return switch (flags & NOT_PACKABLE) {
-            case NOT_PACKABLE -> length;
-            case UPPER_CASE -> UPPER_CASE_UUID;
-            default -> LOWER_CASE_UUID;
-        };
+        if (upperCase == 0) {
+            return LOWER_CASE_UUID;
+        }
+        return lowerCase == 0 ? UPPER_CASE_UUID : length;
+    }
+
+    /** Returns eight digits of the UUID text at {@code start}, with the first in the lowest byte. */
+    private static long loadDigits(byte[] text, int start, int wordIndex) {
+        return Bytes.getInt(text, start + DIGIT_GROUP_OFFSETS[2 * wordIndex])
+                | ((long) Bytes.getInt(text, start + DIGIT_GROUP_OFFSETS[2 * wordIndex + 1]) << Integer.SIZE);
+    }
+
+    /** Returns the high bit of each of eight ASCII {@code characters} that is from {@code first} to {@code last}. */
+    private static long matchRange(long characters, char first, char last) {
+        return (characters + (0x80 - first) * EACH_BYTE) & ~(characters + (0x7F - last) * EACH_BYTE) & HIGH_BITS;
+    }
+
+    /** Converts eight hexadecimal digits to four bytes. Only letters have bit 6, and their low bits lack 9. */
+    private static long packDigits(long digits) {
+        long values = (digits & (0x0F * EACH_BYTE)) + 9 * ((digits >>> 6) & EACH_BYTE);
+        long bytes = ((values << 4) | (values >>> 8)) & 0x00FF00FF00FF00FFL;
+        bytes = (bytes | (bytes >>> 8)) & 0x0000FFFF0000FFFFL;
+        return (bytes | (bytes >>> 16)) & 0xFFFFFFFFL;
     }
 
     private static boolean isPlainText(byte[] text, int start, int length) {
@@ -144,6 +157,11 @@ final class FillIdCodec {
     }
 
     private static boolean isPrintable(int character) {
-        return character >= ' ' && character <= '~';
+        return character >= FIRST_PRINTABLE && character <= LAST_PRINTABLE;
+    }
+
+    private static InvalidCommandException createInvalidTextError(CharSequence text) {
+        return new InvalidCommandException(
+                "fill_id \"" + text + "\" must be 1 to " + FillId.MAX_TEXT_LENGTH + " printable ASCII characters");
     }
 }

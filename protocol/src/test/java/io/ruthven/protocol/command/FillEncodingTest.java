@@ -80,6 +80,24 @@ class FillEncodingTest {
     }
 
     @Test
+    void textIsPackedExactlyIfItIsAUuidInOneLetterCase() {
+        String uuidPattern = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}";
+        for (String base : List.of(UUID_TEXT, UUID_TEXT.toUpperCase(Locale.ROOT), new UUID(0, 0).toString())) {
+            for (int index = 0; index < base.length(); index++) {
+                for (char character = ' '; character <= '~'; character++) {
+                    String text = base.substring(0, index) + character + base.substring(index + 1);
+                    boolean isUuid = text.matches(uuidPattern) || text.matches(uuidPattern.toUpperCase(Locale.ROOT));
+
+                    byte[] bytes = new FillId(DATE, 1, text).toBytes();
+
+                    assertThat(bytes).as(text).hasSize(isUuid ? 21 : 41);
+                    assertThat(FillId.decode(new ByteReader(bytes)).text()).isEqualTo(text);
+                }
+            }
+        }
+    }
+
+    @Test
     void unpackedUuidIsMalformedBecauseItWouldBeASecondIdentity() {
         byte[] bytes = createFill(1, UUID_TEXT.replace('a', 'g'), "1").toBytes();
         bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf("g456")] = 'a';
