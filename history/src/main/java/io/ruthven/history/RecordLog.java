@@ -17,12 +17,15 @@ import org.jspecify.annotations.Nullable;
 final class RecordLog {
     static final int BLOCKS_PER_STEP = IoPacer.STEP_BYTES / BLOCK_BYTES;
 
+    /** Each batch wakes the writer, which costs the owner as much as several hundred appends. */
+    private static final int BLOCKS_PER_BATCH = 4 * BLOCKS_PER_STEP;
+
     private final HistoryEnvironment environment;
     private final SegmentFiles segments;
     private final RecentBlocks recentBlocks;
     private final long maxUnwrittenBlocks;
     private final BlockBuilder builder = new BlockBuilder();
-    private final int[] batchLengths = new int[BLOCKS_PER_STEP];
+    private final int[] batchLengths = new int[BLOCKS_PER_BATCH];
     private int batchBlockCount;
     private long openBlock;
     private long minNextPosition;
@@ -139,7 +142,7 @@ final class RecordLog {
         batchLengths[batchBlockCount++] = builder.getLength();
         long nextBlock = openBlock + 1;
         boolean bufferFull = recentBlocks.getOffset(nextBlock) == 0;
-        if (bufferFull || batchBlockCount == BLOCKS_PER_STEP) {
+        if (bufferFull || batchBlockCount == BLOCKS_PER_BATCH) {
             submitBatch(nextBlock);
         }
         if (bufferFull) {

@@ -57,6 +57,14 @@ public final class RecoveryScenarios {
         });
     }
 
+    /** Kills the leader of an idle cluster, restarts it and returns how long it took to vote and to serve again. */
+    static Figures measureIdleRestart(MainJob job, RuthvenTarget target) {
+        int replicaId = target.getLeader().replicaId();
+        job.reportProgress("Restarting replica " + replicaId);
+        target.getLocalReplicas().killReplica(replicaId);
+        return describeRejoins(List.of(startAndWaitUntilServing(job, target, replicaId)));
+    }
+
     private static int selectFollower(RuthvenTarget target) {
         int leaderId = target.getLeader().replicaId();
         return target.getReplicaIds().stream()

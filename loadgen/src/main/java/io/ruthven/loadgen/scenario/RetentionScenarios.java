@@ -47,7 +47,7 @@ public final class RetentionScenarios {
 
     /**
      * Compares the main job before and after {@code fillCount} fills that are sent at full speed, with 390 cuts spread
-     * over them. A sample of those cuts is then fetched again at peak.
+     * over them. A sample of those cuts is then fetched again at peak, and a replica is restarted.
      *
      * @param timeLimit ends the full-speed phase early, at the next cut; the figures state how far it got
      */
@@ -87,7 +87,8 @@ public final class RetentionScenarios {
                 .put("full_speed_fills_per_second", fillsPerSecond)
                 .putAll(resourceUse)
                 .put("old_cut_ms", Figures.ofDurations(downloads))
-                .put("old_cut_ack_ms", Figures.ofLatency(job.getAckLatency(downloadPeriod)));
+                .put("old_cut_ack_ms", Figures.ofLatency(job.getAckLatency(downloadPeriod)))
+                .putAll(RecoveryScenarios.measureIdleRestart(job, target));
     }
 
     private static List<RiskClient.Sample> sendFillsWithCuts(MainJob job, long fillCount, long deadlineNs) {
