@@ -29,16 +29,17 @@ public record HistoryEntry(
     /** Keeps an entry with the longest booking and principal within one history record. */
     public static final int MAX_CHANGE_COUNT = 40;
 
-    /** Writes the value of a {@link RecordKind#COMMAND} record. */
-    public void encode(ByteWriter value) {
-        writeCommandAndResult(value);
-        value.writeList(changes, RowChange::encode).writeBoolean(continuation);
+    /** Starts the value of a {@link RecordKind#COMMAND} record. An entry and its continuations have the same head. */
+    public static void writeHead(
+            ByteWriter value, long timestampMicros, String principal, Command command, Result result) {
+        RecordKind.COMMAND.writeTag(value).writeLong(timestampMicros).writeString(principal);
+        command.encode(value);
+        result.encode(value);
     }
 
-    /** Does the same with one chunk of {@code encodedChanges} instead of {@link #changes}. */
-    public void encode(ByteWriter value, EncodedChanges encodedChanges, int chunkIndex) {
-        writeCommandAndResult(value);
-        encodedChanges.writeChunk(chunkIndex, value);
+    /** Completes the value after {@link #writeHead}, with one chunk of {@code changes}. */
+    public static void writeTail(ByteWriter value, EncodedChanges changes, int chunkIndex, boolean continuation) {
+        changes.writeChunk(chunkIndex, value);
         value.writeBoolean(continuation);
     }
 
@@ -65,12 +66,6 @@ public record HistoryEntry(
                         value.readBoolean());
             case CHAIN -> null;
         };
-    }
-
-    private void writeCommandAndResult(ByteWriter value) {
-        RecordKind.COMMAND.writeTag(value).writeLong(timestampMicros).writeString(principal);
-        command.encode(value);
-        result.encode(value);
     }
 
     private static HistoryEntry decodeFill(long position, ByteReader record) {

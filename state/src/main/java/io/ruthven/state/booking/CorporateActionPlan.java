@@ -25,7 +25,7 @@ final class CorporateActionPlan {
     private final CorporateAction action;
     private final long position;
     private final InstrumentUnits units;
-    private final RowBatch deltas = new RowBatch();
+    private final PositionBook.DeltaSet deltas = new PositionBook.DeltaSet();
     private final EncodedChanges changes = new EncodedChanges();
     private Reason rejection = Reason.NONE;
 
@@ -76,11 +76,7 @@ final class CorporateActionPlan {
                 .addDelta(delta)
                 .rejectIfOutOfRange();
         changes.addChange(change);
-        deltas.addRow(
-                rows.getKey(row),
-                delta.quantity(),
-                delta.cash().high(),
-                delta.cash().low());
+        deltas.addDelta(delta);
     }
 
     private RowChange computeChange(int accountId, BigInteger unscaledQuantity) {

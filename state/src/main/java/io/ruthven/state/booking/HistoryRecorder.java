@@ -47,7 +47,8 @@ public final class HistoryRecorder {
     public void recordCommand(Command command, Result result, String principal) {
         for (Command member : command instanceof Group group ? group.members() : List.of(command)) {
             record.clear();
-            writeEntry(member, result, principal, NO_CHANGES, 0, false);
+            writeEntryHead(member, result, principal);
+            HistoryEntry.writeTail(record, NO_CHANGES, 0, false);
             appendRecord(NO_DATE, 0);
         }
     }
@@ -89,15 +90,22 @@ public final class HistoryRecorder {
         record.clear();
         booking.id().encode(record);
         int keyLength = record.getLength();
-        writeEntry(booking, result, principal, changes, 0, false);
+        writeEntryHead(booking, result, principal);
+        HistoryEntry.writeTail(record, changes, 0, false);
         appendRecord(booking.id().getEpochDay(), keyLength);
         recordContinuations(booking, result, principal, changes, 1);
     }
 
     void recordContinuations(Booking booking, Result result, String principal, EncodedChanges changes, int firstChunk) {
+        if (firstChunk >= changes.getChunkCount()) {
+            return;
+        }
+        record.clear();
+        writeEntryHead(booking, result, principal);
+        int headLength = record.getLength();
         for (int chunkIndex = firstChunk; chunkIndex < changes.getChunkCount(); chunkIndex++) {
-            record.clear();
-            writeEntry(booking, result, principal, changes, chunkIndex, true);
+            record.setLength(headLength);
+            HistoryEntry.writeTail(record, changes, chunkIndex, true);
             appendRecord(booking.id().getEpochDay(), 0);
         }
     }
@@ -164,16 +172,9 @@ public final class HistoryRecorder {
         return record.writeVarLong(revision).getLength();
     }
 
-    private void writeEntry(
-            Command command,
-            Result result,
-            String principal,
-            EncodedChanges changes,
-            int chunkIndex,
-            boolean continuation) {
+    private void writeEntryHead(Command command, Result result, String principal) {
         String name = principal.substring(0, Math.min(principal.length(), MAX_PRINCIPAL_LENGTH));
-        new HistoryEntry(log.getPosition(), log.getTimestampMicros(), name, command, result, List.of(), continuation)
-                .encode(record, changes, chunkIndex);
+        HistoryEntry.writeHead(record, log.getTimestampMicros(), name, command, result);
     }
 
     private void appendRecord(int epochDay, int keyLength) {

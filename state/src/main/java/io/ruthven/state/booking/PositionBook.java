@@ -24,6 +24,21 @@ final class PositionBook {
     private final InstrumentTable instruments;
     private final KeyIndexer instrumentIds;
 
+    /** Collects the argument of {@link #addDeltas}, on any thread. */
+    static final class DeltaSet {
+        private final RowBatch rows = new RowBatch();
+        private long maxQuantityMagnitude;
+        private long maxCashMagnitude;
+
+        void addDelta(Delta delta) {
+            Int128 cash = delta.cash();
+            rows.addRow(
+                    RowKey.pack(delta.accountId(), delta.instrumentId()), delta.quantity(), cash.high(), cash.low());
+            maxQuantityMagnitude = Math.max(maxQuantityMagnitude, getMagnitude(delta.quantity()));
+            maxCashMagnitude = Math.max(maxCashMagnitude, getMagnitude(cash.high()));
+        }
+    }
+
     PositionBook(PositionStore positions, long hashSeed) {
         this.positions = positions;
         this.accountIds = new KeyIndexer(hashSeed);
@@ -126,19 +141,12 @@ final class PositionBook {
                 delta.accountId(), delta.instrumentId(), delta.epochDay(), delta.quantity(), cash.high(), cash.low());
     }
 
-    /** Adds checked deltas to distinct rows of one instrument. {@code deltas} must not change afterwards. */
-    void addDeltas(int instrumentId, int epochDay, RowBatch deltas) {
-        if (deltas.getRowCount() == 0) {
-            return;
+    /** Adds checked deltas to distinct rows of one instrument, in constant time. They must not change afterwards. */
+    void addDeltas(int instrumentId, int epochDay, DeltaSet deltas) {
+        if (deltas.rows.getRowCount() > 0) {
+            raiseBounds(instrumentId, deltas.maxQuantityMagnitude, deltas.maxCashMagnitude);
+            positions.addDeltas(deltas.rows, epochDay);
         }
-        long maxQuantity = 0;
-        long maxCash = 0;
-        for (int row = 0; row < deltas.getRowCount(); row++) {
-            maxQuantity = Math.max(maxQuantity, getMagnitude(deltas.getQuantity(row)));
-            maxCash = Math.max(maxCash, getMagnitude(deltas.getCashHigh(row)));
-        }
-        raiseBounds(instrumentId, maxQuantity, maxCash);
-        positions.addDeltas(deltas, epochDay);
     }
 
     @Nullable
