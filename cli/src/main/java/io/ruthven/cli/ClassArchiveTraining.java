@@ -53,7 +53,7 @@ public final class ClassArchiveTraining {
     private ClassArchiveTraining() {}
 
     public static void main(String[] arguments) throws IOException {
-        Main.configurePicocli();
+        Main.prepareJvm();
         Path directory = Path.of(arguments[0]);
         for (Map.Entry<String, String> file : FILES.entrySet()) {
             Files.writeString(directory.resolve(file.getKey()), file.getValue());

@@ -4,15 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ruthven.cli.frame.Durations;
 import io.ruthven.cli.frame.ErrorReporter;
+import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.Sha256;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,12 +34,13 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        configurePicocli();
+        prepareJvm();
         System.exit(runCommand(openWriter(FileDescriptor.out), openWriter(FileDescriptor.err), arguments));
     }
 
-    /** picocli otherwise probes for Groovy and initializes java.sql and java.time by reflection at every start. */
-    static void configurePicocli() {
+    static void prepareJvm() {
+        new Thread(Main::preloadClasses, "preloader").start();
+        // picocli otherwise probes for Groovy and initializes java.sql and java.time by reflection at every start.
         System.setProperty("picocli.disable.closures", "true");
         System.setProperty("picocli.converters.excludes", "java.(sql|time).*");
     }
@@ -69,11 +78,27 @@ public final class Main {
         CommandRegistry.addCommands(commandLine, arguments);
         return commandLine
                 .registerConverter(Duration.class, new Converter<>(Durations::parseDuration))
-                .registerConverter(LocalDate.class, new Converter<>(LocalDate::parse))
+                .registerConverter(LocalDate.class, new Converter<>(Main::parseDate))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
                 .setUsageHelpLongOptionsMaxWidth(30);
+    }
+
+    /** Initializes what nearly every command needs, while the main thread parses the command line. */
+    private static void preloadClasses() {
+        byte[] bytes = new ByteWriter().writeUuid(UUID.randomUUID()).toByteArray();
+        String digest =
+                CompletableFuture.supplyAsync(() -> Sha256.computeHex(bytes)).join();
+        new JsonObject().put(digest, Instant.EPOCH).writeJson(Writer.nullWriter());
+    }
+
+    private static LocalDate parseDate(String text) {
+        try {
+            return LocalDate.parse(text);
+        } catch (DateTimeParseException e) {
+            throw new CommandLine.TypeConversionException("'" + text + "' is not a date; expected YYYY-MM-DD");
+        }
     }
 
     private static PrintWriter openWriter(FileDescriptor descriptor) {

@@ -24,6 +24,10 @@ class MainTest {
         assertThat(runCommand("load").assertExitStatus(2).err()).contains("fills");
         assertThat(runCommand("status", "--timeout", "5").assertExitStatus(2).err())
                 .contains("'5' is not a duration");
+        assertThat(runCommand("eod", "--trade-date", "31.01.2024")
+                        .assertExitStatus(2)
+                        .err())
+                .contains("'31.01.2024' is not a date");
         assertThat(runCommand("risk", "var", "--cut", "a", "--prices", "b", "--confidence", "99")
                         .assertExitStatus(2)
                         .err())

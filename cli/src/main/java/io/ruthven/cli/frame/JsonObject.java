@@ -3,6 +3,7 @@ package io.ruthven.cli.frame;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.risk.export.OrderedPipeline;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -53,9 +54,13 @@ public final class JsonObject {
         writeLine(FACTORY.createGenerator(ObjectWriteContext.empty(), writer));
     }
 
+    public void writeJson(OutputStream output) {
+        writeLine(FACTORY.createGenerator(ObjectWriteContext.empty(), output));
+    }
+
     /** Writes this object to {@code file}, which appears complete or not at all. */
     public void writeFile(Path file) throws IOException {
-        OutputFile.writeFile(file, output -> writeLine(FACTORY.createGenerator(ObjectWriteContext.empty(), output)));
+        OutputFile.writeFile(file, this::writeJson);
     }
 
     Map<String, @Nullable Object> getFields() {

@@ -51,7 +51,7 @@ final class FillRowParser implements RowParser {
     private static final Map<String, Side> SIDES = createSideNames();
     private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("\\d([.,]\\d+)?E\\+\\d\\d");
 
-    private static final int MAX_SEGMENT_COUNT = 8;
+    private static final int MAX_SEGMENT_COUNT = 16;
 
     private final FieldResolver resolver;
     private final CsvField tradeDate;

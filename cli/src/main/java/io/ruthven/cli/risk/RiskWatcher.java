@@ -13,7 +13,7 @@ import io.ruthven.risk.scenario.MarketData;
 import io.ruthven.risk.scenario.MarketDataFiles;
 import io.ruthven.risk.scenario.MissingDataException;
 import java.io.IOException;
-import java.io.Writer;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RiskWatcher {
     private static final String LATEST_LINK_NAME = "latest";
+    private static final int WARM_UP_ROUND_COUNT = 2;
     private static final DateTimeFormatter FILE_TIME =
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
 
@@ -66,10 +67,14 @@ public final class RiskWatcher {
         marketData = new MarketData(marketDataFiles);
     }
 
-    /** Computes and discards a report on {@code cut}, so that the JVM has compiled the code of the first run. */
+    /** Computes and discards reports on {@code cut}, so that the JVM has compiled the code of the first run. */
     void warmUp(Cut cut) {
-        RiskReport report = RiskCalculator.computeReport(cut, marketData, settings);
-        new ReportJson(report, EndOfDayBaseline.NONE, report).toJson().writeJson(Writer.nullWriter());
+        for (int round = 0; round < WARM_UP_ROUND_COUNT; round++) {
+            RiskReport report = RiskCalculator.computeReport(cut, marketData, settings);
+            new ReportJson(report, EndOfDayBaseline.NONE, round == 0 ? null : report)
+                    .toJson()
+                    .writeJson(OutputStream.nullOutputStream());
+        }
     }
 
     /**

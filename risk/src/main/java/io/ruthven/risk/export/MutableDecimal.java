@@ -16,8 +16,9 @@ public final class MutableDecimal {
     private static final long COMPACT_LIMIT = Decimals.getPowerOfTen(MAX_COMPACT_DIGITS);
 
     // Exports run on code from C1, which calls into the runtime for a 64-bit division, even by a constant.
-    /** Modulo 2^64. */
-    private static final long INVERSE_OF_FIVE = 0xCCCCCCCCCCCCCCCDL;
+    // Multiplying by the inverse of d modulo 2^64 divides a multiple of d, and maps no other value to such a quotient.
+    private static final long INVERSE_OF_5 = 0xCCCCCCCCCCCCCCCDL;
+    private static final long INVERSE_OF_625 = 0xD288CE703AFB7E91L;
     /** With 35 fractional bits, rounded up. */
     private static final long ONE_TENTH = 0xCCCCCCCDL;
 
@@ -45,8 +46,13 @@ public final class MutableDecimal {
     public void setValue(long newUnscaled, int newScale) {
         long value = newUnscaled;
         int valueScale = value == 0 ? 0 : newScale;
-        for (; valueScale > 0 && isMultipleOfTen(value); valueScale--) {
-            value = (value >> 1) * INVERSE_OF_FIVE;
+        for (;
+                valueScale >= 4 && (value & 15) == 0 && isWithin(value * INVERSE_OF_625, Long.MAX_VALUE / 625);
+                valueScale -= 4) {
+            value = (value >> 4) * INVERSE_OF_625;
+        }
+        for (; valueScale > 0 && (value & 1) == 0 && isWithin(value * INVERSE_OF_5, Long.MAX_VALUE / 5); valueScale--) {
+            value = (value >> 1) * INVERSE_OF_5;
         }
         setCompact(value, valueScale);
         if (!fitsCompact(value)) {
@@ -126,15 +132,13 @@ public final class MutableDecimal {
         }
     }
 
-    /** Multiplying by the inverse divides a multiple of 5 exactly, and maps no other value into the quotients' range. */
-    private static boolean isMultipleOfTen(long value) {
-        long fifth = value * INVERSE_OF_FIVE;
-        return (value & 1) == 0 && fifth >= Long.MIN_VALUE / 5 && fifth <= Long.MAX_VALUE / 5;
+    private static boolean isWithin(long value, long maxMagnitude) {
+        return ((maxMagnitude - value) | (maxMagnitude + value)) >= 0;
     }
 
     /** Estimates from the bit length (1233 / 4096 approximates log10 of 2) and corrects with one comparison. */
     private static int countDigits(long magnitude) {
-        int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude | 1)) * 1233) >>> 12;
+        int estimate = ((Math.getExponent((double) (magnitude | 1)) + 1) * 1233) >>> 12;
         return estimate + (int) ((Decimals.getPowerOfTen(estimate) - 1 - (magnitude | 1)) >>> 63);
     }
 
