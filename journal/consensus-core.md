@@ -45,7 +45,8 @@ Only the last was built; the other verdicts are reasoning.
   again needed all voters, including the one that waited for its result. Nothing was lost, but the cluster stayed down. A
   voter now lowers its request whenever it learns of a leader, and the original test host is back. The first version of
   the fix let it reload its own older checkpoint at once, which the simulator's check of the applied index refused. The
-  replica now waits up to 10 s for one at or above its applied index. Only the core's tests cover the fallback after that.
+  replica now waits up to 10 s for one at or above its applied index. `RejoinScenarioTest` has one test that
+  times out without the lowering, and one that fails without the fallback after those 10 s.
 
 Bugs introduced in turn, against up to 10,000 seeds of that test:
 

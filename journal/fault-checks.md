@@ -100,4 +100,18 @@ Open, and a matter of availability only:
   for 18 and 15 s.
 - **A replica can win an election before it has replayed its log.** After `force-quorum`, the restarted replica, 7 million
   commands behind in applying, became leader although the other had applied everything. Fills resumed 40 s later. A
-  candidate could defer to a peer with a higher applied index; that is untried.
+  candidate could defer to a peer with a higher applied index. [restart.md](restart.md) has the fix for this and the restart time.
+
+## A `duplicate` in the set-up of an end-of-day test
+
+The set-up once got `duplicate` for a new fill on an overloaded machine, and was relaxed on the guess that an election had
+made the client resend. That run's logs were gone, so I repeated its traffic: batches of 20,000 new fills on three replica
+processes, on busy cores and with pauses of up to 2.5 s, reading the term after each batch.
+
+| Batches | Without a duplicate | With duplicates |
+| --- | --- | --- |
+| Without an election | 732 | 0 |
+| With an election | 2 | 6, with 16,949 duplicates |
+
+Every position was above the previous one, and the row held exactly the 14.8 million fills. The guess holds. The relaxed
+check would also have accepted a false match with an earlier fill, so it now requires new, ascending positions.

@@ -51,11 +51,19 @@ final class Bookings {
         applyCommands(client, Stream.of(commands));
     }
 
+    /**
+     * Asserts that this call applies each command, in order. One that the client resends across a leader change is a
+     * duplicate of itself, with a new position; a duplicate of any earlier command fails.
+     */
     static void applyCommands(RuthvenClient client, Stream<? extends Command> commands) {
+        long previousPosition = client.getHighestPosition();
         List<CompletableFuture<Result>> results = commands.map(client::submit).toList();
-        // A command that the client resends across a leader change is acknowledged as a duplicate.
-        assertThat(results.stream().map(CompletableFuture::join).filter(result -> !result.isSuccess()))
-                .isEmpty();
+        for (CompletableFuture<Result> future : results) {
+            Result result = future.join();
+            assertThat(result).matches(Result::isSuccess);
+            assertThat(result.position()).as("the position of %s", result).isGreaterThan(previousPosition);
+            previousPosition = result.position();
+        }
     }
 
     /** Returns the given columns of each line, joined with commas. */
