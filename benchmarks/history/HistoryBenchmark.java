@@ -249,9 +249,9 @@ public final class HistoryBenchmark {
     private void measureLoads() {
         waitUntil(() -> pendingLookupCount == 0);
         waitUntil(sealSegment()::isDone);
-        measureLoad("load");
+        measureLoad("with index files");
         environment.directory().listFiles("index").forEach(environment.directory()::deleteFile);
-        measureLoad("rebuild and load");
+        measureLoad("without them");
     }
 
     private void measureLoad(String label) {
@@ -262,7 +262,9 @@ public final class HistoryBenchmark {
         System.gc();
         long startNs = System.nanoTime();
         history.load(segments, position).join();
-        System.out.printf("%s %.2f s%n", label, (System.nanoTime() - startNs) / 1e9);
+        long openNs = System.nanoTime() - startNs;
+        waitUntil(() -> !history.isBacklogged());
+        System.out.printf("%s: open %.2f s, loaded %.2f s%n", label, openNs / 1e9, (System.nanoTime() - startNs) / 1e9);
         for (long batchNumber = 0; batchNumber < batchCount; batchNumber += 1 + batchCount / 1000) {
             generateBatch(batchNumber);
             Arrays.fill(isRetry, true);

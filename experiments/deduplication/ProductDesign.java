@@ -69,6 +69,9 @@ final class ProductDesign implements Deduplicator {
         history = DiskFillHistory.create(environment);
         long startNs = System.nanoTime();
         history.load(segments, position).join();
+        while (history.isBacklogged()) {
+            runOwnerTasks();
+        }
         System.out.printf(
                 "  index %.2f B/key, loaded in %.2f s%n",
                 (double) history.getIndexBytes() / keyCount, (System.nanoTime() - startNs) / 1e9);

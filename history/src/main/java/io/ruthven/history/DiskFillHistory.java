@@ -13,6 +13,7 @@ import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.HistorySegment;
 import io.ruthven.state.history.KeyFilter;
+import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.sealed.SealedFile;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The production {@link FillHistory}. The index maps a key's hash to the blocks that may hold it, and a lookup compares
  * the key with the records in those blocks, so every answer is exact. A read that fails a checksum throws {@link
- * io.ruthven.storage.file.CorruptFileException}.
+ * CorruptFileException}.
  */
 public final class DiskFillHistory implements FillHistory, AutoCloseable {
     private final HistoryEnvironment hostEnvironment;
@@ -39,6 +40,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     private final FingerprintIndex index;
     private final KeyLookup lookup;
     private IndexFileWriter indexFileWriter;
+    private boolean isLoadingIndex;
     private volatile KeyHasher hasher = new KeyHasher(0);
     private volatile boolean closed;
 
@@ -74,11 +76,12 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
 
     /**
      * Loads the state of a checkpoint into an empty history that has its hash seed and closed dates. It blocks to open
-     * each segment and continues on the read executor. The history passes to its owner once the future is complete.
+     * each segment. The history passes to its owner once the future is complete, which is when every index file exists.
+     * The index then loads in the background; until it has, the history {@link #isBacklogged} and serves only cursors.
      *
      * @param sealed the retained segments in ascending order
      * @return a future that fails with a {@code CorruptFileException} if it needs a history block that is corrupt
-     * @throws io.ruthven.storage.file.CorruptFileException if a segment is missing or its footer is corrupt
+     * @throws CorruptFileException if a segment is missing or its footer is corrupt
      */
     public CompletableFuture<Void> load(List<HistorySegment> sealed, long checkpointPosition) {
         List<Segment> restored = new ArrayList<>();
@@ -95,13 +98,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
         }
         log.restoreSegments(restored, checkpointPosition);
         indexFileWriter = createIndexFileWriter();
-        IndexLoader loader = new IndexLoader(
-                environment.directory(),
-                environment.settings().toIndexSettings(),
-                indexed,
-                new SegmentKeyScanner(environment.directory(), hasher),
-                environment.readExecutor());
-        return loader.loadInto(index);
+        return sealed.isEmpty() ? CompletableFuture.allOf() : loadIndex(indexed);
     }
 
     @Override
@@ -136,11 +133,13 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
 
     @Override
     public @Nullable HistoryRecord find(long hash, byte[] key, int offset, int length) {
+        requireLoadedIndex();
         return lookup.find(hash, key, offset, length);
     }
 
     @Override
     public CompletableFuture<Optional<HistoryRecord>> findAsync(long hash, byte[] key, int offset, int length) {
+        requireLoadedIndex();
         return lookup.findAsync(hash, key, offset, length);
     }
 
@@ -165,6 +164,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
             int headLength,
             byte[] tail,
             int tailLength) {
+        requireLoadedIndex();
         int valueLength = headLength - keyLength + tailLength;
         FillHistory.validateRecord(position, log.getMinNextPosition(), keyLength, valueLength);
         BlockBuilder builder = log.beginRecord(position, keyLength + valueLength);
@@ -214,9 +214,9 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
         environment.readExecutor().execute(readerPool::closeIdleReaders);
     }
 
-    /** Returns true while the workers are behind. The host bounds memory by not appending until this is false. */
+    /** Returns true while the index loads or the workers are behind. The host does not append until this is false. */
     public boolean isBacklogged() {
-        return log.isBacklogged() || index.isBacklogged();
+        return isLoadingIndex || log.isBacklogged() || index.isBacklogged();
     }
 
     /** Returns the heap bytes that the index occupies. */
@@ -231,6 +231,35 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
         hostEnvironment.readExecutor().execute(readerPool::close);
         hostEnvironment.writeExecutor().execute(log::closeFile);
         hostEnvironment.mergeExecutor().execute(indexFileWriter::close);
+    }
+
+    private CompletableFuture<Void> loadIndex(List<IndexedSegment> indexed) {
+        IndexLoader loader = new IndexLoader(
+                environment.directory(), environment.settings().toIndexSettings(), indexed, environment.readExecutor());
+        isLoadingIndex = true;
+        return loader.repairFiles(new SegmentKeyScanner(environment.directory(), hasher))
+                .thenRun(() -> {
+                    var unused = loader.loadInto(index, environment.owner())
+                            .whenComplete(
+                                    (result, failure) -> environment.owner().execute(() -> finishIndexLoad(failure)));
+                });
+    }
+
+    /** After corruption the history stays backlogged, and the host replaces it. */
+    private void finishIndexLoad(@Nullable Throwable failure) {
+        if (failure == null) {
+            isLoadingIndex = false;
+        } else if (failure.getCause() instanceof CorruptFileException cause) {
+            environment.onCorruptFile().accept(cause.getFileName());
+        } else {
+            throw new IllegalStateException("cannot load the index of the fill history", failure);
+        }
+    }
+
+    private void requireLoadedIndex() {
+        if (isLoadingIndex) {
+            throw new IllegalStateException("the index of the fill history is still loading");
+        }
     }
 
     private Executor guardExecutor(Executor executor) {

@@ -12,7 +12,8 @@ import java.util.function.Consumer;
  * @param writeExecutor one thread, which writes history segments
  * @param mergeExecutor one thread, which writes index files and merges the index
  * @param readExecutor a pool, which reads single blocks for lookups, loads the index and allocates large arrays
- * @param onCorruptFile receives, on any thread, the name of a file that fails a checksum after loading
+ * @param onCorruptFile receives, on any thread, the name of a file that fails a checksum after loading. For an
+ *     index file, the host deletes it and loads a new history
  */
 public record HistoryEnvironment(
         DataDirectory directory,

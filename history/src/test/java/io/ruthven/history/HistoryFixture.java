@@ -102,5 +102,13 @@ final class HistoryFixture {
         CompletableFuture<Void> loaded = history.load(segments, sealedPosition);
         scheduler.runUntilIdle();
         assertThat(loaded).isCompleted();
+        if (history.isBacklogged()) {
+            // As a replica does after a report of a corrupt index file.
+            String name = corruptFileNames.remove(corruptFileNames.size() - 1);
+            assertThat(name).startsWith("index/");
+            history.close();
+            directory.deleteFile(name);
+            open(firstOpenDate);
+        }
     }
 }

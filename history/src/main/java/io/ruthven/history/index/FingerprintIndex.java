@@ -1,6 +1,5 @@
 package io.ruthven.history.index;
 
-import io.ruthven.history.index.IndexFileReader.FileRun;
 import io.ruthven.state.history.KeyFilter;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -24,10 +23,10 @@ public final class FingerprintIndex {
     private final Executor worker;
     private final Executor allocator;
     private final Supplier<IndexFileWriter> openFile;
-    private final CounterTable counters;
     private final TablePrefetcher prefetcher = new TablePrefetcher();
     private final Queue<Memtable> spares = new ArrayDeque<>();
     private final Merger merger;
+    private CounterTable counters;
     private Memtable active;
     private volatile FrozenEntries frozen = new FrozenEntries(new Memtable[0], PackedTable.EMPTY);
     private volatile KeyFilter newKeyFilter = new NewKeyFilter();
@@ -70,11 +69,12 @@ public final class FingerprintIndex {
         spares.add(new Memtable(memtableSlotCount));
     }
 
-    /** Fills an empty index with the ranges of {@code runs} and the table that was built from their entries. */
-    void restoreContents(List<FileRun> runs, List<Chunk> chunks) {
-        runs.forEach(run -> counters.restoreRanges(run.run(), run.ranges(), firstOpenDate));
+    /** Installs what a load has built. A new filter invalidates any probe that another thread made before. */
+    void restoreContents(List<Chunk> chunks, CounterTable loadedCounters) {
+        counters = loadedCounters;
         merger.restoreTable(chunks);
         frozen = frozen.withTable(new PackedTable(chunks));
+        newKeyFilter = new NewKeyFilter();
         mergedFirstOpenDate = firstOpenDate;
     }
 

@@ -5,13 +5,12 @@ import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.IntFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
-/** Loads the index of sealed segments on a thread pool, and rebuilds the index files that are missing or corrupt. */
+/** Rebuilds and loads the index files of sealed segments on a thread pool. A future fails only once no task runs. */
 public final class IndexLoader {
     /** A power of two. Each task needs a memtable or a read buffer of about 32 MiB. */
     static final int MAX_PARALLEL_TASKS = 8;
@@ -20,67 +19,75 @@ public final class IndexLoader {
     private final IndexSettings settings;
     private final List<IndexedSegment> segments;
     private final Executor pool;
-    private final IndexFileBuilder fileBuilder;
-
-    /** A file is rebuilt once. If it is corrupt again, the load fails. */
-    private final Set<String> rebuiltNames = ConcurrentHashMap.newKeySet();
 
     /** {@code segments} is in block order. */
-    public IndexLoader(
-            DataDirectory directory,
-            IndexSettings settings,
-            List<IndexedSegment> segments,
-            KeyScanner scanner,
-            Executor pool) {
+    public IndexLoader(DataDirectory directory, IndexSettings settings, List<IndexedSegment> segments, Executor pool) {
         this.directory = directory;
         this.settings = settings;
         this.segments = segments;
         this.pool = pool;
-        this.fileBuilder = new IndexFileBuilder(directory, scanner, settings.memtableSlotCount(), segments.size());
     }
 
-    /** Fills an empty index, which no other thread may use meanwhile. A failure leaves it empty and no task running. */
-    public CompletableFuture<Void> loadInto(FingerprintIndex index) {
-        int firstOpenDate = index.getFirstOpenDate();
-        return runInParallel(segments.size(), i -> readRuns(segments.get(i), firstOpenDate))
-                .thenCompose(runs -> {
-                    TableLoader table = new TableLoader(directory, settings, runs, firstOpenDate);
-                    return runInParallel(table.getPartitionCount(), table::loadPartition)
-                            .thenAccept(chunks -> index.restoreContents(runs, chunks))
-                            .exceptionallyCompose(failure -> retryLoad(index, failure));
-                });
-    }
-
-    /** Corrupt entries show only while the table is built, so the load starts again without their file. */
-    private CompletableFuture<Void> retryLoad(FingerprintIndex index, Throwable failure) {
-        if (failure.getCause() instanceof CorruptFileException cause && !rebuiltNames.contains(cause.getFileName())) {
-            directory.deleteFile(cause.getFileName());
-            return loadInto(index);
-        }
-        return CompletableFuture.failedFuture(failure);
-    }
-
-    private List<FileRun> readRuns(IndexedSegment segment, int firstOpenDate) {
-        try {
-            return new IndexFileReader(directory).readRuns(segment, firstOpenDate);
-        } catch (CorruptFileException e) {
-            if (!rebuiltNames.add(segment.indexFileName())) {
-                throw e;
+    /** Rebuilds the index files that are missing or have an invalid header. It reads only the headers of the others. */
+    public CompletableFuture<?> repairFiles(KeyScanner scanner) {
+        IndexFileBuilder builder =
+                new IndexFileBuilder(directory, scanner, settings.memtableSlotCount(), segments.size());
+        return mapSegments(segment -> {
+            try {
+                return new IndexFileReader(directory).readRuns(segment, Integer.MAX_VALUE);
+            } catch (CorruptFileException e) {
+                builder.buildFile(segment);
+                return List.of();
             }
-            fileBuilder.buildFile(segment);
-            return readRuns(segment, firstOpenDate);
-        }
+        });
     }
 
-    /** Concatenates the results of the tasks. The future completes after all of them, even if one fails. */
-    private <T> CompletableFuture<List<T>> runInParallel(int taskCount, IntFunction<List<T>> task) {
-        List<CompletableFuture<List<T>>> results = new ArrayList<>();
-        for (int i = 0; i < taskCount; i++) {
-            int taskIndex = i;
-            CompletableFuture<?> predecessor =
-                    i < MAX_PARALLEL_TASKS ? CompletableFuture.allOf() : results.get(i - MAX_PARALLEL_TASKS);
-            results.add(predecessor.thenApplyAsync(unused -> task.apply(taskIndex), pool));
+    /** Builds the contents of the empty {@code index}, and installs them on {@code owner}. */
+    public CompletableFuture<?> loadInto(FingerprintIndex index, Executor owner) {
+        int firstOpenDate = index.getFirstOpenDate();
+        return mapSegments(segment -> new IndexFileReader(directory).readRuns(segment, firstOpenDate))
+                .thenCompose(runs -> loadTable(runs, firstOpenDate)
+                        .thenAcceptBothAsync(
+                                CompletableFuture.supplyAsync(() -> loadCounters(runs, firstOpenDate), pool),
+                                index::restoreContents,
+                                owner));
+    }
+
+    private CompletableFuture<List<Chunk>> loadTable(List<FileRun> runs, int firstOpenDate) {
+        TableLoader table = new TableLoader(directory, settings, runs, firstOpenDate);
+        return concatenateResults(IntStream.range(0, table.getPartitionCount())
+                .mapToObj(partition -> CompletableFuture.supplyAsync(() -> table.openPartition(partition), pool)
+                        .thenCompose(builder -> buildChunks(builder, new ArrayList<>())))
+                .toList());
+    }
+
+    /** Builds each chunk in a task of its own, so that the load of a closed history ends soon. */
+    private CompletableFuture<List<Chunk>> buildChunks(ChunkBuilder builder, List<Chunk> chunks) {
+        if (builder.isDone()) {
+            return CompletableFuture.completedFuture(chunks);
         }
+        Runnable step = () -> chunks.add(builder.buildChunk(settings::allocateChunk));
+        return CompletableFuture.runAsync(step, pool).thenCompose(unused -> buildChunks(builder, chunks));
+    }
+
+    private CounterTable loadCounters(List<FileRun> runs, int firstOpenDate) {
+        CounterTable counters = new CounterTable(CounterTable.getMaxSeriesCount(settings.memtableSlotCount()));
+        runs.forEach(run -> counters.restoreRanges(run.run(), run.ranges(), firstOpenDate));
+        return counters;
+    }
+
+    private CompletableFuture<List<FileRun>> mapSegments(Function<IndexedSegment, List<FileRun>> task) {
+        List<CompletableFuture<List<FileRun>>> results = new ArrayList<>();
+        for (IndexedSegment segment : segments) {
+            int predecessorIndex = results.size() - MAX_PARALLEL_TASKS;
+            CompletableFuture<?> predecessor =
+                    predecessorIndex < 0 ? CompletableFuture.allOf() : results.get(predecessorIndex);
+            results.add(predecessor.thenApplyAsync(unused -> task.apply(segment), pool));
+        }
+        return concatenateResults(results);
+    }
+
+    private static <T> CompletableFuture<List<T>> concatenateResults(List<CompletableFuture<List<T>>> results) {
         return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
                 .thenApply(unused -> results.stream()
                         .flatMap(result -> result.join().stream())

@@ -107,6 +107,6 @@ final class Merger {
     private byte[] allocateArray(int minLength) {
         return minLength <= settings.chunkBytes() && !freeArrays.isEmpty()
                 ? freeArrays.pop()
-                : new byte[Math.max(minLength, settings.chunkBytes())];
+                : settings.allocateChunk(minLength);
     }
 }

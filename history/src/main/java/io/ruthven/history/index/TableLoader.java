@@ -37,17 +37,12 @@ final class TableLoader {
         return pointerMap.isEmpty() ? 0 : (int) Math.min(IndexLoader.MAX_PARALLEL_TASKS, sliceCount);
     }
 
-    List<Chunk> loadPartition(int partitionIndex) {
+    ChunkBuilder openPartition(int partitionIndex) {
         long bucketCount = layout.getBucketCount() / getPartitionCount();
         long endBucket = (partitionIndex + 1) * bucketCount;
         Slice firstSlice = new Slice(layout, chunkBytes, endBucket - bucketCount);
         List<RunCursor> cursors = openCursors(firstSlice.getFirstFingerprint(), endBucket << layout.getRemainderBits());
-        ChunkBuilder builder = new ChunkBuilder(pointerMap, cursors, List.of(), firstSlice, endBucket);
-        List<Chunk> chunks = new ArrayList<>();
-        while (!builder.isDone()) {
-            chunks.add(builder.buildChunk(minLength -> new byte[Math.max(minLength, chunkBytes)]));
-        }
-        return chunks;
+        return new ChunkBuilder(pointerMap, cursors, List.of(), firstSlice, endBucket);
     }
 
     private List<RunCursor> openCursors(long firstFingerprint, long endFingerprint) {

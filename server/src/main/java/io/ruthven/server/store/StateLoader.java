@@ -37,7 +37,7 @@ final class StateLoader {
     }
 
     /**
-     * Blocks to read the checkpoint, and then loads the history's index on its reader threads. Fails with a {@code
+     * Blocks to read the checkpoint, and then rebuilds missing index files on other threads. Fails with a {@code
      * CorruptFileException} rather than yield a partial state.
      */
     CompletableFuture<LoadedState> loadState(CheckpointHeader header) {
