@@ -37,3 +37,17 @@ Eleven readers each ran on 42 to 72 respellings of a sample. That found two sile
 no-break space inside a reason was kept, and a currency code with an accent or a final period was accepted. Totals rows,
 currency signs and spreadsheet serial dates are refused with their line and value. A symbol in `--model` that names no
 instrument is ignored, since one model file may serve several books; the report lists the overrides that took effect.
+
+## The start of the check
+
+In a load of 5 million rows that took 4.5 s on an idle machine, the first second checked only 2.9 million rows, because the
+readers share the counters of profiled code until C2 has compiled it. User CPU seconds of the check alone, with 16 readers
+on a busy machine:
+
+| JVM option | Runs |
+| --- | --- |
+| None | 12.9, 16.4, 16.3 |
+| C1 alone | 15.3, 15.0, 15.9 |
+| `-XX:MaxInlineLevel=4` | 13.4, 13.4, 14.3 |
+| `-XX:FreqInlineSize=70` (kept, with up to 16 readers) | 11.9, 10.4, 11.9 |
+| `-XX:-BackgroundCompilation`, whose readers wait for the compiler | 10.5, 9.6, 9.2, but no less wall time |

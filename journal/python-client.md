@@ -35,3 +35,23 @@ On an idle machine, a table of 2 million rows takes about 1.0 s, of which downlo
 chunks on two threads while the next one is decoded gave 0.98 to 1.28 s for the third to fifth call, against 0.92 to
 1.14 s, in two alternating pairs. It was not kept. The profile's largest items are Arrow's `take` for the symbol, currency
 and mark columns, and decoding 12,000 instruments in Python.
+
+## Filling the columns in place
+
+`to_table` with the decoding of instruments and marks, on a busy machine: user CPU seconds of a process's first three calls.
+
+| Version | Runs |
+| --- | --- |
+| Before | 1.02, 0.75, 0.55 |
+| One buffer per column, upper words only where needed, no `pyarrow.array`, dictionary columns | 0.50, 0.56, 0.47 |
+| Instruments and marks decoded as columns; plain strings from one `take` per column, on three threads (kept) | 0.48, 0.44, 0.33 |
+
+The last row still includes about 0.09 s for Python lists that `to_table` no longer needs. `pyarrow.array` imports pandas to
+test its argument's type, which was the first call's extra cost. To decode entries of variable length without a loop over
+their fields, NumPy computes for every byte offset where an entry starting there would end; Python only follows that chain.
+
+Dictionary columns saved 20 of 172 MB and were dropped, because they break ordinary code: `Table.sort_by`, `.str` in
+polars, and both sorting and `.str` in pandas with `ArrowDtype`.
+
+`benchmarks/clients/measure.py` then showed that a replica's first HTTP request took 702 ms (busy) to initialize Jackson.
+A replica now does that in the background. On an idle machine the first table took 0.45 s and later ones 0.23 to 0.30.

@@ -60,3 +60,38 @@ machine gave a median of 417 ms and a maximum of 2,080 ms over 7 reports. The ma
 
 `risk watch` therefore first computes and discards a report on the newest retained cut. That does not deliver the first
 report sooner; it delivers it on more recent positions. A cluster without a cut still gets a cold first report.
+
+## The first report
+
+On an idle 32-core machine at 250,000 fills/s, in ms from request to report, one run each:
+
+| JVM | Without warm-up | Five reports after one warm-up report |
+| --- | --- | --- |
+| Default compilers, growing young generation | 1,644; 1,787 with 8 threads | 722, 375, 620, 174, 146 |
+| Young generation of 600 MB | | 547, 295, 218, 210, 163 |
+| C1 alone | 702 | 345, 297, 348, 319, 317 |
+
+A single report (`risk var`, `--count 1`) therefore uses C1 alone. `risk watch` keeps C2, which takes half the time
+once it is warm, and bounds the young generation. It now warms up twice, on a new cut, so a cluster without a cut is no
+longer an exception.
+
+## Two cores
+
+On two idle cores the ratio is worse than on the busy machine, because SciPy gains more from a free L3 cache: 222 against
+266 ms, or 0.83. The table has the median CPU time of one thread on the busy machine. The two variants of a row ran at
+the same time.
+
+| Change | Before, ms | After, ms |
+| --- | --- | --- |
+| Exact amounts in a pass of their own, and the firm as the sum of the desks (kept) | 695 | 600 |
+| Those, and batches of accounts over ranges of instruments (`experiments/risk-kernel`) | 780 | 770; 0.94 on two idle cores |
+| Those, and a branch-free bound before selecting the worst scenarios (the same directory) | 76 for the selection | 74 |
+| Those, with the last rows padded to four and no array for the upper halves of cash | 603 | 606 |
+
+Batches shortened the product by a quarter, but the contributors then missed the cache instead. In a microbenchmark the
+four-row loop takes 36 ns per row from the L2 cache and 170 ns from memory; six rows with `Math.fma` take 32 and 133, which
+does not justify an operation that is very slow without hardware support.
+
+The product is 37% of the CPU time, decoding the cut 17%, selecting the worst scenarios 11%, contributors 9%, desks 8% and
+exact amounts 7%. SciPy does only the first and the third. Half its time on two cores allows as much CPU time as it uses
+itself, with no serial part; the report uses about one and a half times that.

@@ -126,30 +126,30 @@ def measure_submissions(connection, request_count, fill_count):
 def measure_small_book(cluster):
     cluster.load_book(20, 100)
     connection = Connection(cluster)
-    quantity = str(measure_submissions(connection, 2000, 1) + measure_submissions(connection, 100, 1000))
+    quantity = str(measure_submissions(connection, 500, 1) + measure_submissions(connection, 30, 1000))
     measure_calls(
         "GET /v1/positions",
-        2000,
+        500,
         lambda: connection.send_request("/v1/positions?account_id=1"),
         lambda body: json.loads(body)["rows"][0]["quantity"] == quantity,
     )
     measure_calls("HTTP cut of 1,001 rows", 50, connection.fetch_new_cut, lambda cut: cut.row_count == 1001)
-    measure_calls("status", 6, lambda: cluster.run_command("status"), lambda result: result["leader"])
+    measure_calls("status", 4, lambda: cluster.run_command("status"), lambda result: result["leader"])
     measure_calls(
         "positions",
-        6,
+        4,
         lambda: cluster.run_command("positions", "--account", "1"),
         lambda result: result["rows"][0]["quantity"] == quantity,
     )
     measure_calls(
         "cut create of 1,001 rows",
-        6,
+        4,
         lambda: cluster.run_command("cut", "create", "--output", cluster.directory / "small.cut"),
         lambda result: result["row_count"] == 1001,
     )
     measure_calls(
         "load fills of 1 row",
-        6,
+        4,
         lambda: cluster.load_csv("fills", FILL_HEADER, [",".join(create_fill())]),
         lambda result: result["applied"] == 1,
     )

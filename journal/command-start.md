@@ -1,0 +1,47 @@
+# Start-up of commands, and exports
+
+## Problem
+
+On an idle 32-core machine `status` took 350 ms. `cut export` of 2 million rows took 0.87 s as CSV and 1.02 s as Parquet,
+although a warm JVM needs 104 and 147 ms. `-Xlog:class+load` served as the timeline.
+
+Figures marked busy are from a machine with a load average of 45 to 65, where everything took about twice as long.
+
+## Start-up
+
+| Cause | Change | Measured, busy |
+| --- | --- | --- |
+| Half of 128 GB is a heap without compressed pointers, so `load`, `cut` and `risk` silently ignored the archive | `-XX:+UseCompressedOops` | `load fills` of one row took 1,003 ms without any archive, beside 385 for `positions` with one |
+| A dynamic archive of JDK 17 omits picocli, whose class files are for Java 5 | A static archive | CPU time of `status` from 1,100 to 880 ms, the launcher's share included |
+| The training's socket never answered, so it missed every path that succeeds | It runs real commands against a replica in its JVM | 11 classes of an export are outside the archive; over 300 of `status` were |
+| Looking up a resource or a service opens every jar, and Bouncy Castle's is large | The commands are a map, and the selector provider is named | 70 ms of the timeline |
+| picocli initializes all of `java.time` for its converters | Two converters of our own | 35 ms of the timeline |
+| `Mac.getInstance` loads every security provider, down to that for smart cards | HMAC over `MessageDigest`, tested against `Mac` | Not timed alone |
+| picocli builds the parser of every sibling subcommand; one thread initializes everything | Only the invoked one; a second thread preloads | Not timed alone |
+
+`-XX:ErgoHeapSizeLimit=30g` was a wrong first fix: it limits the heap after the pointer size has been chosen. G1 lets JDK
+17 map the archived module graph, which saved about 5% of `status`, but its write barrier made an export take 352, 408,
+393 ms on the idle machine against 356, 338, 338 with the serial collector. Turning off bytecode verification gave 401, 364,
+363 and was not kept. Of what remains, 42 ms are the JVM's start and 70 ms picocli, mostly proxies for its annotations.
+
+The price is a slower first command after an installation or a build: the training and the dump take a few seconds.
+
+## Exports
+
+In profiled code, threads contend for the profile's counters until C2 has finished, which is after most of the export.
+A CSV export took 2.07 s and 6.2 s of CPU time with the default compilers, 1.98 s with C2 alone, and 1.36 s with C1 alone
+(busy). So exports use C1, and avoid its slow 64-bit division.
+
+The profile then showed cache misses on three objects per instrument. Primitive arrays reduced the encoding's CPU time from
+3.5 to 2.2 s for CSV and from 4.5 to 3.0 s for Parquet (busy). `dd` writes the 106 MB in 45 ms and syncs them in another 60,
+so the file is now synced in the background while it is written. Direct I/O took 150 ms.
+
+| Parquet encoding | MB |
+| --- | --- |
+| Plain | 116 |
+| Deltas for integers and a dictionary for text, 16,384 rows per group | 51, of which symbols 15.6 |
+| The same with 65,536 rows per group (kept) | 43 |
+| DuckDB's default | 47 |
+
+A whole command cannot match `COPY` inside a running DuckDB, about 130 ms: the launcher, the JVM and picocli take that long
+before the cut is opened. Verification then takes 48 ms, the instruments and marks 31, and writing CSV 150.
