@@ -11,6 +11,9 @@ final class ElectionTimeout {
 
     private static final double STALL_DECAY_NS = 60e9;
 
+    /** Stepping down late costs little: it matters only to a leader that can send but not receive. */
+    private static final int QUORUM_EXTENSION_FACTOR = 4;
+
     private final RaftSettings settings;
     private final long minTimeoutNs;
     private final long maxTimeoutNs;
@@ -31,7 +34,13 @@ final class ElectionTimeout {
         return nowNs < startUpEndNs ? maxTimeoutNs : computeStallTimeoutNs(nowNs);
     }
 
-    /** Reports a message from a leader or a candidate. The first one begins the start-up period. */
+    /** Returns whether a leader that no quorum has answered for {@code silenceNs} should step down. */
+    boolean isQuorumLost(long silenceNs, long nowNs) {
+        long excessNs = silenceNs - settings.quorumTimeoutNs();
+        return excessNs > 0 && excessNs > QUORUM_EXTENSION_FACTOR * (computeStallTimeoutNs(nowNs) - minTimeoutNs);
+    }
+
+    /** Reports that a leader or a candidate exists. The first report begins the start-up period. */
     void recordContact(long nowNs) {
         if (startUpEndNs == 0) {
             startUpEndNs = nowNs + START_UP_NS;

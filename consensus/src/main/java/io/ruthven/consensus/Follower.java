@@ -129,7 +129,9 @@ final class Follower implements Role {
     }
 
     private void startPreVote(String cause) {
-        if (context.persistent.getClusterId() != null && !context.isDiskStalled()) {
+        // The first leader of a new cluster would hand over at once if its empty state were not loaded yet.
+        boolean awaitsEmptyState = context.persistent.getTerm() == 0 && !context.committed.isLoaded();
+        if (context.persistent.getClusterId() != null && !context.isDiskStalled() && !awaitsEmptyState) {
             new Candidate(context).startPreVote(cause);
         }
     }

@@ -60,6 +60,7 @@ final class Leader implements Role {
     }
 
     void startTerm() {
+        context.electionTimeout.recordContact(context.getRunningTimeNs());
         appendEntry(EntryType.NO_OP, new byte[0]);
         context.changeRole(this, "won the election; the term starts at index " + termStartIndex);
         tick();
@@ -111,7 +112,7 @@ final class Leader implements Role {
                 replicators[slot].sendPending(round);
             }
         }
-        if (nowNs - confirmedNs > context.settings.quorumTimeoutNs()) {
+        if (context.electionTimeout.isQuorumLost(nowNs - confirmedNs, nowNs)) {
             context.becomeFollower("no quorum responded for " + (nowNs - confirmedNs) / 1_000_000 + " ms");
         } else if (context.isDiskStalled()) {
             resignForStalledDisk();

@@ -22,6 +22,22 @@ class BootstrapTest {
     }
 
     @Test
+    void voterThatLoadsItsEmptyStateLastDoesNotWinAndHandOver() {
+        TestCluster cluster = new TestCluster(3, 1);
+        for (TestVoter voter : cluster.voters) {
+            voter.checkpointLoadBlocked = true;
+            voter.node.bootstrap(TestCluster.CLUSTER_ID);
+        }
+        for (int index = 2; index >= 0; index--) {
+            cluster.runForMillis(1000);
+            cluster.voters.get(index).checkpointLoadBlocked = false;
+        }
+        cluster.runUntilConverged();
+
+        assertThat(cluster.voters).allMatch(voter -> voter.node.getTerm() == 1);
+    }
+
+    @Test
     void repeatedBootstrapDoesNotClearTheDamagedFlagOfAReplacedDisk() {
         TestCluster cluster = TestCluster.startCluster(3);
         TestVoter replaced = cluster.restartVoter(cluster.getPeer(cluster.findLeader(), 1), new MemoryLog.Image());

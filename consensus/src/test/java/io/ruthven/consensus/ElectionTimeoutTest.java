@@ -52,6 +52,15 @@ class ElectionTimeoutTest extends ThreeVoterFixture {
     }
 
     @Test
+    void overloadedLeaderWaitsLongerForItsQuorum() {
+        overloadVoters();
+        b.paused = true;
+        c.paused = true;
+
+        assertThat(cluster.runUntil(() -> !a.node.isLeader())).isBetween(4000, 5000);
+    }
+
+    @Test
     void closedConnectionIgnoresTheExtendedTimeout() {
         overloadVoters();
         cluster.killVoter(a);

@@ -142,7 +142,10 @@ public final class RequestConnection {
         closeCause = failure;
         connection.close();
         observer.onClosed(failure);
-        List.copyOf(pendingRequests.keySet()).forEach(requestId -> deliverResponse(requestId, failure));
+        // No lambda: its first use would take milliseconds to link, in the middle of a failover.
+        for (Long requestId : List.copyOf(pendingRequests.keySet())) {
+            deliverResponse(requestId, failure);
+        }
     }
 
     private void deliverResponse(long requestId, Response response) {
