@@ -36,3 +36,4 @@ From b054972 to 247142d, at 10,000 fills/s with TLS on 4 shared cores, it then v
 | Who issued a command | Not recorded for `bootstrap`, `force-quorum` and `transfer-leadership`. The first two run without a quorum, so the record is a log line and not a log entry |
 | Unauthenticated clients on every interface | A FIX acceptor needed neither an address nor TLS. It now defaults to loopback and requires mutual TLS elsewhere. With real handshakes it refused no certificate, a foreign one and TLS 1.2 |
 | `promtool test rules` | All 12 alerts fire on their fault, and none on a healthy cluster |
+| The tests on JDK 25 | All passed at b054972. The later `WarmUpTest` expected one collection to free a stopped replica. In a minimal program, a joined thread's task survived it in 53 of 150 tries on JDK 25 and in none on 17, so the test repeats the collection |

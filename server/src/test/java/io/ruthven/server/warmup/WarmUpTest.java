@@ -40,7 +40,7 @@ class WarmUpTest {
         assertThat(fillCount).isPositive();
         assertThat(statuses).containsExactlyInAnyOrder(Status.APPLIED, Status.DUPLICATE);
         assertNoWarmUpThreads();
-        System.gc();
+        collectUntilCleared(listeners);
         assertThat(listeners).hasSize(5).allMatch(reference -> reference.refersTo(null));
     }
 
@@ -74,6 +74,15 @@ class WarmUpTest {
 
         assertThat(hasStoppedCluster).isTrue();
         assertThat(fillCount).isGreaterThan(10_000);
+    }
+
+    /** On JDK 25 a joined thread, and through it its task, stays reachable for a short time. */
+    private static void collectUntilCleared(List<WeakReference<ReplicaListener>> references)
+            throws InterruptedException {
+        for (int i = 0; i < 100 && !references.stream().allMatch(reference -> reference.refersTo(null)); i++) {
+            Thread.sleep(10);
+            System.gc();
+        }
     }
 
     private static void assertNoWarmUpThreads() {
