@@ -30,6 +30,7 @@ public final class DiskDirectory implements DataDirectory {
     private final @Nullable FileChannel lockChannel;
     private final Set<OpenOption> openOptions;
     private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
+    private final Object bulkReadLock = new Object();
 
     private DiskDirectory(Path root, @Nullable FileChannel lockChannel, Set<OpenOption> openOptions) {
         this.root = root;
@@ -77,7 +78,8 @@ public final class DiskDirectory implements DataDirectory {
     public DataFile openFile(String name) {
         Path path = root.resolve(name);
         try {
-            DiskFile file = new DiskFile(name, path, FileChannel.open(path, openOptions), openFiles::remove);
+            DiskFile file =
+                    new DiskFile(name, path, FileChannel.open(path, openOptions), bulkReadLock, openFiles::remove);
             openFiles.add(file);
             return file;
         } catch (NoSuchFileException e) {

@@ -9,18 +9,21 @@ import java.util.function.Consumer;
 /** A file of a {@link DiskDirectory}. Copies through a per-thread buffer with the alignment that direct I/O needs. */
 final class DiskFile implements DataFile {
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
+    private static final int MAX_READ_BYTES = 2 * IoPacer.STEP_BYTES;
     private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER = ThreadLocal.withInitial(
             () -> ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
 
     private final String name;
     private final Path path;
     private final FileChannel channel;
+    private final Object bulkReadLock;
     private final Consumer<DiskFile> closeListener;
 
-    DiskFile(String name, Path path, FileChannel channel, Consumer<DiskFile> closeListener) {
+    DiskFile(String name, Path path, FileChannel channel, Object bulkReadLock, Consumer<DiskFile> closeListener) {
         this.name = name;
         this.path = path;
         this.channel = channel;
+        this.bulkReadLock = bulkReadLock;
         this.closeListener = closeListener;
     }
 
@@ -33,12 +36,23 @@ final class DiskFile implements DataFile {
         }
     }
 
+    /** A directory's reads of more than one paced step run one at a time, which bounds the queue ahead of a log sync. */
     @Override
     public void read(long fileOffset, byte[] target, int offset, int length) {
+        if (length <= IoPacer.STEP_BYTES) {
+            readFully(fileOffset, target, offset, length);
+            return;
+        }
+        synchronized (bulkReadLock) {
+            readFully(fileOffset, target, offset, length);
+        }
+    }
+
+    private void readFully(long fileOffset, byte[] target, int offset, int length) {
         ByteBuffer buffer = ALIGNED_BUFFER.get();
         try {
             for (int done = 0; done < length; ) {
-                buffer.clear().limit(Math.min(length - done, MAX_TRANSFER_BYTES));
+                buffer.clear().limit(Math.min(length - done, MAX_READ_BYTES));
                 int byteCount = channel.read(buffer, fileOffset + done);
                 if (byteCount <= 0 || byteCount % BLOCK_BYTES != 0) {
                     throw new CorruptFileException(name, "is shorter than " + (fileOffset + length) + " bytes");
