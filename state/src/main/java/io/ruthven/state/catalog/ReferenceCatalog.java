@@ -14,12 +14,26 @@ import org.jspecify.annotations.Nullable;
 public final class ReferenceCatalog {
     private record CorporateAction(int instrumentId, long position) {}
 
-    private PackedMap<Instrument> instruments = new PackedMap<>(Instrument::encode, Instrument::decode);
-    private PackedMap<Account> accounts = new PackedMap<>(Account::encode, Account::decode);
-    private PersistentMap<Integer, CorporateAction> corporateActions = new PersistentMap<>();
+    private PackedMap<Instrument> instruments;
+    private PackedMap<Account> accounts;
+    private PersistentMap<Integer, CorporateAction> corporateActions;
 
     /** Shared with copies. */
-    private ScaleCache scaleCache = new ScaleCache();
+    private ScaleCache scaleCache;
+
+    public ReferenceCatalog() {
+        instruments = new PackedMap<>(Instrument::encode, Instrument::decode);
+        accounts = new PackedMap<>(Account::encode, Account::decode);
+        corporateActions = new PersistentMap<>();
+        scaleCache = new ScaleCache();
+    }
+
+    private ReferenceCatalog(ReferenceCatalog original) {
+        instruments = original.instruments;
+        accounts = original.accounts;
+        corporateActions = original.corporateActions;
+        scaleCache = original.scaleCache;
+    }
 
     public boolean hasInstrument(int instrumentId) {
         return instruments.containsKey(instrumentId);
@@ -69,12 +83,7 @@ public final class ReferenceCatalog {
     }
 
     public ReferenceCatalog copy() {
-        ReferenceCatalog copy = new ReferenceCatalog();
-        copy.instruments = instruments;
-        copy.scaleCache = scaleCache;
-        copy.accounts = accounts;
-        copy.corporateActions = corporateActions;
-        return copy;
+        return new ReferenceCatalog(this);
     }
 
     void encode(ByteWriter writer) {
