@@ -48,7 +48,7 @@ public record ReplicaSettings(
                 HistorySettings.DEFAULT.withCacheBytes(values.takeMebibytes("history_cache_mb", 256, 16)),
                 PositionSettings.createDefault(
                         values.takeInt("shards", clamp(coreCount / 4, 1, 4), 1, PositionSettings.MAX_SHARD_COUNT)),
-                CutSettings.createDefault(values.takeInt("render_threads", clamp(coreCount / 4, 1, 3), 1, 64)),
+                CutSettings.createDefault(values.takeInt("render_threads", clamp(coreCount / 4, 1, 4), 1, 64)),
                 values.takeInt("max_connections", 4096, 1, 1_000_000),
                 values.takeMebibytes("pretouch_mb", coreCount >= MIN_CORES_TO_SPIN ? 1280 : 0, 0),
                 values.takeInt("warm_up_rounds", coreCount >= MIN_CORES_TO_SPIN ? 6 : 0, 0, 20));

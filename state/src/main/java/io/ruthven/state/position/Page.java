@@ -9,21 +9,21 @@ import io.ruthven.protocol.cut.RowFormat;
  * The layout of one page inside a slab. Rows are kept in the {@link RowFormat} of a cut, so rendering copies them.
  *
  * <pre>
- * keys         64 x u64  ascending; unused slots hold NO_KEY, so a search needs no row count
- * dates        64 x u32  the first trade date of each row
- * offsets      65 x u16  the start of each row's fields in the page; unused slots hold the end of the last row
- * descriptors  64 x u16  the first row always starts an account, so a page does not depend on its predecessor
+ * keys         256 x u64  ascending; unused slots hold NO_KEY, so a search needs no row count
+ * dates        256 x u32  the first trade date of each row
+ * offsets      257 x u16  the start of each row's fields in the page; unused slots hold the end of the last row
+ * descriptors  256 x u16  the first row always starts an account, so a page does not depend on its predecessor
  * fields                 without gaps
  * </pre>
  *
  * A page ID is a slab index and the page's index in that slab.
  */
 final class Page {
-    static final int ROW_CAPACITY = 64;
+    static final int ROW_CAPACITY = 256;
     static final long NO_KEY = Long.MAX_VALUE;
 
     /** Leaves 10 bytes per row for fields, which typically take 7. A page of longer rows splits earlier. */
-    static final int BYTES = 1728;
+    static final int BYTES = 27 * ROW_CAPACITY;
 
     private static final int DATES_START = ROW_CAPACITY * Long.BYTES;
     private static final int OFFSETS_START = DATES_START + ROW_CAPACITY * Integer.BYTES;
@@ -32,7 +32,7 @@ final class Page {
 
     private static final int INDEX_BITS = 12;
     private static final int CACHE_LINE_BYTES = 64;
-    private static final int KEYS_PER_CACHE_LINE = CACHE_LINE_BYTES / Long.BYTES;
+
     private static final int OFFSETS_PER_WORD = Long.BYTES / Short.BYTES;
     private static final long ONE_PER_OFFSET = 0x0001_0001_0001_0001L;
     private static final int PREFETCHED_FIELD_BYTES_PER_ROW = 8;
@@ -52,20 +52,12 @@ final class Page {
         return (pageId & ((1 << INDEX_BITS) - 1)) * BYTES;
     }
 
-    /**
-     * Returns the number of keys below {@code key}. Unlike those of a binary search, the loads of the first pass do not
-     * depend on each other, so their cache misses overlap.
-     */
     static int countKeysBelow(byte[] slab, int base, long key) {
-        int lineStart = 0;
-        for (int slot = KEYS_PER_CACHE_LINE - 1; slot < ROW_CAPACITY - 1; slot += KEYS_PER_CACHE_LINE) {
-            lineStart += (int) ((getKey(slab, base, slot) - key) >>> 63) * KEYS_PER_CACHE_LINE;
+        int count = 0;
+        for (int step = ROW_CAPACITY / 2; step > 0; step /= 2) {
+            count += step & (int) ((getKey(slab, base, count + step - 1) - key) >> 63);
         }
-        int count = lineStart;
-        for (int slot = 0; slot < KEYS_PER_CACHE_LINE; slot++) {
-            count += (int) ((getKey(slab, base, lineStart + slot) - key) >>> 63);
-        }
-        return count;
+        return getKey(slab, base, count) < key ? count + 1 : count;
     }
 
     static boolean hasKeyAt(byte[] slab, int base, int slot, long key) {

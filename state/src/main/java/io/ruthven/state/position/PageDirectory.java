@@ -11,7 +11,7 @@ final class PageDirectory {
 
     final int[] pageIds = new int[CAPACITY];
     final long[] allocationEpochs = new long[CAPACITY];
-    final byte[] rowCounts = new byte[CAPACITY];
+    final short[] rowCounts = new short[CAPACITY];
     int pageCount;
 
     PageDirectory() {
@@ -27,7 +27,7 @@ final class PageDirectory {
         lowerBounds[index] = lowerBound;
         pageIds[index] = pageId;
         allocationEpochs[index] = allocationEpoch;
-        rowCounts[index] = (byte) rowCount;
+        rowCounts[index] = (short) rowCount;
         pageCount++;
     }
 

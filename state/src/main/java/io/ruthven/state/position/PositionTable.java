@@ -183,7 +183,7 @@ final class PositionTable {
         Page.truncate(pool.getSlab(lowerId), Page.getBase(lowerId), keptCount);
         Page.removeFirstRows(pool.getSlab(upperId), Page.getBase(upperId), keptCount, pageRowCount);
         long upperFirstKey = Page.getKey(pool.getSlab(upperId), Page.getBase(upperId), 0);
-        directory.rowCounts[pageIndex] = (byte) keptCount;
+        directory.rowCounts[pageIndex] = (short) keptCount;
         directory.insertPage(pageIndex + 1, upperFirstKey, upperId, pool.getEpoch(), movedCount);
         pageCount++;
         if (directory.pageCount == PageDirectory.CAPACITY) {

@@ -8,7 +8,7 @@ import java.nio.IntBuffer;
 /** Iterates over a {@link ShardSnapshot} in runs. A run is the adjacent rows of one account in one page. */
 final class ShardCursor {
     private static final long END_ACCOUNT_ID = Long.MAX_VALUE;
-    private static final int PREFETCH_PAGE_COUNT = 8;
+    private static final int PREFETCH_PAGE_COUNT = 2;
 
     private final ShardSnapshot snapshot;
     private int pageIndex;

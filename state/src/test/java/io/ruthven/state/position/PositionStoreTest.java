@@ -78,9 +78,10 @@ class PositionStoreTest {
         }
     }
 
-    @Test
-    void exactQueriesNeedNoWorker() {
-        PositionStore store = new PositionStore(PositionSettings.createSmall(3), task -> {});
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void exactQueriesNeedNoWorker(int shardCount) {
+        PositionStore store = new PositionStore(PositionSettings.createSmall(shardCount), task -> {});
         addRandomDeltas(store, 250_000);
         addDelta(store, Integer.MAX_VALUE, Integer.MAX_VALUE);
 
@@ -157,7 +158,7 @@ class PositionStoreTest {
                 .isInstanceOf(MalformedDataException.class);
     }
 
-    /** Long rows fill a page before it has 64 of them, and a row that returns to zero shrinks. */
+    /** Long rows fill a page before its slots are used up, and a row that returns to zero shrinks. */
     @ParameterizedTest
     @CsvSource({"1, 20", "3, 63", "4, 120"})
     void encodedRowsEqualThoseOfTheModelWhileRowsGrowAndShrink(int shardCount, int maxBitCount) {
