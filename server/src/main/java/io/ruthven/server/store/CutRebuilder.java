@@ -2,6 +2,7 @@ package io.ruthven.server.store;
 
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.runtime.Platform;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.FillHistory;
@@ -15,17 +16,27 @@ import java.util.function.Consumer;
 
 /** Recomputes old cuts, one at a time, from a checkpoint and the history after it. Thread-safe. */
 final class CutRebuilder {
+    /** The replay thread yields its core after each batch that it passes to the shards. */
+    private static final int MAX_BATCH_SIZE = 256;
+
     private final CheckpointFiles checkpointFiles;
     private final Executor executor;
     private final Consumer<String> corruptionListener;
 
     CutRebuilder(StoreEnvironment environment, Consumer<String> corruptionListener) {
-        PositionSettings settings = environment.positionSettings();
+        Platform platform = environment.platform();
+        PositionSettings live = environment.positionSettings();
+        PositionSettings settings = new PositionSettings(
+                live.shardCount(), live.queueCapacity(), Math.min(live.batchSize(), MAX_BATCH_SIZE));
         // Separate shard workers, so that a replay does not delay the live shards.
-        Executor shardWorkers = environment.platform().startWorkerPool("replay-shard", settings.shardCount());
-        this.checkpointFiles =
-                new CheckpointFiles(environment.directory(), settings, shardWorkers, environment.requiredReportCount());
-        this.executor = environment.platform().startWorkerPool("replay", 1);
+        Executor shardWorkers = platform.startWorkerPool("replay-shard", settings.shardCount());
+        Executor yieldingSubmitter = task -> {
+            shardWorkers.execute(task);
+            platform.yieldCore();
+        };
+        this.checkpointFiles = new CheckpointFiles(
+                environment.directory(), settings, yieldingSubmitter, environment.requiredReportCount());
+        this.executor = platform.startWorkerPool("replay", 1);
         this.corruptionListener = corruptionListener;
     }
 
