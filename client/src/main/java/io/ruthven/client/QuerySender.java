@@ -34,6 +34,7 @@ final class QuerySender {
     private final ArrayDeque<Attempt> orderedAttempts = new ArrayDeque<>();
 
     private int sessionIndex;
+    private int avoidedLeaderId;
     private long lastReadPosition;
 
     /** Whether the watermark is known to cover everything that was acknowledged before this client started. */
@@ -92,6 +93,7 @@ final class QuerySender {
     }
 
     void onSessionsChanged() {
+        avoidLeader();
         for (PendingQuery pending : unanswered) {
             if (pending.attempt == null) {
                 sendQuery(pending);
@@ -121,6 +123,18 @@ final class QuerySender {
         }
         completeOrderedAttempts();
         onSessionsChanged();
+    }
+
+    /** Leaves a new leader, whose threads carry the fills. Queries return to it only if the other replicas fail. */
+    private void avoidLeader() {
+        int leaderId = sessions.getLeaderId();
+        if (leaderId != avoidedLeaderId) {
+            avoidedLeaderId = leaderId;
+            List<ReplicaSession> candidates = sessions.getSessions();
+            if (candidates.get(sessionIndex % candidates.size()).getReplicaId() == leaderId) {
+                sessionIndex++;
+            }
+        }
     }
 
     private void sendQuery(PendingQuery pending) {

@@ -25,7 +25,9 @@ import java.util.function.Consumer;
 
 /** Answers queries. The sequencer only fixes the log position; shards and workers produce the bytes. */
 final class QueryService {
-    private static final int MAX_INLINE_ROWS = 256;
+    /** The shard encodes this many rows itself, which takes less time than waking another thread. */
+    private static final int MAX_INLINE_ROWS = 128;
+
     private static final int TYPICAL_ROW_BYTES = 32;
 
     private final Applier applier;
@@ -40,20 +42,16 @@ final class QueryService {
         this.history = history;
     }
 
-    /** {@code sessionLoop} encodes position rows, which saves the short reads a hand-off to a worker. */
-    void answerRead(Request.Read read, Executor sessionLoop, Responder responder) {
+    void answerRead(Request.Read read, Responder responder) {
         barriers.runAfter(
-                read.barrier(),
-                ErrorCode.UNAVAILABLE,
-                () -> answerQuery(read.query(), sessionLoop, responder),
-                responder::respond);
+                read.barrier(), ErrorCode.UNAVAILABLE, () -> answerQuery(read.query(), responder), responder::respond);
     }
 
-    private void answerQuery(Query query, Executor sessionLoop, Responder responder) {
+    private void answerQuery(Query query, Responder responder) {
         Watermark watermark = applier.getWatermark();
         Consumer<byte[]> onAnswer = answer -> responder.respond(new Response.Answer(watermark, true, answer));
         if (query instanceof Query.Positions positions) {
-            readPositions(positions, sessionLoop, onAnswer);
+            readPositions(positions, onAnswer);
         } else if (query instanceof Query.Table table) {
             Consumer<ByteWriter> encoder = captureTable(table);
             workers.execute(() -> {
@@ -74,13 +72,16 @@ final class QueryService {
         }
     }
 
-    private void readPositions(Query.Positions query, Executor sessionLoop, Consumer<byte[]> onAnswer) {
+    private void readPositions(Query.Positions query, Consumer<byte[]> onAnswer) {
         StateMachine state = applier.getState();
         ReferenceCatalog reference = state.getReferenceData();
         int lastInstrumentId = query.instrumentId() == 0 ? Integer.MAX_VALUE : query.instrumentId();
         state.getPositions().readRows(query.accountId(), query.instrumentId(), lastInstrumentId, rows -> {
-            Executor encoder = rows.getRowCount() <= MAX_INLINE_ROWS ? sessionLoop : workers;
-            encoder.execute(() -> onAnswer.accept(encodeRows(rows, reference)));
+            if (rows.getRowCount() <= MAX_INLINE_ROWS) {
+                onAnswer.accept(encodeRows(rows, reference));
+            } else {
+                workers.execute(() -> onAnswer.accept(encodeRows(rows, reference)));
+            }
         });
     }
 

@@ -181,8 +181,8 @@ public final class Sequencer {
         admission.addSubmission(submission);
     }
 
-    public void answerRead(Request.Read read, Executor sessionLoop, Responder responder) {
-        queries.answerRead(read, sessionLoop, responder);
+    public void answerRead(Request.Read read, Responder responder) {
+        queries.answerRead(read, responder);
     }
 
     /** Answers a request for the status, or an operator's request to Raft. */

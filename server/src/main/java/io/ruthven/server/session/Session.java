@@ -126,7 +126,7 @@ final class Session implements ConnectionHandler {
 
     private void routeRequest(Request request, Responder responder) {
         if (request instanceof Request.Read read) {
-            owner.toSequencer.execute(() -> sequencer.answerRead(read, owner.loop, responder));
+            owner.toSequencer.execute(() -> sequencer.answerRead(read, responder));
         } else if (request instanceof Request.GetCutPart part) {
             sequencer.getCutService().getPart(part, responder);
         } else if (request instanceof Request.GetCutManifest manifest) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * deltas added before the call, so a caller that reads between commands observes one log position across all shards.
  *
  * <p>Callbacks run on the thread that drains a shard, which is a worker or the sequencer itself inside a later call.
- * They must only pass their result to another executor, and must not call this class.
+ * They must take only microseconds, and must not call this class.
  */
 public final class PositionStore {
     private static final int SCAN_ROW_COUNT = 8192;
