@@ -17,6 +17,10 @@ final class Chunk {
     private static final int FILTER_BITS = 40;
 
     private final byte[] data;
+
+    /** Equals {@code data.length}. Array headers at region boundaries share one cache set, so reading one is a miss. */
+    private final int directoryEnd;
+
     private final int remainderBits;
     private final int entryBytes;
     private final PointerMap pointerMap;
@@ -28,6 +32,7 @@ final class Chunk {
             throw new IllegalArgumentException("chunk length " + data.length + " exceeds the range of a bucket offset");
         }
         this.data = data;
+        this.directoryEnd = data.length;
         this.remainderBits = layout.getRemainderBits();
         this.entryBytes = layout.entryBytes();
         this.pointerMap = pointerMap;
@@ -172,7 +177,7 @@ final class Chunk {
     }
 
     private int getSlotIndex(int bucket) {
-        return data.length - (bucket + 2) * Long.BYTES;
+        return directoryEnd - (bucket + 2) * Long.BYTES;
     }
 
     private long getSlot(int bucket) {

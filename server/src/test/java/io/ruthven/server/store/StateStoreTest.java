@@ -230,6 +230,17 @@ class StateStoreTest {
         assertConverges(replica);
     }
 
+    @Test
+    void reloadsWhenTheBackgroundLoadFindsCorruptIndexEntries() {
+        StoreFixture replica = createAtIndex(40);
+        List<String> indexNames = replica.directory.listFiles(SealedFileNames.INDEX);
+        // The second block holds the entries of the first run.
+        replica.directory.flipBit(indexNames.get(indexNames.size() - 1), 4096 * Byte.SIZE);
+        replica.restart();
+        assertThat(replica.damageCount).isZero();
+        assertConverges(replica);
+    }
+
     /** F09, found by the scrub instead of a restart. */
     @Test
     void requestsCheckpointUntilCorruptLogSegmentIsCompacted() {
