@@ -52,7 +52,12 @@ final class BlockBuilder {
         offset = start + headLength + tailLength;
         target[offset] = 0;
         System.arraycopy(head, headOffset, target, start, headLength);
-        System.arraycopy(tail, 0, target, start + headLength, tailLength);
+        // The caller has just stored the tail field by field. A vector load of it would wait until every earlier store
+        // has
+        // left the store buffer, including those that miss the cache.
+        for (int index = 0; index < tailLength; index++) {
+            target[start + headLength + index] = tail[index];
+        }
     }
 
     private void writeLongHeader(long position, int tradeDate, int keyLength, int valueLength) {

@@ -86,23 +86,28 @@ final class Memtable {
         }
         long prefix = Entries.getFingerprint(hash) << Entries.BLOCK_BITS;
         int index = getHomeSlot(hash);
-        // Subtracting 1 turns an empty slot into the largest value, so one comparison ends the search.
-        while (Long.compareUnsigned(slots[index] - 1, prefix) < 0) {
+        // The length of a probe is unpredictable, but nearly all end within three slots, and nearly none matches.
+        if (!(hasFingerprint(index, hash)
+                || hasFingerprint(index + 1, hash)
+                || hasFingerprint(index + 2, hash)
+                || isBelow(index + 2, prefix))) {
+            return;
+        }
+        while (isBelow(index, prefix)) {
             index++;
         }
-        for (long entry = slots[index];
-                Entries.getFingerprint(entry ^ hash) == 0 && entry != 0;
-                entry = slots[++index]) {
-            candidates.addBlock(firstBlock + Entries.getBlockIndex(entry));
+        for (; hasFingerprint(index, hash) && slots[index] != 0; index++) {
+            candidates.addBlock(firstBlock + Entries.getBlockIndex(slots[index]));
         }
     }
 
-    /** Loads the home slots. The caller consumes the result so that the compiler keeps the loads. */
+    /** Loads the first three slots of each probe. The caller consumes the result so that the compiler keeps the loads. */
     long prefetch(long[] hashes, int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
             if (!isAboveCounterBound(hashes[i])) {
-                sum += slots[getHomeSlot(hashes[i])];
+                int index = getHomeSlot(hashes[i]);
+                sum += slots[index] + slots[index + 2];
             }
         }
         return sum;
@@ -142,6 +147,15 @@ final class Memtable {
         blockCount = blockIndex + 1;
         maxDates[blockIndex] = Math.max(maxDates[blockIndex], Math.max(tradeDate, Run.NO_DATE + 1));
         return blockIndex;
+    }
+
+    private boolean hasFingerprint(int index, long hash) {
+        return Entries.getFingerprint(slots[index] ^ hash) == 0;
+    }
+
+    /** Subtracting 1 turns an empty slot into the largest value, so one comparison ends a search. */
+    private boolean isBelow(int index, long prefix) {
+        return Long.compareUnsigned(slots[index] - 1, prefix) < 0;
     }
 
     private int getBoundIndex(long hash) {

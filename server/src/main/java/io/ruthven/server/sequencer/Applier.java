@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 final class Applier {
     private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
 
-    /** Bounds one poll to about a millisecond, so that a replica that replays its log still answers its peers. */
-    private static final int MAX_BYTES_PER_POLL = 128 << 10;
+    /** Bounds one poll to about 0.2 ms, so that a follower with a backlog still acknowledges entries promptly. */
+    private static final int MAX_BYTES_PER_POLL = 32 << 10;
 
     private final RaftNode raft;
     private final Proposals proposals;

@@ -137,13 +137,16 @@ final class Shard {
         if (next >= endCount) {
             return;
         }
+        // The fields share a cache line with producedCount, so each read would take that line from the sequencer.
+        PositionTable target = table;
+        long[] deltas = ring;
+        int slotCount = capacity;
         while (next < endCount) {
-            int countBeforeWrap = capacity - ((int) next & (capacity - 1));
-            int count = (int) Math.min(endCount - next, Math.min(countBeforeWrap, GroupLookup.MAX_KEY_COUNT));
-            table.addDeltas(ring, getOffset(next), count);
+            int slot = (int) next & (slotCount - 1);
+            int count = (int) Math.min(endCount - next, Math.min(slotCount - slot, GroupLookup.MAX_KEY_COUNT));
+            target.addDeltas(deltas, slot * PositionTable.DELTA_LENGTH, count);
             next += count;
         }
-
         consumedCount = endCount;
     }
 
