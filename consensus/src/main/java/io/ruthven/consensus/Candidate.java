@@ -16,7 +16,9 @@ final class Candidate implements Role {
     private long attemptStartNs;
     private long attemptTimeoutNs;
 
-    /** Until this time a won pre-vote starts no election. Zero if this attempt has not deferred to another voter. */
+    private boolean hasEndorsedRival;
+
+    /** Until this time a won pre-vote starts no election. */
     private long deferralEndNs;
 
     Candidate(RaftContext context) {
@@ -55,8 +57,8 @@ final class Candidate implements Role {
             context.becomeFollower("log writes do not complete");
         } else if (votes != null && votes.isWon()) {
             new Leader(context).startTerm();
-        } else if (preVotes != null && preVotes.isWon() && context.getRunningTimeNs() >= deferralEndNs) {
-            startElection("a quorum granted the pre-vote");
+        } else if (preVotes != null && preVotes.isWon()) {
+            startOrDeferElection();
         } else if (preVotes != null) {
             if (getAttemptAgeNs() >= attemptTimeoutNs) {
                 preVotes = startAttempt(true);
@@ -84,8 +86,7 @@ final class Candidate implements Role {
 
     /**
      * Of two simultaneous pre-candidates with equal logs, the lower slot proceeds. The preference expires, since that
-     * voter may be unable to reach a quorum. A voter that grants despite its preference, or to a longer log, defers its
-     * own election once per attempt, so that the two do not split the votes.
+     * voter may be unable to reach a quorum.
      */
     @Override
     public boolean onPreVoteRequest(int slot, int logComparison) {
@@ -94,17 +95,24 @@ final class Candidate implements Role {
         if (preVotes == null || logComparison < 0 || (isPreferred && getAttemptAgeNs() < heartbeatIntervalNs)) {
             return false;
         }
-        if ((isPreferred || logComparison > 0) && deferralEndNs == 0) {
-            deferralEndNs = context.getRunningTimeNs() + 2 * heartbeatIntervalNs;
-        }
+        hasEndorsedRival |= (isPreferred || logComparison > 0) && !preVotes.isWon();
         return true;
+    }
+
+    /** A rival that this voter endorsed may win its pre-vote at the same time. It goes first, or the votes would split. */
+    private void startOrDeferElection() {
+        if (hasEndorsedRival) {
+            hasEndorsedRival = false;
+            deferralEndNs = context.getRunningTimeNs() + 2 * context.settings.heartbeatIntervalNs();
+        } else if (context.getRunningTimeNs() >= deferralEndNs) {
+            startElection("a quorum granted the pre-vote");
+        }
     }
 
     private Ballot startAttempt(boolean preVote) {
         long electionTimeoutNs = context.settings.electionTimeoutNs();
         attemptStartNs = context.getRunningTimeNs();
         attemptTimeoutNs = electionTimeoutNs / 2 + context.random.nextLong(electionTimeoutNs);
-        deferralEndNs = 0;
         return new Ballot(context, preVote);
     }
 
