@@ -42,10 +42,51 @@ deoptimizes the client's event loop, and failing and resending its pending frame
 3 to 6 ms in turn. The leader received its 30th submission 130 ms after its election. Pacing is the response to that.
 Its gain was not measured separately; the current gaps are in docs/performance.md.
 
+## Where a kill's time goes
+
+Timestamps in the client and the replicas' logs, b054972, `bench --fault kill --duration 5s`, 32 cores, two runs:
+
+| Stage, ms | Gap of 71 | Gap of 97 |
+| --- | --- | --- |
+| Last acknowledgement until the sockets close (the remainder) | 48 | 59 |
+| Pre-vote, two synced votes, first notice in a client | 5 | 11 |
+| Until the last gateway has resent | 3 | 3 |
+| Until the last gateway has a result | 15 | 24 |
+
+I had expected deoptimization to dominate. Flight Recorder showed 2 to 4 deoptimizations in the new leader and no class
+load. The time is the kernel's: it frees a killed process's memory before it closes the descriptors. A killed Python
+process needed 49 and 64 ms for 280 MB of 4 KiB pages, but 18 ms for 2,000 MB of huge pages (busy machine). A replica had
+2,400 MB of huge pages and 240 to 320 MB of small ones, mostly `malloc` arenas that the compiler had used and freed.
+
+| Option | Small pages of a replica |
+| --- | --- |
+| `-XX:TrimNativeHeapInterval=1000`, which early JDK 17 updates lack | 121 to 135 MB |
+| `GLIBC_TUNABLES`: one arena, in huge pages, never trimmed. Chosen; it adds about 150 MB of resident memory | 59 MB |
+
+With that (11d2608) the followers saw the close 13 to 20 ms after `kill` returned, and the gaps were 36, 39 and 50 ms. The
+rest of the wait grows with the heap, by about 9 ms per GB. Rejected on paper: keeping a socket open only through a
+blocked `read`, so that it closes when its thread dies. That needs JDK internals, and a restarted `read` would use a stale
+descriptor number.
+
+## A warm-up that yields
+
+- It uses mutual TLS, with a temporary authority, if the cluster does. The replica's own certificate would not do: the
+  temporary cluster needs three replica identities and an administrator.
+- Three rounds left 2 deoptimizations in the new leader, and six left 4. They take 5.1 to 7.6 s instead of 8.6.
+- It stops on a leader with load, and on a follower that lacks a peer. Resuming as soon as the peer reconnected put it in
+  the middle of a rolling restart, so it now waits 30 s.
+- Its threads do not get a low priority, because they would delay safepoints ([failure-detection.md](failure-detection.md)).
+
+The warm-up is not the only disturbance of a restart. In a rolling restart (11d2608) the p99 per 100 ms rose from 1.7 to
+between 3 and 17 ms during the first restart, when no warm-up ran at all.
+
 ## The Aeron peer
 
-One run of `benchmarks/compare --fault kill` gave the peer a gap of 6.2 s, against 0.6 to 0.8 s in the prototype. Its
-election timeouts, term lengths and idle strategies equal the prototype's. That run sent a batch every 100 µs, where the
-prototype used 400 µs, as the peer now does with `--fault`. I suspected one of Aeron's 5 s default timeouts, but on the
-overloaded machine, with a 1 s heartbeat timeout, back-off idle strategies and 50,000 fills/s, the gap was 2.25 s. So the
-harness adds no fixed 5 s; the cause of the 6.2 s is not established.
+The peer's gap was 4 to 6 s, against 0.6 to 0.8 s in the prototype. Wrong guesses: the send interval, and one of Aeron's
+5 s default timeouts. Sampling its election state showed the surviving follower copying the log for 1.4 s and replaying it
+for 3.2 s. Aeron's default flow control follows the fastest receiver. Our harness sends the opening balances at full speed,
+where the prototype preloaded them, and the slower follower fell out of the 2 MiB terms and stayed behind without a
+warning. With `fc=min` on the log channel both steps take under 0.1 s, and the gap was 803 ms (11d2608). Earlier latency
+figures of the peer may have come from two working members as well; that was not checked.
+
+`benchmarks/aeron/run bench --scenario max-rate --rate 1000000 --duration 5s` then took 58 s and found 4 million fills/s.

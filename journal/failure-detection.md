@@ -34,9 +34,39 @@ The first runs on real processes, at 50,000 fills/s on a 32-core machine with a 
 From the closed connection to the new leader took 8 and 30 ms in the replicas' logs. The longest acknowledgement gaps of
 whole runs were 93, 169 and 456 ms with a kill and 260 and 421 ms with a pause; the 456 ms run also had a 153 ms silence
 of the leader before the kill. Two of the three logs that I read show elections without a fault, so 140 ms does not cover
-the stalls of an overloaded machine: a leader whose sequencer alone stalls that long is replaced, by design. There,
-`server.election_timeout_ms` must be raised.
+the stalls of an overloaded machine: a leader whose sequencer alone stalls that long is replaced, by design. The last section
+responds to that.
 
 Wrong guess: that linking the `invokedynamic` string concatenations of the election's log messages delays the first
 failover. The first failover of three bare nodes in a fresh JVM took 2.5, 2.6 and 2.9 ms of CPU, and 1.9, 2.3 and 2.4 ms
 when compiled with `-XDstringConcat=inline`. That does not justify an undocumented compiler flag.
+
+## Overload and start-up
+
+I logged every long tick and every silence of the leader in a 2-minute run on 2 cores of a busy machine, with a timeout of
+3 s. Each follower saw about 100 silences above 40 ms and 3 above 140 ms, up to 228. One of 226 ms came 40 s after the
+previous long one, so a detector needs a long memory. Replaying that trace against a decaying sum of the stalls:
+
+| Time constant | Timeout at that silence | At a silence of 127 ms, 46 s later |
+| --- | --- | --- |
+| 10 s | 140 ms: an election | 140 ms |
+| 30 s | 1,000 ms | 153 ms |
+| 60 s, chosen | 1,000 ms | 980 ms |
+
+The first 280 ms of the sum are free and one stall counts as 140 ms at most, so that a healthy machine's occasional
+collection or freeze changes nothing. A multiple of the longest recent stall would not have that property. This is close to
+the accrual detector that I had rejected: single stalls are unpredictable, but an overloaded machine has many.
+
+Other causes of elections, from the logs of runs on the same machine:
+
+| Cause | Change |
+| --- | --- |
+| The first leader won before it had loaded its empty state, and handed over. This matches the extra elections on machines that ran their first replica | In term 0, a voter campaigns only with its state loaded |
+| Two pre-candidates waited for the same slow voter, won together and split the votes | The one that endorsed the other waits 40 ms after it wins. Counting from the endorsement did not help |
+| A cold leader stalled for 473 ms | A timeout of 1 s for the first 5 s |
+| Both followers stalled for over 1 s, and the leader stepped down | Its own stalls extend that wait too |
+| A render thread at nice 10 delayed safepoints. With one forced every 100 ms, 77 of 2,143 took over 140 ms to reach, up to 1,723 ms; beside it at normal priority, 16 of 2,429, up to 375 ms | No low priority below 8 cores |
+
+A follower once recognized its leader 246 ms after the leader had logged its victory. That did not recur. The leader wrote
+that log line, to a file, before its first message, so log events now pass through a queue. A TCP retransmission, whose
+minimum timeout is 200 ms, would explain it equally well.

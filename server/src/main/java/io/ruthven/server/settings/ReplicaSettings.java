@@ -51,7 +51,7 @@ public record ReplicaSettings(
                 CutSettings.createDefault(values.takeInt("render_threads", clamp(coreCount / 4, 1, 4), 1, 64)),
                 values.takeInt("max_connections", 4096, 1, 1_000_000),
                 values.takeMebibytes("pretouch_mb", coreCount >= MIN_CORES_TO_SPIN ? 1280 : 0, 0),
-                values.takeInt("warm_up_rounds", coreCount >= MIN_CORES_TO_SPIN ? 6 : 0, 0, 20));
+                values.takeInt("warm_up_rounds", coreCount >= MIN_CORES_TO_SPIN ? 3 : 0, 0, 20));
         values.refuseRemaining();
         return settings;
     }

@@ -28,6 +28,9 @@ public final class WarmUp {
 
     private static final long POLL_INTERVAL_MS = 100;
 
+    /** What suspends a warm-up, such as a rolling restart, usually continues for a while. */
+    private static final long RESUME_DELAY_MS = 30_000;
+
     /**
      * What the warm-up takes from the real replica.
      *
@@ -41,16 +44,19 @@ public final class WarmUp {
             BooleanSupplier isReplicaSpare) {}
 
     private final Environment environment;
+    private final long resumeDelayMs;
     private int remainingRoundCount;
 
-    WarmUp(Environment environment) {
+    WarmUp(Environment environment, long resumeDelayMs) {
         this.environment = environment;
+        this.resumeDelayMs = resumeDelayMs;
         remainingRoundCount = environment.settings.warmUpRoundCount();
     }
 
     /** Starts the warm-up on a daemon thread, which an interrupt stops. A failure is only logged. */
     public static Thread startThread(Environment environment) {
-        Thread thread = new Thread(new WarmUp(environment)::runAndLogOutcome, THREAD_NAME_PREFIX + "main");
+        Thread thread =
+                new Thread(new WarmUp(environment, RESUME_DELAY_MS)::runAndLogOutcome, THREAD_NAME_PREFIX + "main");
         thread.setDaemon(true);
         thread.start();
         return thread;
@@ -66,6 +72,9 @@ public final class WarmUp {
             try (InMemoryCluster cluster = new InMemoryCluster(environment)) {
                 cluster.startReplicas();
                 fillCount += runRoundsWhileSpare(cluster);
+            }
+            if (remainingRoundCount > 0) {
+                Thread.sleep(resumeDelayMs);
             }
         }
         return fillCount;

@@ -35,7 +35,8 @@ class WarmUpTest {
             return listener;
         };
 
-        long fillCount = new WarmUp(new WarmUp.Environment(SETTINGS, usesTls, listenerFactory, () -> true)).runRounds();
+        long fillCount =
+                new WarmUp(new WarmUp.Environment(SETTINGS, usesTls, listenerFactory, () -> true), 0).runRounds();
 
         assertThat(fillCount).isPositive();
         assertThat(statuses).containsExactlyInAnyOrder(Status.APPLIED, Status.DUPLICATE);
@@ -50,7 +51,7 @@ class WarmUpTest {
             throw new IllegalStateException("injected failure");
         });
 
-        WarmUp warmUp = new WarmUp(new WarmUp.Environment(SETTINGS, false, () -> failing, () -> true));
+        WarmUp warmUp = new WarmUp(new WarmUp.Environment(SETTINGS, false, () -> failing, () -> true), 0);
 
         assertThatThrownBy(warmUp::runRounds).hasRootCauseMessage("injected failure");
         assertNoWarmUpThreads();
@@ -70,7 +71,7 @@ class WarmUpTest {
         ReplicaListener listener = createListener(status -> hasAppliedFill.set(true));
 
         long fillCount =
-                new WarmUp(new WarmUp.Environment(SETTINGS, false, () -> listener, isReplicaSpare)).runRounds();
+                new WarmUp(new WarmUp.Environment(SETTINGS, false, () -> listener, isReplicaSpare), 0).runRounds();
 
         assertThat(hasStoppedCluster).isTrue();
         assertThat(fillCount).isGreaterThan(10_000);
