@@ -32,7 +32,6 @@ class ArchitectureTest {
             "protocol.FileChecksums",
             "protocol.cut.CutFile",
             "server.process.HeapMonitor",
-            "server.process.HeapPretouch",
             "server.process.ReplicaProcess",
             "server.security.CertificateAuthority",
             "server.security.ClusterInitializer",

@@ -18,7 +18,7 @@ import io.ruthven.loadgen.scenario.ThroughputScenarios;
 import io.ruthven.loadgen.scenario.TrafficScenarios;
 import io.ruthven.loadgen.workload.IdFormat;
 import io.ruthven.loadgen.workload.KeyPattern;
-import io.ruthven.server.process.HeapPretouch;
+import io.ruthven.runtime.nio.HeapPretouch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package io.ruthven.server.process;
+package io.ruthven.runtime.nio;
 
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -6,7 +6,7 @@ import java.lang.ref.Reference;
 import java.util.Arrays;
 
 /**
- * Touches the heap pages that a replica uses first. In a virtual machine the first touch of a huge page can take over
+ * Touches the heap pages that a process uses first. In a virtual machine the first touch of a huge page can take over
  * 10 ms, and a collection that copies into untouched pages outlasts the election timeout. {@code -XX:+AlwaysPreTouch}
  * would touch the whole heap, which is sized for a billion fill IDs.
  */
