@@ -1,0 +1,52 @@
+# Voting again after a restart
+
+**Problem.** At 250,000 fills/s with 100 million IDs, a restarted replica must vote within 10 s. It took 7 s shortly after a
+checkpoint, and 11 to 27 s on 8-core machines. The benchmark always restarted at a good moment. It now kills the follower at 98%
+of the checkpoint interval, with 7.8 million commands to replay.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| More frequent checkpoints | Not built. Each one costs fill latency and a history segment, and the time would still depend on the CPU and the mix of commands |
+| Vote once the `JOIN` is committed and durable, without applying it | Chosen. At 33 million IDs (1aa1ca4) it votes after 3.6 s and ends its replay after 8.0 s |
+| Vote before loading the checkpoint too | Not built. The load is what finds a corrupt checkpoint before the damaged flag is cleared |
+
+Of the 3.6 s, starting the JVM, touching its heap and checking 1.3 GB of log took 1.8 s, and loading the state and fetching the
+missed entries 1.7 s.
+
+The rule did not get weaker than the model: `model/recovery.pml` has no state machine, and activates a voter that has stored its
+`JOIN` and knows that it is committed. The code had waited for apply only because it noticed the entry there. It now notes the
+entry when it stores it, and must forget it when a later leader or a checkpoint replaces it; `ReplayTest` covers both.
+
+## A voter that cannot serve yet
+
+Voting early makes an old defect common: after `force-quorum`, a replica that had not replayed won the election and added 40 s
+of outage. Forbidding it to campaign deadlocks when it has the longest log. It campaigns one timeout later, and if it still
+wins, it transfers leadership to the first follower whose beacon says that it serves. `status` shows it as `replaying`, so
+that a rolling restart does not leave every replica replaying at once. `RejoinScenarioTest` fails without the transfer.
+
+I first put the flag into `AppendAccepted` and added a role to the status message. Both broke a rolling upgrade, and so did an
+optional last field in the status, because clients refuse trailing bytes.
+
+## What a restart does to the other replicas' fills
+
+All replicas of the benchmark share one disk. I suspected the heap pre-touch and the JIT warm-up, and restarted a follower
+with and without them while sampling `/proc/diskstats` (2a8df8c, idle machine). Neither mattered. The typical p99 of a 100 ms
+bucket was 2 ms with the follower up or down, and 4 to 8 ms after every start, while the disk read 1.5 GB/s for 10 s.
+
+**The replay never ended.** A read of the log stopped at the first index of the tail cache. By the time it completed, the cache
+had evicted a few more entries, so the same 256 KiB extent was read again for those. The reader stayed exactly one cache length
+behind. A read now continues through the durable index. A leader that feeds a lagging follower uses the same code.
+
+**Large reads delay log syncs.** Latency of a 4 KiB write and `fdatasync` beside 600 MB of direct reads, on a busy machine:
+
+| Reads | Their duration | Sync p50 | Sync p99 |
+| --- | --- | --- | --- |
+| None | | 0.48 ms | 4.7 ms |
+| 128 KiB | 1.73 s | 0.56 ms | 5.3 ms |
+| 256 KiB | 1.22 s | 0.69 ms | 5.7 ms |
+| 1 MiB | 0.72 s | 1.32 ms | 7.6 ms |
+| 8 threads of 1 MiB | 0.49 s | 15.3 ms | 30.5 ms |
+
+The log check used 1 MiB and the index load eight threads of 256 KiB. A data directory now has one such read of 256 KiB in flight.
