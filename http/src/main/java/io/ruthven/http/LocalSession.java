@@ -66,7 +66,7 @@ final class LocalSession implements AutoCloseable {
     }
 
     /** What the replica sees; confined to its session loop. */
-    private static final class ReplicaEnd implements Connection {
+    private final class ReplicaEnd implements Connection {
         private final ByteWriter fragments = new ByteWriter();
         private @Nullable ConnectionHandler handler;
         private CompletableFuture<Response> pendingCall = new CompletableFuture<>();
@@ -78,6 +78,12 @@ final class LocalSession implements AutoCloseable {
                 close();
             } else {
                 handler.onFrame(frame.getArray(), 0, frame.getLength());
+            }
+        }
+
+        private void reportDrained() {
+            if (handler != null) {
+                handler.onDrained();
             }
         }
 
@@ -96,6 +102,8 @@ final class LocalSession implements AutoCloseable {
                 fragments.writeRaw(answer.fragment(), 0, answer.fragment().length);
                 if (answer.isLast()) {
                     pendingCall.complete(new Response.Answer(answer.watermark(), true, fragments.toByteArray()));
+                } else {
+                    loop.execute(this::reportDrained);
                 }
             } else if (!(response instanceof Response.LeaderNotice)) {
                 pendingCall.complete(RequestConnection.detachResponse(response));

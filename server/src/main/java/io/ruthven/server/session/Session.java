@@ -16,7 +16,9 @@ import io.ruthven.server.security.Principal;
 import io.ruthven.server.sequencer.Sequencer;
 import io.ruthven.server.sequencer.Submission;
 import io.ruthven.server.sequencer.SubmissionQueue;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
 
 /**
  * One client connection. It stops reading while its unanswered requests and unsent responses exceed a window, so a
@@ -47,6 +49,7 @@ final class Session implements ConnectionHandler {
     private final Connection connection;
     private final Principal principal;
     private final SubmissionQueue submissions;
+    private final Queue<Runnable> fragmentSenders = new ArrayDeque<>();
     private int outstandingCost;
     private int submissionCost;
     private boolean isReading = true;
@@ -83,6 +86,9 @@ final class Session implements ConnectionHandler {
 
     @Override
     public void onDrained() {
+        if (!fragmentSenders.isEmpty()) {
+            fragmentSenders.remove().run();
+        }
         updateReadInterest();
     }
 
@@ -149,22 +155,26 @@ final class Session implements ConnectionHandler {
     }
 
     private void completeRequest(long requestId, int cost, Response response) {
-        outstandingCost -= cost;
         if (response instanceof Answer answer && answer.fragment().length > FRAGMENT_BYTES) {
-            sendFragments(requestId, answer);
-        } else {
-            sendResponse(requestId, response);
+            sendFragment(requestId, cost, answer, 0);
+            return;
         }
+        outstandingCost -= cost;
+        sendResponse(requestId, response);
         updateReadInterest();
     }
 
-    private void sendFragments(long requestId, Answer answer) {
+    /** Sends one fragment per drained output, so that a large answer neither stalls the loop nor grows the buffer. */
+    private void sendFragment(long requestId, int cost, Answer answer, int start) {
         byte[] bytes = answer.fragment();
-        for (int start = 0; start < bytes.length; start += FRAGMENT_BYTES) {
-            int end = Math.min(start + FRAGMENT_BYTES, bytes.length);
-            sendResponse(
-                    requestId,
-                    new Answer(answer.watermark(), end == bytes.length, Arrays.copyOfRange(bytes, start, end)));
+        int end = Math.min(start + FRAGMENT_BYTES, bytes.length);
+        Answer fragment = new Answer(answer.watermark(), end == bytes.length, Arrays.copyOfRange(bytes, start, end));
+        if (fragment.isLast()) {
+            completeRequest(requestId, cost, fragment);
+        } else {
+            sendResponse(requestId, fragment);
+            fragmentSenders.add(() -> sendFragment(requestId, cost, answer, end));
+            updateReadInterest();
         }
     }
 
@@ -175,8 +185,8 @@ final class Session implements ConnectionHandler {
     private void updateReadInterest() {
         boolean isContended =
                 submissionCost >= CONTENDED_SUBMISSION_BYTES && owner.submissionCost >= LOOP_SUBMISSION_BYTES;
-        boolean shouldRead =
-                !isContended && outstandingCost < WINDOW_BYTES && connection.getUnsentBytes() < MAX_UNSENT_BYTES;
+        boolean isOutputFull = connection.getUnsentBytes() >= MAX_UNSENT_BYTES || !fragmentSenders.isEmpty();
+        boolean shouldRead = !isContended && !isOutputFull && outstandingCost < WINDOW_BYTES;
         if (shouldRead != isReading) {
             isReading = shouldRead;
             connection.setReadEnabled(shouldRead);
