@@ -20,11 +20,15 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A selector thread. Submitting a task costs a system call only while the thread is blocked. */
 final class NioEventLoop implements EventLoop {
     private static final long NS_PER_MS = 1_000_000;
     private static final long SHRINK_INTERVAL_NS = 10_000 * NS_PER_MS;
+
+    /** Tasks, agents and writes run after this many sockets, so that a response does not wait for every read. */
+    private static final int MAX_KEYS_PER_ITERATION = 3;
 
     @SuppressWarnings("UnnecessaryLambda") // A sentinel, compared by identity.
     private static final Runnable END_OF_BATCH = () -> {};
@@ -32,7 +36,8 @@ final class NioEventLoop implements EventLoop {
     private final NioPlatform platform;
     private final SpinPolicy spinPolicy;
     private final Selector selector;
-    private final Consumer<SelectionKey> dispatcher = this::dispatchKey;
+    private final ArrayDeque<SelectionKey> readyKeys = new ArrayDeque<>();
+    private final Consumer<SelectionKey> keyCollector = readyKeys::add;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean blocked = new AtomicBoolean();
 
@@ -40,6 +45,10 @@ final class NioEventLoop implements EventLoop {
     private final List<Agent> agents = new ArrayList<>();
     private final ArrayDeque<NioConnection> connectionsToFlush = new ArrayDeque<>();
     private long timerCount;
+    private long iterationNs;
+    private boolean hasWork;
+    private volatile boolean isPolling;
+    private @Nullable GuestLoop guest;
 
     private record Timer(long deadlineNs, long sequence, Runnable task) implements Comparable<Timer> {
         @Override
@@ -108,53 +117,105 @@ final class NioEventLoop implements EventLoop {
         selector.wakeup();
     }
 
-    void run() {
+    /** Returns whether this loop's thread polls between events. Thread-safe. */
+    boolean isPolling() {
+        return isPolling;
+    }
+
+    /** Makes this loop's thread run {@code offered} too, until it stops polling or falls behind. Thread-safe. */
+    void hostGuest(GuestLoop offered) {
+        execute(() -> guest = offered.tryAcceptOffer() ? offered : null);
+    }
+
+    /** Runs until the platform closes. {@code afterEvent} follows each iteration that handled an event. */
+    void run(Runnable afterEvent) {
         try (selector) {
-            runUntilClosed();
+            schedule(SHRINK_INTERVAL_NS, this::shrinkBuffers);
+            boolean mayBlock = false;
+            while (!platform.isClosed()) {
+                boolean hadEvent = runIteration(mayBlock);
+                hadEvent |= guest != null && guest.runIteration();
+                updatePolling(hadEvent);
+                mayBlock = !hasWork && !isPolling;
+                if (hadEvent) {
+                    afterEvent.run();
+                } else if (!mayBlock) {
+                    platform.yieldCore();
+                }
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            dismissGuest();
         }
     }
 
-    @SuppressWarnings("ThreadPriorityCheck")
-    private void runUntilClosed() throws IOException {
-        schedule(SHRINK_INTERVAL_NS, this::shrinkBuffers);
+    /** Returns whether any socket was ready or any task ran. */
+    boolean runIteration(boolean mayBlock) throws IOException {
+        if (readyKeys.isEmpty()) {
+            selectKeys(mayBlock && !hasWork);
+        }
+        boolean hadEvent = dispatchReadyKeys();
+        hadEvent |= runTasks();
+        iterationNs = System.nanoTime();
+        runTimers(iterationNs);
+        hasWork = pollAgents();
+        flushConnections();
+        hasWork |= !connectionsToFlush.isEmpty();
+        return hadEvent;
+    }
 
-        boolean mayBlock = false;
-        while (!platform.isClosed()) {
-            boolean hadEvent = (mayBlock ? selectBlocking() : selector.selectNow(dispatcher)) > 0;
-            hadEvent |= runTasks();
-            long nowNs = System.nanoTime();
-            runTimers(nowNs);
-            boolean hasWork = pollAgents();
-            flushConnections();
-            if (hadEvent || hasWork) {
-                spinPolicy.recordEvent(nowNs);
-            }
-            mayBlock = !hasWork && connectionsToFlush.isEmpty() && !spinPolicy.shouldSpin(nowNs);
-            if (!hadEvent && !mayBlock) {
-                // A thread that wakes on this core would otherwise wait for the end of the time slice.
-                Thread.yield();
-            }
+    boolean hasReadyKeys() {
+        return !readyKeys.isEmpty();
+    }
+
+    private void updatePolling(boolean hadEvent) {
+        if (hadEvent || hasWork) {
+            spinPolicy.recordEvent(iterationNs);
+        }
+        boolean shouldPoll = spinPolicy.shouldSpin(iterationNs);
+        if (shouldPoll != isPolling) {
+            isPolling = shouldPoll;
+        }
+        if (!shouldPoll || (guest != null && guest.isBehind())) {
+            dismissGuest();
         }
     }
 
-    private int selectBlocking() throws IOException {
+    private void dismissGuest() {
+        if (guest != null) {
+            guest.returnToOwnThread();
+            guest = null;
+        }
+    }
+
+    private void selectKeys(boolean mayBlock) throws IOException {
+        if (!mayBlock) {
+            selector.selectNow(keyCollector);
+            return;
+        }
         long delayNs = timers.element().deadlineNs() - System.nanoTime();
         // A submitter adds and then reads the flag; this thread sets the flag and then reads the queue.
         blocked.set(true);
         if (delayNs <= 0 || !tasks.isEmpty() || platform.isClosed()) {
-            blocked.set(false);
-            return selector.selectNow(dispatcher);
+            selector.selectNow(keyCollector);
+        } else {
+            selector.select(keyCollector, (delayNs + NS_PER_MS - 1) / NS_PER_MS);
         }
-        int keyCount = selector.select(dispatcher, (delayNs + NS_PER_MS - 1) / NS_PER_MS);
         blocked.set(false);
-        return keyCount;
+    }
+
+    private boolean dispatchReadyKeys() {
+        int keyCount = Math.min(readyKeys.size(), MAX_KEYS_PER_ITERATION);
+        for (int index = 0; index < keyCount; index++) {
+            dispatchKey(readyKeys.remove());
+        }
+        return keyCount > 0;
     }
 
     private void dispatchKey(SelectionKey key) {
-        if (blocked.get()) {
-            blocked.set(false);
+        if (!key.isValid()) {
+            return;
         }
         if (key.attachment() instanceof NioConnection connection) {
             connection.onReady(key);

@@ -76,7 +76,15 @@ public final class NioPlatform implements Platform {
     @Override
     public EventLoop startEventLoop(String name, long spinNs) {
         NioEventLoop loop = new NioEventLoop(this, spinNs);
-        startThread(createThread(name, loop::run), loop::wakeUp);
+        startThread(createThread(name, () -> loop.run(() -> {})), loop::wakeUp);
+        return loop;
+    }
+
+    @Override
+    public EventLoop startGuestEventLoop(String name, EventLoop host) {
+        NioEventLoop loop = new NioEventLoop(this, 0);
+        GuestLoop guest = new GuestLoop(loop, (NioEventLoop) host);
+        startThread(createThread(name, guest::run), guest::wakeUp);
         return loop;
     }
 

@@ -1,0 +1,93 @@
+package io.ruthven.runtime.nio;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class GuestLoopTest {
+    private static final long SPIN_MS = 200;
+
+    private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+    private final NioPlatform platform = new NioPlatform(null, fatalError::complete);
+    private final NioEventLoop host = (NioEventLoop) platform.startEventLoop("host", MILLISECONDS.toNanos(SPIN_MS));
+    private final EventLoop guest = platform.startGuestEventLoop("guest", host);
+    private final AtomicInteger runningTaskCount = new AtomicInteger();
+
+    @AfterEach
+    void closePlatform() {
+        platform.close();
+    }
+
+    @Test
+    void alternatesBetweenThreadsWithTheLoadAndRunsOneTaskAtATime() {
+        assertThat(runTask(0).getName()).isEqualTo("guest");
+        for (int round = 0; round < 3; round++) {
+            runTasksUntilThread("host", 0);
+            runTasksUntilThread("guest", MILLISECONDS.toNanos(3));
+        }
+        assertThat(fatalError).isNotDone();
+    }
+
+    @Test
+    void runsTimersAfterTheHostStopsPolling() {
+        runTasksUntilThread("host", 0);
+        CompletableFuture<String> threadName = new CompletableFuture<>();
+        guest.execute(() -> completeWhenHostBlocks(threadName));
+        assertThat(threadName.join()).isEqualTo("guest");
+    }
+
+    @Test
+    void stopsBothThreadsAtAFailureOnTheHost() throws InterruptedException {
+        Thread ownThread = runTask(0);
+        runTasksUntilThread("host", 0);
+        IllegalStateException failure = new IllegalStateException("expected");
+        guest.execute(() -> {
+            throw failure;
+        });
+        assertThat(fatalError.join()).isSameAs(failure);
+        ownThread.join();
+    }
+
+    private void completeWhenHostBlocks(CompletableFuture<String> threadName) {
+        if (host.isPolling()) {
+            guest.schedule(MILLISECONDS.toNanos(10), () -> completeWhenHostBlocks(threadName));
+        } else {
+            threadName.complete(Thread.currentThread().getName());
+        }
+    }
+
+    private void runTasksUntilThread(String expectedName, long durationNs) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        guest.execute(() -> repeatTask(expectedName, durationNs, done));
+        CompletableFuture.anyOf(done, fatalError).join();
+    }
+
+    private void repeatTask(String expectedName, long durationNs, CompletableFuture<Void> done) {
+        if (occupyLoop(durationNs).getName().equals(expectedName)) {
+            done.complete(null);
+        } else {
+            host.execute(() -> {});
+            guest.execute(() -> repeatTask(expectedName, durationNs, done));
+        }
+    }
+
+    private Thread runTask(long durationNs) {
+        return CompletableFuture.supplyAsync(() -> occupyLoop(durationNs), guest)
+                .join();
+    }
+
+    private Thread occupyLoop(long durationNs) {
+        assertThat(runningTaskCount.incrementAndGet()).isOne();
+        LockSupport.parkNanos(durationNs);
+        runningTaskCount.decrementAndGet();
+        return Thread.currentThread();
+    }
+}
