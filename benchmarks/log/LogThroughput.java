@@ -29,7 +29,7 @@ public final class LogThroughput {
                 Platform platform = new NioPlatform()) {
             IoPacer pacer = IoPacer.withDutyCycle(platform.getClock(), 20);
             SegmentedLog log = SegmentedLog.open(
-                    directory, LogSettings.DEFAULT, LogExecutors.start(platform, tasks::add, 0), pacer);
+                    directory, LogSettings.DEFAULT, LogExecutors.start(platform, tasks::add), pacer);
             for (int round = 1; round <= 3; round++) {
                 long startNs = System.nanoTime();
                 long lastIndex = log.getLastIndex() + ENTRIES_PER_ROUND;

@@ -67,7 +67,7 @@ public final class Replica {
         SegmentedLog log = SegmentedLog.open(
                 directory,
                 settings.log(),
-                LogExecutors.start(platform, loop, settings.threads().logWriterSpinNs()),
+                LogExecutors.start(platform, loop),
                 IoPacer.withDutyCycle(platform.getClock(), LOG_ALLOCATION_DUTY_PERCENT));
         StoreEnvironment storeEnvironment = new StoreEnvironment(
                 platform,
@@ -149,10 +149,15 @@ public final class Replica {
     }
 
     private void startSessionLoops(Platform platform, ThreadSettings threads) {
-        for (int index = 0; index < Math.max(1, threads.sessionLoopCount()); index++) {
-            EventLoop loop = threads.sessionLoopCount() == 0
-                    ? sequencer.getLoop()
+        // The loops form pairs that share a thread under moderate load, starting with the sequencer's.
+        EventLoop loop = sequencer.getLoop();
+        for (int index = 0; index < threads.sessionLoopCount(); index++) {
+            loop = index % 2 == 0
+                    ? platform.startGuestEventLoop("session-" + index, loop)
                     : platform.startEventLoop("session-" + index, threads.sessionSpinNs());
+            sessionLoops.add(new SessionLoop(loop, platform.getClock(), sequencer));
+        }
+        if (sessionLoops.isEmpty()) {
             sessionLoops.add(new SessionLoop(loop, platform.getClock(), sequencer));
         }
         for (int index = 0; index < threads.bulkLoopCount(); index++) {

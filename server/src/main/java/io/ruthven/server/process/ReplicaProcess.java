@@ -12,6 +12,7 @@ import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.warmup.WarmUp;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DiskDirectory;
+import io.ruthven.storage.log.LogExecutors;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,9 @@ public final class ReplicaProcess {
         } catch (RuntimeException e) {
             closeResources();
             throw e;
+        }
+        if (settings.threads().pinsLogWriter()) {
+            new LogWriterAffinity(Path.of("/")).pinThread(LogExecutors.WRITER_THREAD_NAME, dataDirectory);
         }
         HeapMonitor monitor = new HeapMonitor(platform.startEventLoop("heap-monitor", 0), replica::setMemoryLow);
         monitor.loop().execute(monitor::samplePeriodically);

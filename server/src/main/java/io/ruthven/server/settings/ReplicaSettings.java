@@ -61,7 +61,7 @@ public record ReplicaSettings(
         return new ReplicaSettings(
                 raft,
                 new SequencerSettings(MICROSECONDS.toNanos(500), checkpointCommandCount, 4 << 20, 256 << 10, 512),
-                new ThreadSettings(1, 1, 0, 0, 0),
+                new ThreadSettings(1, 1, 0, 0, false),
                 LogSettings.TINY,
                 StoreSettings.TINY,
                 HistorySettings.TINY,
@@ -96,11 +96,11 @@ public record ReplicaSettings(
     private static ThreadSettings parseThreads(SettingValues values, int coreCount) {
         boolean maySpin = coreCount >= MIN_CORES_TO_SPIN;
         return new ThreadSettings(
-                values.takeInt("session_threads", clamp(coreCount / 4, 0, 2), 0, 64),
+                values.takeInt("session_threads", maySpin ? 3 : coreCount / 4, 0, 64),
                 values.takeInt("bulk_threads", clamp(coreCount / 8, 1, 2), 1, 64),
                 MICROSECONDS.toNanos(values.takeInt("sequencer_spin_us", maySpin ? 1000 : 0, 0, 1_000_000)),
-                MICROSECONDS.toNanos(values.takeInt("session_spin_us", 0, 0, 1_000_000)),
-                MICROSECONDS.toNanos(values.takeInt("log_writer_spin_us", 0, 0, 1_000_000)));
+                MICROSECONDS.toNanos(values.takeInt("session_spin_us", maySpin ? 100 : 0, 0, 1_000_000)),
+                values.takeInt("pin_log_writer", maySpin ? 1 : 0, 0, 1) == 1);
     }
 
     private static int clamp(int value, int min, int max) {

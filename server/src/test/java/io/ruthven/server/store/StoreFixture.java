@@ -88,8 +88,7 @@ final class StoreFixture implements StoreHost, StateListener {
         directory.clearFailure();
         directory.losePower();
         platform = new QueuePlatform(directory.getMutationCount());
-        log = SegmentedLog.open(
-                directory, LogSettings.TINY, LogExecutors.start(platform, platform, 0), IoPacer.UNPACED);
+        log = SegmentedLog.open(directory, LogSettings.TINY, LogExecutors.start(platform, platform), IoPacer.UNPACED);
         StoreEnvironment environment = new StoreEnvironment(
                 platform,
                 platform,

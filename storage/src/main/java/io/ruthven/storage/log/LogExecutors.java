@@ -12,12 +12,12 @@ import java.util.concurrent.Executor;
  * @param allocator zero-fills, recycles and deletes segment files
  */
 public record LogExecutors(Executor sequencer, Executor writer, Executor reader, Executor allocator) {
-    public static LogExecutors start(Platform platform, Executor sequencer, long writerSpinNs) {
+    public static final String WRITER_THREAD_NAME = "log-writer";
+
+    public static LogExecutors start(Platform platform, Executor sequencer) {
         return new LogExecutors(
                 sequencer,
-                writerSpinNs > 0
-                        ? platform.startEventLoop("log-writer", writerSpinNs)
-                        : platform.startWorkerPool("log-writer", 1),
+                platform.startWorkerPool(WRITER_THREAD_NAME, 1),
                 platform.startWorkerPool("log-reader", 1),
                 platform.startWorkerPool("log-allocator", 1));
     }

@@ -1,0 +1,108 @@
+package io.ruthven.server.process;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the log writer to the CPU that receives the interrupts of a virtio disk with one queue. Each write and each flush
+ * then wakes one virtual CPU instead of two. A disk with a queue per CPU needs no such help. See journal/fill-latency.md.
+ *
+ * @param root the parent of {@code proc} and {@code sys}
+ */
+record LogWriterAffinity(Path root) {
+    private static final Logger LOG = LoggerFactory.getLogger(LogWriterAffinity.class);
+    private static final Pattern ALLOWED_CPUS = Pattern.compile("Cpus_allowed_list:(.*)");
+    private static final Pattern CPU_RANGE = Pattern.compile("(\\d+)(?:-(\\d+))?");
+
+    /** Pins the thread if the disk is of that kind. A failure costs only latency, so it is logged and ignored. */
+    void pinThread(String threadName, Path dataDirectory) {
+        try {
+            long deviceNumber = (Long) Files.getAttribute(dataDirectory, "unix:dev");
+            OptionalInt cpu = findInterruptCpu(deviceNumber);
+            for (Path task : cpu.isPresent() ? listDirectory(root.resolve("proc/self/task")) : List.<Path>of()) {
+                if (hasName(task, threadName)) {
+                    runTaskset(threadName, task.getFileName().toString(), cpu.getAsInt());
+                }
+            }
+        } catch (IOException | UnsupportedOperationException e) {
+            LOG.info("Thread {} is not pinned: {}", threadName, e.toString());
+        }
+    }
+
+    /** Returns the CPU that completes the requests of the device, if there is one and this process may use it. */
+    OptionalInt findInterruptCpu(long deviceNumber) throws IOException {
+        List<Path> interrupts = listRequestInterrupts(deviceNumber);
+        if (interrupts.size() != 1) {
+            return OptionalInt.empty();
+        }
+        String cpuList = Files.readString(interrupts.get(0).resolve("effective_affinity_list"))
+                .strip();
+        boolean isUsable = cpuList.matches("\\d+") && isCpuAllowed(Integer.parseInt(cpuList));
+        return isUsable ? OptionalInt.of(Integer.parseInt(cpuList)) : OptionalInt.empty();
+    }
+
+    private List<Path> listRequestInterrupts(long deviceNumber) throws IOException {
+        long major = (deviceNumber >> 8) & 0xFFF;
+        long minor = (deviceNumber & 0xFF) | ((deviceNumber >> 12) & 0xFFF00);
+        Path link = root.resolve("sys/dev/block/" + major + ":" + minor);
+        Path device = Files.exists(link) ? link.toRealPath() : null;
+        while (device != null && !Files.isDirectory(device.resolve("msi_irqs"))) {
+            device = device.getParent();
+        }
+        List<Path> interrupts = new ArrayList<>();
+        for (Path number : device == null ? List.<Path>of() : listDirectory(device.resolve("msi_irqs"))) {
+            Path interrupt = root.resolve("proc/irq").resolve(number.getFileName());
+            if (listDirectory(interrupt).stream()
+                    .anyMatch(entry -> entry.getFileName().toString().matches("virtio\\d+-req\\.\\d+"))) {
+                interrupts.add(interrupt);
+            }
+        }
+        return interrupts;
+    }
+
+    private boolean isCpuAllowed(int cpu) throws IOException {
+        Matcher line = ALLOWED_CPUS.matcher(Files.readString(root.resolve("proc/self/status")));
+        return line.find()
+                && CPU_RANGE
+                        .matcher(line.group(1))
+                        .results()
+                        .anyMatch(range -> cpu >= Integer.parseInt(range.group(1))
+                                && cpu <= Integer.parseInt(range.group(range.group(2) == null ? 1 : 2)));
+    }
+
+    private static List<Path> listDirectory(Path directory) throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.toList();
+        }
+    }
+
+    private static boolean hasName(Path task, String threadName) {
+        try {
+            return Files.readString(task.resolve("comm")).strip().equals(threadName);
+        } catch (IOException threadHasEnded) {
+            return false;
+        }
+    }
+
+    /** JDK 17 has no API for affinity, and util-linux spares the replica a native library. */
+    private static void runTaskset(String threadName, String threadId, int cpu) throws IOException {
+        Process process = new ProcessBuilder("taskset", "-pc", Integer.toString(cpu), threadId)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectErrorStream(true)
+                .start();
+        int exitCode = process.onExit().join().exitValue();
+        if (exitCode != 0) {
+            throw new IOException("taskset exited with code " + exitCode);
+        }
+        LOG.info("Thread {} runs on CPU {}, which receives the disk's interrupts", threadName, cpu);
+    }
+}
