@@ -1,0 +1,47 @@
+package io.ruthven.client.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OutputFileTest {
+    private final byte[] contents = new byte[20 << 20];
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void fileWithBackgroundSyncsIsComplete() throws IOException {
+        new Random(1).nextBytes(contents);
+        Path target = directory.resolve("target");
+
+        OutputFile.writeFile(target, output -> {
+            for (int offset = 0; offset < contents.length; offset += 4096) {
+                output.write(contents, offset, 4096);
+            }
+        });
+
+        assertThat(Files.readAllBytes(target)).isEqualTo(contents);
+        assertThat(directory.toFile().list()).containsExactly("target");
+    }
+
+    @Test
+    void failureDuringBackgroundSyncKeepsThePreviousFile() throws IOException {
+        Path target = Files.writeString(directory.resolve("target"), "previous");
+
+        assertThatThrownBy(() -> OutputFile.writeFile(target, output -> {
+                    output.write(contents);
+                    throw new IOException("injected");
+                }))
+                .hasMessage("injected");
+
+        assertThat(target).hasContent("previous");
+        assertThat(directory.toFile().list()).containsExactly("target");
+    }
+}
