@@ -4,6 +4,7 @@ import static io.ruthven.server.InProcessCluster.ADMINISTRATOR;
 import static io.ruthven.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
@@ -74,6 +75,22 @@ class SessionTest {
         session.sendFrame(new byte[2 * Request.Submit.MAX_COMMAND_BYTES]);
 
         waitUntil("the connection closes", session::isClosed);
+    }
+
+    @Test
+    void answersOfSeveralFragmentsArriveWholeBesideEachOther() {
+        List<Account> accounts = IntStream.range(1_000_000, 1_030_000)
+                .mapToObj(id -> new Account(id, "n".repeat(50) + id, "d".repeat(50)))
+                .toList();
+        ReferenceDataLoader.loadAccounts(CLUSTER.getClient(), accounts).join();
+
+        var first = CLUSTER.getClient().listAccounts();
+        var second = CLUSTER.getClient().listAccounts();
+
+        assertThat(first.join().value())
+                .filteredOn(account -> account.id() >= 1_000_000)
+                .isEqualTo(accounts);
+        assertThat(second.join().value()).isEqualTo(first.join().value());
     }
 
     @Test
