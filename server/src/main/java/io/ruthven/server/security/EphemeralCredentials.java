@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The credentials of a temporary cluster. They never leave memory, and no other cluster accepts them. */
@@ -20,10 +21,10 @@ public final class EphemeralCredentials {
 
     private EphemeralCredentials() {}
 
-    public static EphemeralCredentials issueTokens(List<Principal> principals) {
+    public static EphemeralCredentials issueTokens(List<Principal> principals, RandomGenerator secureRandom) {
         EphemeralCredentials issued = new EphemeralCredentials();
         for (Principal principal : principals) {
-            Token token = new Token(UUID.randomUUID().toString());
+            Token token = new Token(new UUID(secureRandom.nextLong(), secureRandom.nextLong()).toString());
             issued.tokens.put(principal.name(), token);
             issued.registry = issued.registry.withToken(principal, token);
         }

@@ -25,6 +25,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +68,7 @@ final class InMemoryCluster implements AutoCloseable {
         credentials = environment.usesTls()
                 ? EphemeralCredentials.issueCertificates(
                         principals, InetAddress.getLoopbackAddress().getHostName())
-                : EphemeralCredentials.issueTokens(principals);
+                : EphemeralCredentials.issueTokens(principals, new SecureRandom());
     }
 
     void startReplicas() throws IOException {
