@@ -72,13 +72,30 @@ descriptor number.
 
 - It uses mutual TLS, with a temporary authority, if the cluster does. The replica's own certificate would not do: the
   temporary cluster needs three replica identities and an administrator.
-- Three rounds left 2 deoptimizations in the new leader, and six left 4. They take 5.1 to 7.6 s instead of 8.6.
+- Three rounds left 2 deoptimizations in the new leader, and six left 4. They usually take 4.2 to 5.0 s, and 5.9 s with
+  TLS (bfbca77); six took 8.6 s (11d2608).
 - It stops on a leader with load, and on a follower that lacks a peer. Resuming as soon as the peer reconnected put it in
   the middle of a rolling restart, so it now waits 30 s.
 - Its threads do not get a low priority, because they would delay safepoints ([failure-detection.md](failure-detection.md)).
 
 The warm-up is not the only disturbance of a restart. In a rolling restart (11d2608) the p99 per 100 ms rose from 1.7 to
-between 3 and 17 ms during the first restart, when no warm-up ran at all.
+between 3 and 17 ms during the first restart, when no warm-up ran at all. With the delay of 30 s the ratio was
+still 3.6 (bfbca77). Two voters explain part of it, as below; the rest, probably start-up and replay on the shared cores
+and disk, was not isolated.
+
+## The p99 after a failover
+
+It is 5.8 to 8.0 ms one second after the gap, against 2.3 to 2.7 before (bfbca77, five runs). I suspected the compiler: the
+new leader compiles about 70 methods in its first second. But a control run that paused a **follower**, without any
+election, shows the same spikes for as long as the pause lasts (`--duration 14s --warm-up 5s`, one run each):
+
+| Paused | p99 before | 1 s later | 100 ms intervals with a p99 above 3 ms, before and in the last 5 s |
+| --- | --- | --- | --- |
+| Leader | 2.0 | 4.8 | 13%; 34% |
+| Follower | 2.1 | 3.9 | 10%; 28% |
+
+With two voters, a commit waits for the slower of two syncs and for every stall of the only follower, which a third voter
+hides. So the remedy is a shorter tail on every replica, not a change to the failover.
 
 ## The Aeron peer
 

@@ -63,7 +63,8 @@ Other causes of elections, from the logs of runs on the same machine:
 | --- | --- |
 | The first leader won before it had loaded its empty state, and handed over. This matches the extra elections on machines that ran their first replica | In term 0, a voter campaigns only with its state loaded |
 | Two pre-candidates waited for the same slow voter, won together and split the votes | The one that endorsed the other waits 40 ms after it wins. Counting from the endorsement did not help |
-| A cold leader stalled for 473 ms | A timeout of 1 s for the first 5 s |
+| A cold replica stalled for 473 ms | For the first 5 s, one stall raises the timeout to 1 s. Doing so without a stall failed `ScriptedFaultTest`, which cuts the power just after bootstrap |
+| One paused leader cost two terms and 382 ms. In virtual time: a follower grants a pre-vote, times out in the same instant, and is granted in return | That grant counts as an endorsement too |
 | Both followers stalled for over 1 s, and the leader stepped down | Its own stalls extend that wait too |
 | A render thread at nice 10 delayed safepoints. With one forced every 100 ms, 77 of 2,143 took over 140 ms to reach, up to 1,723 ms; beside it at normal priority, 16 of 2,429, up to 375 ms | No low priority below 8 cores |
 

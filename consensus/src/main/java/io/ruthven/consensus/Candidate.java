@@ -21,8 +21,10 @@ final class Candidate implements Role {
     /** Until this time a won pre-vote starts no election. */
     private long deferralEndNs;
 
-    Candidate(RaftContext context) {
+    /** {@code hasEndorsedRival} is whether this voter has just granted another voter's pre-vote. */
+    Candidate(RaftContext context, boolean hasEndorsedRival) {
         this.context = context;
+        this.hasEndorsedRival = hasEndorsedRival;
     }
 
     void startPreVote(String cause) {

@@ -2,11 +2,11 @@ package io.ruthven.consensus;
 
 /**
  * The silence after which a follower suspects its leader. It is the configured election timeout, but rises to the
- * quorum timeout while stalls are likely: just after start-up, and while this voter or its leader stalls repeatedly.
- * The constants are derived in journal/failure-detection.md.
+ * quorum timeout while stalls are likely: after a start-up with a stall, and while this voter or its leader stalls
+ * repeatedly. The constants are derived in journal/failure-detection.md.
  */
 final class ElectionTimeout {
-    /** A leader that started together with this voter still loads its classes, possibly from a cold disk. */
+    /** If this voter stalled while it loaded its classes, a leader that started at the same time will too. */
     static final long START_UP_NS = 5_000_000_000L;
 
     private static final double STALL_DECAY_NS = 60e9;
@@ -18,6 +18,7 @@ final class ElectionTimeout {
     private final long minTimeoutNs;
     private final long maxTimeoutNs;
     private long startUpEndNs;
+    private boolean hasStalled;
 
     /** The exponentially decaying sum of recent stalls, as of {@link #lastStallNs}. */
     private long stallSumNs;
@@ -31,7 +32,7 @@ final class ElectionTimeout {
     }
 
     long getTimeoutNs(long nowNs) {
-        return nowNs < startUpEndNs ? maxTimeoutNs : computeStallTimeoutNs(nowNs);
+        return hasStalled && nowNs < startUpEndNs ? maxTimeoutNs : computeStallTimeoutNs(nowNs);
     }
 
     /** Returns whether a leader that no quorum has answered for {@code silenceNs} should step down. */
@@ -53,6 +54,7 @@ final class ElectionTimeout {
      */
     boolean recordInterval(long intervalNs, long nowNs) {
         long stallNs = intervalNs - 2 * settings.heartbeatIntervalNs();
+        hasStalled |= stallNs > 0;
         if (stallNs <= 0 || startUpEndNs == 0) {
             return false;
         }

@@ -16,6 +16,7 @@ final class Follower implements Role {
 
     private int leaderSlot = NO_SLOT;
     private boolean leaderDisconnected;
+    private boolean hasGrantedPreVote;
     private long lastContactNs;
 
     private long round;
@@ -71,7 +72,8 @@ final class Follower implements Role {
             recordLeaderContact(slot);
             onAppendRequest(request);
         } else if (envelope.message() instanceof TimeoutNow) {
-            new Candidate(context).startElection("leader " + context.voters.getId(slot) + " transferred leadership");
+            new Candidate(context, false)
+                    .startElection("leader " + context.voters.getId(slot) + " transferred leadership");
         }
     }
 
@@ -85,6 +87,7 @@ final class Follower implements Role {
         if (logComparison < 0 && leaderSlot != NO_SLOT) {
             startPreVote("replica " + context.voters.getId(slot) + " also lost the leader, and has an older log");
         }
+        hasGrantedPreVote |= logComparison >= 0;
         return logComparison >= 0;
     }
 
@@ -132,12 +135,13 @@ final class Follower implements Role {
         // The first leader of a new cluster would hand over at once if its empty state were not loaded yet.
         boolean awaitsEmptyState = context.persistent.getTerm() == 0 && !context.committed.isLoaded();
         if (context.persistent.getClusterId() != null && !context.isDiskStalled() && !awaitsEmptyState) {
-            new Candidate(context).startPreVote(cause);
+            new Candidate(context, hasGrantedPreVote).startPreVote(cause);
         }
     }
 
     private void recordLeaderContact(int slot) {
         long silenceNs = getSilenceNs();
+        hasGrantedPreVote = false;
         lastContactNs = context.getRunningTimeNs();
         if (slot == getLeaderSlot()) {
             context.recordInterval(silenceNs);

@@ -51,7 +51,9 @@ final class RaftContext {
 
     void advanceTime(long nowNs) {
         runningTimeNs += Math.max(0, Math.min(nowNs - lastTickNs, settings.heartbeatIntervalNs()));
-        recordInterval(nowNs - lastTickNs);
+        if (lastTickNs != 0) {
+            recordInterval(nowNs - lastTickNs);
+        }
         lastTickNs = nowNs;
         long durableIndex = log.getDurableIndex();
         if (durableIndex != observedDurableIndex || durableIndex == log.getLastIndex()) {

@@ -53,6 +53,22 @@ class ElectionTest extends ThreeVoterFixture {
         assertThat(candidateIds).containsOnly(c.id);
     }
 
+    @Test
+    void followersThatTimeOutTogetherElectInOneTerm() {
+        for (long seed = 0; seed < 500; seed++) {
+            TestCluster seeded = new TestCluster(3, seed).bootstrapVoters();
+            TestVoter leader = seeded.findLeader();
+            int lastRankedId = seeded.getPeer(leader, 2).id;
+            seeded.dropFilter = packet -> packet.senderId() == leader.id && packet.recipientId() == lastRankedId;
+            seeded.runForMillis((int) (seed % 20));
+            leader.paused = true;
+
+            assertThat(seeded.runUntilLeaderChanges(leader).node.getTerm())
+                    .as("seed %d", seed)
+                    .isEqualTo(leader.node.getTerm() + 1);
+        }
+    }
+
     /** F04. */
     @Test
     void pausedLeaderIsReplacedAndStepsDownWithoutAppendingInTheNewTerm() {

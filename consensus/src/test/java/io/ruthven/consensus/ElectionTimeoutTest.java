@@ -11,7 +11,8 @@ class ElectionTimeoutTest extends ThreeVoterFixture {
     private static final int MAX_NORMAL_FAILOVER_MS = 170;
 
     @Test
-    void leaderThatStallsDuringStartUpIsNotReplaced() {
+    void oneStallDuringStartUpExtendsTheTimeout() {
+        stallAllVoters(100);
         stallLeader(600);
 
         assertNoElection();
@@ -19,6 +20,7 @@ class ElectionTimeoutTest extends ThreeVoterFixture {
 
     @Test
     void configuredTimeoutAppliesAfterStartUp() {
+        stallAllVoters(100);
         cluster.runForMillis(START_UP_MS);
 
         assertThat(measureFailoverMs()).isLessThan(MAX_NORMAL_FAILOVER_MS);
