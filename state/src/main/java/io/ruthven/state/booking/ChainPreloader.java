@@ -31,6 +31,7 @@ final class ChainPreloader {
             if (!run.isPlain(index) && !run.hasEarlyResult(index)) {
                 for (Booking booking : IdentityCheck.getBookings(run.getCommand(index))) {
                     if (booking instanceof Amendment amendment) {
+                        recorder.prefetchKeys(amendment);
                         reads.add(preloadChain(amendment.originalId()));
                     }
                 }
@@ -39,14 +40,19 @@ final class ChainPreloader {
         return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Only an amendment has a link, which leads directly to its fill. */
     private CompletableFuture<Void> preloadChain(FillId id) {
-        return CompletableFuture.allOf(
-                recorder.findBookingAsync(id),
-                recorder.findChainAsync(id, ChainStore.LINK_REVISION)
-                        .thenCompose(link -> link.isPresent()
-                                ? preloadChain(Link.decode(link.get()).rootId())
-                                : preloadRevisions(id, 1)));
+        return recorder.findBookingAsync(id).thenCompose(booking -> {
+            if (booking.isEmpty()) {
+                return COMPLETED;
+            }
+            return HistoryRecorder.isFill(booking.get()) ? preloadRevisions(id, 1) : preloadRoot(id);
+        });
+    }
+
+    private CompletableFuture<Void> preloadRoot(FillId amendmentId) {
+        return recorder.findChainAsync(amendmentId, ChainStore.LINK_REVISION)
+                .thenCompose(link ->
+                        link.isPresent() ? preloadChain(Link.decode(link.get()).rootId()) : COMPLETED);
     }
 
     private CompletableFuture<Void> preloadRevisions(FillId rootId, int revision) {

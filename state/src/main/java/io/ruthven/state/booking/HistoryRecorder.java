@@ -2,6 +2,7 @@ package io.ruthven.state.booking;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Fill;
@@ -36,6 +37,7 @@ public final class HistoryRecorder {
     private final FillHistory history;
     private final LogState log;
     private final ByteWriter record = new ByteWriter();
+    private final long[] prefetchedHashes = new long[4];
     private int maxEpochDay = NO_DATE;
 
     public HistoryRecorder(FillHistory history, LogState log) {
@@ -87,9 +89,7 @@ public final class HistoryRecorder {
 
     /** Records an applied booking other than a fill under its identity. */
     void recordBooking(Booking booking, Result result, String principal, EncodedChanges changes) {
-        record.clear();
-        booking.id().encode(record);
-        int keyLength = record.getLength();
+        int keyLength = writeBookingKey(booking.id());
         writeEntryHead(booking, result, principal);
         HistoryEntry.writeTail(record, changes, 0, false);
         appendRecord(booking.id().getEpochDay(), keyLength);
@@ -119,28 +119,38 @@ public final class HistoryRecorder {
 
     <T> @Nullable T findChain(FillId id, int revision, Function<ByteReader, T> decoder) {
         int keyLength = writeChainKey(id, revision);
-        HistoryRecord found = findRecord(record.getArray(), keyLength);
+        HistoryRecord found = findRecord(keyLength);
         return found == null ? null : decoder.apply(openChainValue(found));
+    }
+
+    /** Loads, with overlapping misses, the index memory for the keys that the first amendment of a fill uses. */
+    void prefetchKeys(Amendment amendment) {
+        prefetchedHashes[0] = hashWrittenKey(writeBookingKey(amendment.id()));
+        prefetchedHashes[1] = hashWrittenKey(writeChainKey(amendment.id(), ChainStore.LINK_REVISION));
+        prefetchedHashes[2] = hashWrittenKey(writeBookingKey(amendment.originalId()));
+        prefetchedHashes[3] = hashWrittenKey(writeChainKey(amendment.originalId(), 1));
+        history.prefetch(prefetchedHashes, prefetchedHashes.length);
     }
 
     /** Finds the encoded chain state without blocking. */
     CompletableFuture<Optional<ByteReader>> findChainAsync(FillId id, int revision) {
         int keyLength = writeChainKey(id, revision);
-        return findRecordAsync(record.getArray(), keyLength)
-                .thenApply(found -> found.map(HistoryRecorder::openChainValue));
+        return findRecordAsync(keyLength).thenApply(found -> found.map(HistoryRecorder::openChainValue));
     }
 
     CompletableFuture<Optional<HistoryRecord>> findBookingAsync(FillId id) {
-        byte[] key = id.toBytes();
-        return findRecordAsync(key, key.length);
+        return findRecordAsync(writeBookingKey(id));
     }
 
     /** Returns the entry of the applied booking with this identity, or null if there is none in an open date. */
     @Nullable
     HistoryEntry findBooking(FillId id) {
-        byte[] key = id.toBytes();
-        HistoryRecord found = findRecord(key, key.length);
+        HistoryRecord found = findRecord(writeBookingKey(id));
         return found == null ? null : decodeEntry(found);
+    }
+
+    static boolean isFill(HistoryRecord record) {
+        return RecordKind.readTag(openValue(record)) == RecordKind.FILL;
     }
 
     public static @Nullable HistoryEntry decodeEntry(HistoryRecord record) {
@@ -152,23 +162,37 @@ public final class HistoryRecorder {
                 record.getValueLength());
     }
 
-    private @Nullable HistoryRecord findRecord(byte[] key, int keyLength) {
-        return history.find(history.hashKey(key, 0, keyLength), key, 0, keyLength);
+    private @Nullable HistoryRecord findRecord(int keyLength) {
+        return history.find(hashWrittenKey(keyLength), record.getArray(), 0, keyLength);
     }
 
-    private CompletableFuture<Optional<HistoryRecord>> findRecordAsync(byte[] key, int keyLength) {
-        return history.findAsync(history.hashKey(key, 0, keyLength), key, 0, keyLength);
+    private CompletableFuture<Optional<HistoryRecord>> findRecordAsync(int keyLength) {
+        return history.findAsync(hashWrittenKey(keyLength), record.getArray(), 0, keyLength);
+    }
+
+    private static ByteReader openValue(HistoryRecord found) {
+        return new ByteReader(found.getBuffer(), found.getValueOffset(), found.getValueLength());
     }
 
     private static ByteReader openChainValue(HistoryRecord found) {
-        ByteReader value = new ByteReader(found.getBuffer(), found.getValueOffset(), found.getValueLength());
+        ByteReader value = openValue(found);
         RecordKind.readTag(value);
         return value;
     }
 
-    private int writeChainKey(FillId id, int revision) {
+    /** Like the lookups above, uses the key at the start of {@link #record}. */
+    private long hashWrittenKey(int keyLength) {
+        return history.hashKey(record.getArray(), 0, keyLength);
+    }
+
+    private int writeBookingKey(FillId id) {
         record.clear();
         id.encode(record);
+        return record.getLength();
+    }
+
+    private int writeChainKey(FillId id, int revision) {
+        writeBookingKey(id);
         return record.writeVarLong(revision).getLength();
     }
 
