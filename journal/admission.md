@@ -18,4 +18,4 @@ opening positions or reference data can still exhaust the heap.
 
 **Long commands.** A run with 200,000 accounts in one instrument, its split and expiry, and a chain of 99,000 corrections
 reached term 12 on an overloaded machine. The positions that were checked were right, and a replica rebuilt from an empty
-disk returned the same cut. Apply cannot yield inside one command; that was left as a documented limit.
+disk returned the same cut. Apply cannot yield inside one command; [corporate-actions](corporate-actions.md) has the remedy for splits.

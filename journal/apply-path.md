@@ -49,7 +49,7 @@ Both probe changes are exact. Each stage records which memtable was active, and 
 that memtable has been frozen since. The session threads do not probe the active memtable, because every insert would then
 contend with them for a cache line.
 
-## What is missed
+## The state before the pipeline
 
 `bench --scenario max-rate --rate 600000 --duration 5s` at 82f85b5 sustained only 600,000 fills/s (p99 5.7 ms). p99 was
 317 ms at 675,000, 21 ms at 750,000, 254 ms at 900,000 and 508 ms at 1,200,000. That is far below saturation and was not
@@ -60,6 +60,7 @@ Saturation is 570 ns a fill. The targets need 400 ns with UUIDs and 125 ns with 
 alone costs 184 ns ([deduplication](deduplication.md)). Apply was 55% of the profile above, about 450 ns, and a follower
 does all of it. The next step is therefore to parse and probe each entry on a worker thread while it waits for its commit.
 Counter IDs need a different index, ranges per source, since hashing them discards their order.
+[apply-pipeline](apply-pipeline.md) continues from here.
 
 ## Retries
 
