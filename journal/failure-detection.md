@@ -71,3 +71,6 @@ Other causes of elections, from the logs of runs on the same machine:
 A follower once recognized its leader 246 ms after the leader had logged its victory. That did not recur. The leader wrote
 that log line, to a file, before its first message, so log events now pass through a queue. A TCP retransmission, whose
 minimum timeout is 200 ms, would explain it equally well.
+
+With all of this (0c3542b), `taskset -c 30,31 bin/ruthven bench --rate 25000 --rows 200000 --duration 2m` stayed in term 1
+from bootstrap to the end, at a load average of 35 to 40 and with a longest gap of 249 ms.
