@@ -1,5 +1,7 @@
 # Exact deduplication of a billion IDs
 
+Later changes to the entry size, to loading and for counter IDs are in [id-index-at-scale.md](id-index-at-scale.md).
+
 ## Problem
 
 Every fill needs an exact answer to "has this identity been applied?", over a billion opaque IDs, in 8 bytes of memory
