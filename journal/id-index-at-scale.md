@@ -34,6 +34,9 @@ find the file block. Retries are 1% of the traffic and so decide the p99; theref
 
 There were 1,780 false positives; theory gives 1,776. `bench --scenario full-day --replicas 1 --ids long --fills 145000000
 --duration 10s` at c0f67ce crossed the change of pointers with 64-character IDs: the p99 was 2.03 ms before and 2.16 after.
+It ended with 3.76 GB resident at 154 million IDs, about 1 GB of it table arrays: those that the change frees are kept for
+later growth. A similar run on a busy machine had 0.75 GB of other large arrays, 0.5 GB of young generation, 0.5 GB of
+collector tables and 0.2 GB of `malloc` heap; its old generation grew by 0.4 bytes per ID.
 
 ## Loading
 
