@@ -50,6 +50,18 @@ class ReadTest {
     }
 
     @Test
+    void readsFromFollowerWhicheverReplicaItChoseAtRandom() {
+        for (int count = 0; count < 20; count++) {
+            var read = cluster.connectClient(ClientSettings.DEFAULT).readPositions(1);
+            cluster.advanceMs(0);
+
+            assertThat(cluster.getReplica(1).hasCall()).isFalse();
+            cluster.takeCall().sendAnswer(4);
+            assertThat(read).isCompleted();
+        }
+    }
+
+    @Test
     void movesReadFromSilentReplica() {
         var read = client.readPositions(1);
         ScriptedReplica silent = cluster.getReplicas().stream()
