@@ -1,5 +1,7 @@
 # From cut request to verified delivery
 
+[encoded-pages.md](encoded-pages.md) and [cut-disturbance.md](cut-disturbance.md) continue this entry.
+
 All figures are from a quiet machine with 32 vCPUs, shared by three replicas and the load generator, unless noted.
 
 ## Roofline
@@ -43,3 +45,26 @@ without progress.
 
 The benchmark's warm-up takes cuts. The first cuts of a process run before the JIT compiler has compiled the renderer and
 allocate its pools; they were not timed.
+
+## Between machines
+
+Four 8-core virtual machines with TLS and the main job, at 2fcb8c9. A modified client changed its variant with every cut,
+every 600 ms. A raw TCP stream from either follower moved a cut's 19 MB in 97 to 99 ms, and six streams in 40 ms. Hedging
+lets an idle stream repeat a request that is still open at the other follower. Times are median / slowest, in ms.
+
+| Streams per follower x requests per stream | Equal links, 12 cuts | One follower at 200 Mbit/s, 6 cuts |
+| --- | --- | --- |
+| 3 x 6 without hedging | 57 / 72 | 172 / 235 |
+| **3 x 6** | 57 / 62 | 115 / 122 |
+| 3 x 16 | 60 / 67 | 157 / 180 |
+| 3 x 3 | 64 / 70 | 119 / 141 |
+| 3 x 2 | 79 / 86 | 151 / 188 |
+| 2 x 4 | 68 / 83 | 151 / 162 |
+| 1 x 8 | 72 / 78 | 153 / 160 |
+
+The window was right already. Hedging matters only if the links differ, which they often did by a factor of three. It
+starts at the first 10 ms tick after the manifest, so that it does not repeat requests that only wait for the render.
+Slow start after idle was not varied: these links have packets of 60,000 bytes, which hide it.
+
+The unmodified main job then ran three times. The slowest of 20 cuts took 150, 100 and 118 ms, which is 1.34, 0.93 and
+1.30 times one raw stream from the faster follower, measured just before. Against six raw streams it is 2.1, 1.8 and 2.5.

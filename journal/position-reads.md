@@ -26,3 +26,13 @@ ones. The server, the client, the rates, the choice of accounts and the checks a
 
 **Open.** These runs do not show the target of p99 under 1 ms, and cannot: the machine's own round-trip p99 was 5.0 ms
 in the first. That needs a run on a quiet machine.
+
+## On an idle machine
+
+One run of 4 s at 6bf1369 had a p50 of 1.36 ms for rows but 0.33 ms for accounts. The collection counts suggest that the
+row reader had chosen the leader. There a read waited for three iterations of a session loop that also carries fills: to
+be decoded, to be encoded and to be sent. Three changes followed, and were timed only together:
+
+- A client leaves the leader for a follower whenever it learns of a new leader.
+- The shard encodes up to 128 rows itself, which saves one iteration.
+- The sequencer's copy of the reference catalog no longer allocates empty maps, an eighth of its samples for a read.
