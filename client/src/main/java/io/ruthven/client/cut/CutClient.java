@@ -120,7 +120,8 @@ public final class CutClient implements AutoCloseable {
         if (isClosed) {
             failDownloads();
         }
-        download.start(clock.getMonotonicNs(), replicaCount, roundTimeoutNs);
+        // Replicas render cuts in order, so this one waits for the earlier ones without being stalled.
+        download.start(clock.getMonotonicNs(), replicaCount, roundTimeoutNs * downloads.size());
         client.getLoop().execute(() -> checkTimeouts(download));
         return download.getResult();
     }
