@@ -45,3 +45,7 @@ so the file is now synced in the background while it is written. Direct I/O took
 
 A whole command cannot match `COPY` inside a running DuckDB, about 130 ms: the launcher, the JVM and picocli take that long
 before the cut is opened. Verification then takes 48 ms, the instruments and marks 31, and writing CSV 150.
+
+Against the `duckdb` program, which reads its own database file and does not sync, the medians at 2c85c4d on the idle machine
+were 350 against 367 ms for CSV and 376 against 414 ms for Parquet. The ranges overlap. `status` took 192 to 218 ms. With
+`-XX:ActiveProcessorCount=2` (busy), a CSV export went from 4.6 to 2.8 s and `risk var` from 8.9 to 7.8 s.

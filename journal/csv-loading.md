@@ -51,3 +51,7 @@ on a busy machine:
 | `-XX:MaxInlineLevel=4` | 13.4, 13.4, 14.3 |
 | `-XX:FreqInlineSize=70` (kept, with up to 16 readers) | 11.9, 10.4, 11.9 |
 | `-XX:-BackgroundCompilation`, whose readers wait for the compiler | 10.5, 9.6, 9.2, but no less wall time |
+
+On an idle machine (2c85c4d) the first second then checked 2.7, 3.8 and 4.1 million rows, and whole loads ran at 0.97, 1.16
+and 1.11 million rows/s, so no gain is shown for the whole command. During the first of these the virtual CPUs often waited
+for their host. Sending takes about 2.5 s, at 1.8 to 2.3 million rows/s, while the replicas still run their JVM warm-up.
