@@ -37,6 +37,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 
 /** Three bootstrapped replicas on loopback sockets and in-memory disks, with account 1 and instrument 1. */
 final class InProcessCluster implements AutoCloseable {
@@ -47,12 +48,13 @@ final class InProcessCluster implements AutoCloseable {
     static final Principal READER = new Principal("reader", Role.READER);
 
     /** The timeouts are long, so that the leader stays the same on a busy machine. */
-    private static final RaftSettings RAFT_SETTINGS = new RaftSettings(
+    static final RaftSettings RAFT_SETTINGS = new RaftSettings(
             MILLISECONDS.toNanos(20), SECONDS.toNanos(1), SECONDS.toNanos(10), SECONDS.toNanos(10), 1 << 20, 8 << 20);
 
     private record RunningReplica(Platform platform, Replica replica) {}
 
     private final ReplicaListener listener;
+    private final IntFunction<ReplicaSettings> settingsById;
     private final Map<Integer, InetSocketAddress> addresses = new TreeMap<>();
     private final Map<Integer, MemoryDirectory> disks = new TreeMap<>();
     private final Map<Integer, RunningReplica> processes = new TreeMap<>();
@@ -64,7 +66,12 @@ final class InProcessCluster implements AutoCloseable {
     private int fillCount;
 
     InProcessCluster(ReplicaListener listener) {
+        this(listener, id -> ReplicaSettings.createSmall(RAFT_SETTINGS, id, 100_000));
+    }
+
+    InProcessCluster(ReplicaListener listener, IntFunction<ReplicaSettings> settingsById) {
         this.listener = listener;
+        this.settingsById = settingsById;
         List.of(ADMINISTRATOR, GATEWAY, READER).forEach(this::registerPrincipal);
         for (int id = 1; id <= 3; id++) {
             addresses.put(id, FreeAddresses.findAddress());
@@ -72,7 +79,7 @@ final class InProcessCluster implements AutoCloseable {
             registerPrincipal(Principal.ofReplica(id));
         }
         addresses.keySet().forEach(this::startReplica);
-        client = new RuthvenClient(clientPlatform, clientLoop, createConfig(ADMINISTRATOR), ClientSettings.DEFAULT);
+        client = openClient(ADMINISTRATOR);
         client.bootstrap().join();
         addresses.keySet().forEach(this::waitUntilActive);
         applyCommand(new PutAccount(new Account(1, "account", "")));
@@ -92,7 +99,7 @@ final class InProcessCluster implements AutoCloseable {
     void startReplica(int id) {
         Platform platform = new NioPlatform(null, error -> fatalErrors.put(id, error));
         ClusterConfig config = createConfig(Principal.ofReplica(id));
-        ReplicaSettings settings = ReplicaSettings.createSmall(RAFT_SETTINGS, id, 100_000);
+        ReplicaSettings settings = settingsById.apply(id);
         processes.put(
                 id,
                 new RunningReplica(
@@ -132,6 +139,11 @@ final class InProcessCluster implements AutoCloseable {
     /** Returns an administrator's client. */
     RuthvenClient getClient() {
         return client;
+    }
+
+    /** Returns a client that stops with this cluster. */
+    RuthvenClient openClient(Principal principal) {
+        return new RuthvenClient(clientPlatform, clientLoop, createConfig(principal), ClientSettings.DEFAULT);
     }
 
     int getLeaderId() {
