@@ -18,7 +18,6 @@ import io.ruthven.loadgen.scenario.ThroughputScenarios;
 import io.ruthven.loadgen.scenario.TrafficScenarios;
 import io.ruthven.loadgen.workload.IdFormat;
 import io.ruthven.loadgen.workload.KeyPattern;
-import io.ruthven.runtime.nio.HeapPretouch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,8 +30,6 @@ import picocli.CommandLine.Option;
 /** Runs one scenario against the configured cluster, or against a temporary one. */
 @Command(name = "bench", description = "Measure a cluster under synthetic load and verify every answer.")
 public final class BenchCommand extends FiguresCommand {
-    private static final long PRETOUCH_BYTES = 768 << 20;
-
     @Mixin
     private JobOptions jobOptions;
 
@@ -62,11 +59,7 @@ public final class BenchCommand extends FiguresCommand {
         checkOptions();
         JobSettings settings =
                 jobOptions.createSettings(partitionNumber - 1, Duration.ZERO, clientOptions.getTimeout());
-        if (settings.pollingLoopCount() > 0) {
-            // A pause of the generator counts as latency.
-            HeapPretouch.touchYoungGeneration();
-            HeapPretouch.touchOldGeneration(PRETOUCH_BYTES);
-        }
+        pretouchHeap(settings);
         if (clientOptions.hasConfigFile()) {
             Path configFile = clientOptions.getConfigFile();
             return runAgainstCluster(settings, configFile, findLocalCluster(configFile));

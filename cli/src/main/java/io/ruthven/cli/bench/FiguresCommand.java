@@ -5,14 +5,26 @@ import io.ruthven.cli.frame.ErrorReporter;
 import io.ruthven.cli.frame.ExitStatus;
 import io.ruthven.cli.frame.JsonObject;
 import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.run.JobSettings;
 import io.ruthven.loadgen.verify.VerificationException;
+import io.ruthven.runtime.nio.HeapPretouch;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 
 /** A command that runs a benchmark and prints its figures, or {@code verified: false} if an answer is wrong or missing. */
 public abstract class FiguresCommand extends BaseCommand {
+    private static final long PRETOUCH_BYTES = 768 << 20;
+
     protected abstract Figures runBenchmark() throws IOException;
+
+    /** Shortens the collection pauses of a polling generator, which count as latency of the measured system. */
+    protected static void pretouchHeap(JobSettings settings) {
+        if (settings.pollingLoopCount() > 0) {
+            HeapPretouch.touchYoungGeneration();
+            HeapPretouch.touchOldGeneration(PRETOUCH_BYTES);
+        }
+    }
 
     @Override
     protected final ExitStatus runCommand() throws IOException {

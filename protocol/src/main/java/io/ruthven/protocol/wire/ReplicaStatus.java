@@ -28,8 +28,6 @@ public record ReplicaStatus(
         long checkpointPosition,
         String waitingFor)
         implements Response {
-    /** REPLAYING is sent as RECOVERING with this text prefix, because clients refuse an unknown role or field. */
-    private static final String REPLAYING_PREFIX = "replaying; ";
 
     /** The ordinal is the wire value. */
     public enum Role {
@@ -56,18 +54,14 @@ public record ReplicaStatus(
         if (clusterId != null) {
             writer.writeUuid(clusterId);
         }
-        boolean isReplaying = role == Role.REPLAYING;
-        writer.writeUuid(incarnation)
-                .writeEnum(isReplaying ? Role.RECOVERING : role)
-                .writeBoolean(damaged);
+        writer.writeUuid(incarnation).writeEnum(role).writeBoolean(damaged);
         writer.writeVarLong(term).writeByte(leaderId);
         writer.writeVarLong(commitIndex).writeVarLong(appliedIndex);
-        writer.writeVarLong(appliedPosition).writeVarLong(checkpointPosition);
-        writer.writeString(isReplaying ? REPLAYING_PREFIX + waitingFor : waitingFor);
+        writer.writeVarLong(appliedPosition).writeVarLong(checkpointPosition).writeString(waitingFor);
     }
 
     static ReplicaStatus decode(ByteReader reader) {
-        ReplicaStatus status = new ReplicaStatus(
+        return new ReplicaStatus(
                 reader.readUnsignedByte(),
                 reader.readBoolean() ? reader.readUuid() : null,
                 reader.readUuid(),
@@ -80,23 +74,5 @@ public record ReplicaStatus(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readString());
-        boolean isReplaying = status.role == Role.RECOVERING && status.waitingFor.startsWith(REPLAYING_PREFIX);
-        return isReplaying ? status.toReplaying() : status;
-    }
-
-    private ReplicaStatus toReplaying() {
-        return new ReplicaStatus(
-                replicaId,
-                clusterId,
-                incarnation,
-                Role.REPLAYING,
-                damaged,
-                term,
-                leaderId,
-                commitIndex,
-                appliedIndex,
-                appliedPosition,
-                checkpointPosition,
-                waitingFor.substring(REPLAYING_PREFIX.length()));
     }
 }
