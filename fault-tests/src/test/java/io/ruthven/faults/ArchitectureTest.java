@@ -32,6 +32,7 @@ class ArchitectureTest {
             "protocol.FileChecksums",
             "protocol.cut.CutFile",
             "server.process.HeapMonitor",
+            "server.process.LogWriterAffinity",
             "server.process.ReplicaProcess",
             "server.security.CertificateAuthority",
             "server.security.ClusterInitializer",
