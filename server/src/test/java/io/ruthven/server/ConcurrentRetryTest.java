@@ -55,7 +55,7 @@ class ConcurrentRetryTest {
                 submitFills(gateway, random.nextInt(round * FILLS_PER_ROUND + 1), FILLS_PER_ROUND / 4, calls);
             }
             if (round % ROUNDS_PER_RESTART == ROUNDS_PER_RESTART / 2) {
-                restartLeader();
+                restartLeader(round / ROUNDS_PER_RESTART == 1);
             }
             calls.forEach(this::checkResult);
         }
@@ -66,9 +66,13 @@ class ConcurrentRetryTest {
                 .containsExactly(BigDecimal.valueOf(ROUND_COUNT * FILLS_PER_ROUND));
     }
 
-    private void restartLeader() {
+    /** A replica with an empty disk rebuilds its index files from the downloaded history. */
+    private void restartLeader(boolean erasesDisk) {
         int leaderId = cluster.getLeaderId();
         cluster.stopReplica(leaderId);
+        if (erasesDisk) {
+            cluster.eraseDisk(leaderId);
+        }
         cluster.startReplica(leaderId);
         cluster.waitUntilActive(leaderId);
     }
