@@ -16,7 +16,7 @@ Figures marked busy are from a machine with a load average of 45 to 65, where ev
 | The training's socket never answered, so it missed every path that succeeds | It runs real commands against a replica in its JVM | 11 classes of an export are outside the archive; over 300 of `status` were |
 | Looking up a resource or a service opens every jar, and Bouncy Castle's is large | The commands are a map, and the selector provider is named | 70 ms of the timeline |
 | picocli initializes all of `java.time` for its converters | Two converters of our own | 35 ms of the timeline |
-| `Mac.getInstance` loads every security provider, down to that for smart cards | HMAC over `MessageDigest`, tested against `Mac` | Not timed alone. Reverted in review: authentication should not depend on our own cryptography |
+| `Mac.getInstance` loads every security provider, down to that for smart cards | HMAC over `MessageDigest`, tested against `Mac` | The first `Mac` took 67 to 81 ms in five fresh JVMs, on a busy machine and without the application's class archive. Reverted in review: authentication should not depend on our own cryptography |
 | picocli builds the parser of every sibling subcommand; one thread initializes everything | Only the invoked one; a second thread preloads | Not timed alone |
 
 `-XX:ErgoHeapSizeLimit=30g` was a wrong first fix: it limits the heap after the pointer size has been chosen. G1 lets JDK

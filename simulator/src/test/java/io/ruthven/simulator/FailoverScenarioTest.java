@@ -8,28 +8,15 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.simulator.cluster.SimulatedClient;
-import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** What clients observe around a change of leader. A leads at first. docs/guarantees.md lists the scenario numbers. */
-class FailoverScenarioTest {
-    private final Scenario scenario = new Scenario(3);
-    private final SimulatedCluster cluster = scenario.cluster;
-    private final SimulatedReplica a = scenario.leader;
-    private final SimulatedReplica b = scenario.followers.get(0);
-    private final SimulatedReplica c = scenario.followers.get(1);
-
-    @AfterEach
-    void auditCluster() {
-        scenario.auditCluster();
-    }
-
+class FailoverScenarioTest extends ThreeReplicaFixture {
     /** F06. */
     @Test
     void newLeaderWhoseShardsTrailTheCommitIndexDeduplicatesRetries() {

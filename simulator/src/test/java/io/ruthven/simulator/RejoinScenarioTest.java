@@ -4,28 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.wire.ReplicaStatus;
-import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Replicas that wait for a checkpoint or replay their log. A leads at first. Durations are in virtual time. */
-class RejoinScenarioTest {
+class RejoinScenarioTest extends ThreeReplicaFixture {
     private static final long PERMANENT_STALL_NS = Duration.ofDays(1).toNanos();
     private static final int FILLS_WITH_ONE_CHECKPOINT = Scenario.CHECKPOINT_COMMAND_COUNT + 10;
-
-    private final Scenario scenario = new Scenario(3);
-    private final SimulatedCluster cluster = scenario.cluster;
-    private final SimulatedReplica a = scenario.leader;
-    private final SimulatedReplica b = scenario.followers.get(0);
-    private final SimulatedReplica c = scenario.followers.get(1);
-
-    @AfterEach
-    void auditCluster() {
-        scenario.auditCluster();
-    }
 
     /** C can write the lost checkpoint again only after a commit, which needs B to install C's older one. */
     @Test

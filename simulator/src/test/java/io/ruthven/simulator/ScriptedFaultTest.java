@@ -4,28 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import io.ruthven.storage.file.MemoryDirectory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Three voters, of which A leads. Durations are in virtual time. */
-class ScriptedFaultTest {
-    private final Scenario scenario = new Scenario(3);
-    private final SimulatedCluster cluster = scenario.cluster;
-    private final SimulatedReplica a = scenario.leader;
-    private final SimulatedReplica b = scenario.followers.get(0);
-    private final SimulatedReplica c = scenario.followers.get(1);
-
-    @AfterEach
-    void auditCluster() {
-        scenario.auditCluster();
-    }
-
+class ScriptedFaultTest extends ThreeReplicaFixture {
     @Test
     void oldDiskAndLaggingReplicaRefuseCommandsUntilTheLeaderReturns() {
         MemoryDirectory backup = b.getDisk().copyImage();
