@@ -36,3 +36,7 @@ be decoded, to be encoded and to be sent. Three changes followed, and were timed
 - A client leaves the leader for a follower whenever it learns of a new leader.
 - The shard encodes up to 128 rows itself, which saves one iteration.
 - The sequencer's copy of the reference catalog no longer allocates empty maps, an eighth of its samples for a read.
+
+At a6e6bd7, 3 s on a machine with a busy host, rows had a p50 / p99 of 0.31 / 1.28 ms and accounts 0.33 / 3.39. Both still
+miss 1 ms. One young collection of 7.0 ms on a follower and one of 3.9 ms in the generator cover 0.4% of that run and a cut
+1%; the fills' own p99 was 4.8 ms.
