@@ -9,7 +9,7 @@ of the checkpoint interval, with 7.8 million commands to replay.
 | Option | Result |
 | --- | --- |
 | More frequent checkpoints | Not built. Each one costs fill latency and a history segment, and the time would still depend on the CPU and the mix of commands |
-| Vote once the `JOIN` is committed and durable, without applying it | Chosen. At 33 million IDs (1aa1ca4) it votes after 3.6 s and ends its replay after 8.0 s |
+| Vote once the `JOIN` is committed and durable, without applying it | Chosen. From a checkpoint of 33 million IDs (1aa1ca4) it votes after 3.6 s and ends its replay after 8.0 s |
 | Vote before loading the checkpoint too | Not built. The load is what finds a corrupt checkpoint before the damaged flag is cleared |
 
 Of the 3.6 s, starting the JVM, touching its heap and checking 1.3 GB of log took 1.8 s, and loading the state and fetching the
@@ -50,3 +50,23 @@ behind. A read now continues through the durable index. A leader that feeds a la
 | 8 threads of 1 MiB | 0.49 s | 15.3 ms | 30.5 ms |
 
 The log check used 1 MiB and the index load eight threads of 256 KiB. A data directory now has one such read of 256 KiB in flight.
+
+## Results
+
+One run each of `bench --scenario restart` or `rolling-restart`, with three replicas and the generator on one machine.
+
+| Run | Commit | IDs | Votes after | Serves after | p99 before, during |
+| --- | --- | --- | --- | --- | --- |
+| Restart, idle 32 cores, before both read fixes | 1aa1ca4 | 33M in the checkpoint | 3.6 s | 8.0 s | 3.0, 9.7 ms |
+| Restart, TLS, all on 8 cores shared with other jobs (load 26) | a4e45c7 | 12M | 12.8 s | 29.3 s | 38, 168 ms |
+| Restart, 20 shared cores (load 45) | a4e45c7 | 12M | 12.6 s | 33.1 s | 22, 68 ms |
+| Rolling restart, idle 32 cores, slowest replica | a4e45c7 | under 10M | 2.7 s | 4.3 s | 2.0, 9.3 ms |
+
+A run at 110 million IDs, on a host that withheld a third of the CPU time, hit my own 150 s limit about 5 s after the kill,
+before the replica voted. It gave no figure. In a rebuild, loading 105 million IDs took 0.9 s.
+
+On the 8 shared cores, 8.4 of the 12.8 s passed before the replica listened, so the JVM start, the heap pre-touch and the log
+check are what remains. The smaller reads lengthen the log check on a busy disk, and their gain in a restart was not measured alone.
+
+The limit of twice the p99 is missed. The rolling restart has one 100 ms bucket at 52 ms, with two leadership transfers in the
+run, and 5 to 15 ms for about 2 s of each start, which has not been profiled.

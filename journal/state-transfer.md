@@ -46,3 +46,22 @@ meanwhile, and 4.5 s loading that.
 The replica now lists its peers once more before it loads a download, and `transfer_percent` is 60. The same command at 603dd47,
 one run: 34.4 s, with an acknowledgement p99 of 4.1 ms before and 5.1 ms during the rebuild. The two changes were not timed
 separately, and the JVM options changed in between. A checkpoint during the load itself can still cause a second download and load.
+
+## Rebuilding between machines
+
+Rebuilding 70 million IDs over TLS between 8-core machines took 67 to 79 s, about 60 MB/s. TLS was not the limit: on one machine
+the same code downloaded 200 MB/s over TLS (1aa1ca4). A download used one TCP stream with 1 MiB in flight, and between those
+machines one stream carries about 80 MB/s and four carry 180. The pacer also added every late wake-up to its pause.
+
+`experiments/state-transfer/run` downloads through a proxy with a round trip of 2 ms and 80 MB/s per stream. MB/s, alternately:
+
+| Build | Busy machine (load 48) | Idle machine |
+| --- | --- | --- |
+| One stream, 1 MiB in flight | 53, 52, 45 | 76, 75, 76 |
+| Four streams, 4 MiB, and no footer read per chunk at the source | 58, 48, 59 | |
+| The same with `AveragingPacer` | 69, 80, 72 | 213, 235, 209 |
+
+The proxy does not limit the sum of its streams, and the run on separate machines was not repeated.
+
+`bench --scenario rebuild --tls --duration 8s --warm-up 4s` at a4e45c7, 32 cores, 104 million IDs, one run: the replica voted
+after 25.3 s and served after 29.7 s. The download of 6 GB took 23.3 s and the load 0.9 s. The p99 was 3.8 ms before and 5.2 ms during it.
