@@ -62,3 +62,32 @@ A second, primitive implementation of chains would repeat their rules and record
 Together they took apply from 15 to 7 us on a busy machine. Prefetching the four index keys gained another 0.5 us, within the
 noise. The profile is now flat. In replay the larger cost was a blocking read for each old original, so prepared batches now start
 those reads together, as admission does; that was not measured.
+
+On the idle machine a cancel fell from 9.0 to 2.7 us on the leader's sequencer (ab3789d). It still allocates 3.8 KB.
+
+## Result
+
+One run each of `bench --scenario max-rate --duration 10s` at ab3789d, on an idle 32-core machine. Both targets are missed.
+
+| IDs | Million fills/s, and p99 in ms | Sustained |
+| --- | --- | --- |
+| UUID, `--rate 1000000` | 1.0: 4.7; 1.5: 8.2; 1.625: 13.2; 1.75: 38; 2.0: 82 | 1.5 million of 2.5 |
+| `--ids counter --rate 1200000` | 1.2: 4.4; 1.8: 7.4; 1.95: 9.3; 2.1: 12.0; 2.4: 42 | 1.95 million of 8 |
+
+A single replica with 7.95 million commands to replay served 4.4 s after `local start`. On a busy machine the same took 7.4 to
+15.7 s, and 9.2 and 10.8 s at b054972, so that comparison shows nothing. Four `prepare` threads instead of two showed no gain there.
+
+The leader's sequencer is still the limit, at 490 ns a fill with UUIDs and 340 with counters under the profiler (e97fe15). Near that
+limit, the backlog of a 5 to 10 ms collection drains too slowly for the p99.
+
+| Share of the sequencer | UUID | Counter |
+| --- | --- | --- |
+| Newest keys of the index: prefetch, two probes, insert | 25% | 11% |
+| History record | 12% | 19% |
+| Instrument, bounds, statistics, shard queue | 17% | 21% |
+| Encoding and socket writes for the followers | 13% | 13% |
+| Lookups for the 1% of retries | 7% | 14% |
+
+The next steps are a thread that owns the newest keys and the history, and one for the peers' sockets at high rates. They might
+reach 2.5 million. Eight million would also write about 2.2 GB/s for three replicas, which is the whole bandwidth of this disk,
+and read 70,000 blocks a second for the retries.

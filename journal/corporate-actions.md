@@ -24,6 +24,8 @@ young data, and copying them would be a pause of its own.
 
 The 168 ms were the first run of a process, which is the run that matters: commit still had a loop over the rows for the bounds,
 and encoded the command again for each of 10,000 records, both uncompiled. The first moved to the worker and the second is done once.
+That was at most part of the cause: on an idle machine at ab3789d the three runs took 72, 2.4 and 2.0 ms, against 143 to 197 without
+planning. The remaining 70 ms of the first run were not profiled.
 
 The same three commands on three replicas then caused no election and were `applied` after 847, 505 and 531 ms. Later commands
 still wait that long, since they follow the split in the log.
