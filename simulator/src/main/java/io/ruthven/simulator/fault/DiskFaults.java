@@ -47,10 +47,11 @@ final class DiskFaults {
     }
 
     /** Prefers the start of a block, because small records leave the rest of it as padding. */
-    boolean flipRandomBit(SimulatedReplica replica) {
+    boolean flipRandomBit(SimulatedReplica replica, String namePrefix) {
         MemoryDirectory disk = replica.getDisk();
         List<String> names = disk.listAllFiles().stream()
-                .filter(name -> disk.openFile(name).getSize() > 0)
+                .filter(name ->
+                        name.startsWith(namePrefix) && disk.openFile(name).getSize() > 0)
                 .toList();
         if (names.isEmpty() || !mayDamage(replica)) {
             return false;
@@ -62,6 +63,13 @@ final class DiskFaults {
                 blockIndex * DataFile.BLOCK_BYTES + random.nextInt(random.nextBoolean() ? 64 : DataFile.BLOCK_BYTES);
         replica.flipBit(name, byteIndex * Byte.SIZE + random.nextInt(Byte.SIZE));
         return true;
+    }
+
+    /** Restarts the replica, and corrupts its log after the start has verified it and before the replay reads it. */
+    boolean flipLogBitBeforeReplay(SimulatedReplica replica) {
+        replica.kill();
+        replica.start();
+        return flipRandomBit(replica, "log/");
     }
 
     /** Forcing a quorum is safe only without old disks, so none is installed while the call is in progress. */

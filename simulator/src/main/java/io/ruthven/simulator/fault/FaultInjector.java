@@ -112,7 +112,8 @@ public final class FaultInjector {
             case FULL_DISK -> fillDisk(target.getDisk(), durationNs);
             case OLD_DISK -> injected = diskFaults.restoreBackup(target);
             case EMPTY_DISK -> injected = diskFaults.eraseDisk(target);
-            case BIT_FLIP -> injected = diskFaults.flipRandomBit(target);
+            case BIT_FLIP -> injected = diskFaults.flipRandomBit(target, "");
+            case BIT_FLIP_BEFORE_REPLAY -> injected = diskFaults.flipLogBitBeforeReplay(target);
             case CLIENT_RESTART -> workload.restartRandomClient();
             case LEADERSHIP_TRANSFER -> transferLeadership(target);
             case FORCE_QUORUM -> injected = diskFaults.forceQuorum();

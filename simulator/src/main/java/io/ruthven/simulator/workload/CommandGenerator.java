@@ -49,6 +49,12 @@ public final class CommandGenerator {
     /** Receives only opening positions. */
     private static final int OPENING_ACCOUNT_ID = ACCOUNT_COUNT;
 
+    /** Numbers its fills consecutively on each trade date. */
+    private static final int COUNTER_SOURCE = 4;
+
+    /** Close to the end of a series of the ID index, which has 10,000 counters. */
+    private static final int FIRST_COUNTER = 19_970;
+
     private static final int UNKNOWN_ID = 999;
     private static final String REASON = "simulated";
 
@@ -61,6 +67,7 @@ public final class CommandGenerator {
 
     private LocalDate tradeDate = LocalDate.of(2027, 1, 4);
     private int idCount;
+    private int nextCounter = FIRST_COUNTER;
 
     public CommandGenerator(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -82,9 +89,10 @@ public final class CommandGenerator {
 
     public void advanceTradeDate() {
         tradeDate = tradeDate.plusDays(1);
+        nextCounter = FIRST_COUNTER;
     }
 
-    /** Returns every command that {@link #createBooking} has returned. */
+    /** Returns every command that {@link #createBooking} or {@link #createCounterBurst} has returned. */
     public List<Command> getIssuedCommands() {
         return List.copyOf(issuedCommands);
     }
@@ -98,6 +106,22 @@ public final class CommandGenerator {
         Command command = trades.isEmpty() || issuedCommands.isEmpty() ? createFill() : drawBooking();
         issuedCommands.add(command);
         return command;
+    }
+
+    /** Returns fills whose IDs the index can keep as ranges. Some counters are skipped, and may be issued later. */
+    List<Fill> createCounterBurst() {
+        List<Fill> fills = new ArrayList<>();
+        for (int count = random.nextInt(10, 50); count > 0; count--) {
+            FillId id = new FillId(tradeDate, COUNTER_SOURCE, "E" + nextCounter++);
+            Fill fill = recordTrade(new Fill(id, createExecution()));
+            if (random.nextInt(20) == 0) {
+                delayedTrades.add(fill);
+            } else {
+                fills.add(fill);
+            }
+        }
+        issuedCommands.addAll(fills);
+        return fills;
     }
 
     List<Command> createMarks() {

@@ -23,6 +23,7 @@ import java.util.SplittableRandom;
 @SuppressWarnings("FutureReturnValueIgnored") // A SimulatedClient checks every outcome itself.
 public final class Workload {
     private static final int CLIENT_COUNT = 3;
+    private static final int OPERATIONS_PER_COUNTER_BURST = 60;
     private static final String ARCHIVE_CHECKSUM = "0".repeat(64);
 
     private final SimulatedCluster cluster;
@@ -81,6 +82,9 @@ public final class Workload {
         scheduler.scheduleEvent(random.nextLong(2 * meanIntervalNs), () -> {
             if (running) {
                 startOperation(scheduler.drawElement(clients));
+                if (random.nextInt(OPERATIONS_PER_COUNTER_BURST) == 0) {
+                    generator.createCounterBurst().forEach(scheduler.drawElement(clients)::submitCommand);
+                }
                 scheduleOperation(meanIntervalNs);
             }
         });
