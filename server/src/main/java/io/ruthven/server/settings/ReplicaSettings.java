@@ -99,7 +99,7 @@ public record ReplicaSettings(
                 values.takeInt("session_threads", maySpin ? 3 : coreCount / 4, 0, 64),
                 values.takeInt("bulk_threads", clamp(coreCount / 8, 1, 2), 1, 64),
                 MICROSECONDS.toNanos(values.takeInt("sequencer_spin_us", maySpin ? 1000 : 0, 0, 1_000_000)),
-                MICROSECONDS.toNanos(values.takeInt("session_spin_us", maySpin ? 100 : 0, 0, 1_000_000)),
+                MICROSECONDS.toNanos(values.takeInt("session_spin_us", maySpin ? 500 : 0, 0, 1_000_000)),
                 values.takeInt("pin_log_writer", maySpin ? 1 : 0, 0, 1) == 1);
     }
 
