@@ -18,13 +18,13 @@ installation steps of `.ci/run`. A Java gateway needed four jars.
 `bin/check-upgrade` executes the guide's own code block, so the two cannot diverge. The load and the administration
 commands come from the **old** release, because clients are upgraded last.
 
-The first run, from b054972 to 7c9421d, failed. The status message had gained a last field that the new decoder treats
-as optional. That makes a new client compatible with an old replica, but the old decoder refuses trailing bytes. Fills
-continued, while `ruthven status` showed the upgraded replica as unreachable, so an operator would never have proceeded
-to the second machine. The first guess, the status timeout of 3 s on overloaded cores, was wrong; the script now keeps
-every status. The new role then travelled as a prefix of the text field. Review made it a plain fifth role value, since
-nothing had been released: a client of b054972 shows a replica as unreachable only while it replays. `ReplicaStatusTest`
-fixes the bytes.
+The first run, from b054972 to 7c9421d, failed. The status message had gained a last field that the new decoder treats as
+optional. That makes a new client compatible with an old replica, but the old decoder refuses trailing bytes. Fills
+continued, while `ruthven status` showed the upgraded replica as unreachable, so an operator would never have proceeded to
+the second machine. The first guess, the status timeout of 3 s on overloaded cores, was wrong; the script now keeps every
+status. The new role then travelled as a prefix of the text field. Review made it a plain fifth role value, since nothing
+had been released: a client of b054972 shows a replica as unreachable only while it replays. `ReplicaStatusTest` fixes the
+bytes.
 
 From b054972 to 247142d, at 10,000 fills/s with TLS on 4 shared cores, it then verified 2,548,088 acknowledgements and
 82 cuts.

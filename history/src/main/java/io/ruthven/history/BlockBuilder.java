@@ -52,9 +52,8 @@ final class BlockBuilder {
         offset = start + headLength + tailLength;
         target[offset] = 0;
         System.arraycopy(head, headOffset, target, start, headLength);
-        // The caller has just stored the tail field by field. A vector load of it would wait until every earlier store
-        // has
-        // left the store buffer, including those that miss the cache.
+        // The caller has just stored the tail field by field. A vector load of it would wait until every earlier
+        // store has left the store buffer, including those that miss the cache.
         for (int index = 0; index < tailLength; index++) {
             target[start + headLength + index] = tail[index];
         }

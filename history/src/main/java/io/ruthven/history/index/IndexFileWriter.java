@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the runs of one history segment, in the format of docs/history.md. It creates its file on first use. */
 public final class IndexFileWriter implements AutoCloseable {
-    /** The tags 1 and 2 belong to a layout without fences and counter ranges. Such a file is rebuilt. */
+    /** A file with any other tags is rebuilt, so a new layout needs only new tags. */
     static final int RUN_HEADER = 3;
 
     static final int TRAILER = 4;

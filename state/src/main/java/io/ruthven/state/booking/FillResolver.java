@@ -32,6 +32,7 @@ public final class FillResolver {
         Ledger ledger = currentLedger.get();
         if (run.resolvedLedger != ledger) {
             run.resolvedLedger = ledger;
+            // Before the probes: a memtable that freezes between the two steps would otherwise escape both filters.
             run.uncheckedKeys = history.getNewKeyFilter();
             resolveFills(run.getBuffer(), run.fills, ledger.getBook());
         }
