@@ -28,8 +28,8 @@ public final class LogThroughput {
         try (DiskDirectory directory = DiskDirectory.open(Path.of(arguments[0]));
                 Platform platform = new NioPlatform()) {
             IoPacer pacer = IoPacer.withDutyCycle(platform.getClock(), 20);
-            SegmentedLog log = SegmentedLog.open(
-                    directory, LogSettings.DEFAULT, LogExecutors.start(platform, tasks::add), pacer);
+            SegmentedLog log =
+                    SegmentedLog.open(directory, LogSettings.DEFAULT, LogExecutors.start(platform, tasks::add), pacer);
             for (int round = 1; round <= 3; round++) {
                 long startNs = System.nanoTime();
                 long lastIndex = log.getLastIndex() + ENTRIES_PER_ROUND;
