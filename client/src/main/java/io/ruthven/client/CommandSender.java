@@ -29,21 +29,20 @@ final class CommandSender {
     private static final long MAX_MERGE_INTERVAL_NS = 25_000_000;
 
     /**
-     * With this many batches in flight, the next waits for the age of the oldest divided by {@link #PACING_DIVISOR}. The
-     * frames that a silent leader leaves to fail and resend then grow with the logarithm of the silence.
+     * A frame costs the leader as much as a dozen fills, and the network two packets. Frames are therefore paced once
+     * this many commands are unanswered, or the batches in flight span {@link #MIN_PACED_SPAN_NS}.
      */
-    private static final int MAX_UNPACED_BATCHES = 32;
+    private static final int MIN_PACED_COMMANDS = 48;
 
-    private static final int PACING_DIVISOR = 16;
+    private static final long MIN_PACED_SPAN_NS = 2_000_000;
 
-    /**
-     * A frame costs the leader as much as a dozen fills. With this many commands unanswered, the next batch therefore
-     * waits for the age of the oldest divided by {@link #BATCHING_DIVISOR}, up to {@link #MAX_BATCHING_DELAY_NS}.
-     */
-    private static final int MAX_UNBATCHED_COMMANDS = 48;
+    /** The interval between paced frames is the span divided by this, up to {@link #MAX_PACING_INTERVAL_NS}. */
+    private static final int MIN_FRAMES_PER_SPAN = 3;
 
-    private static final int BATCHING_DIVISOR = 3;
-    private static final long MAX_BATCHING_DELAY_NS = 750_000;
+    private static final long MAX_PACING_INTERVAL_NS = 2_000_000;
+
+    /** Overrides that limit, so that the frames sent to a silent leader grow with the logarithm of the silence. */
+    private static final int MAX_FRAMES_PER_SPAN = 16;
 
     private final EventLoop loop;
     private final Clock clock;
@@ -149,12 +148,12 @@ final class CommandSender {
             return 0;
         }
         long newestNs = inFlight.getLast().getSealedNs();
-        long ageNs = newestNs - inFlight.getFirst().getSealedNs();
-        long pacingNs = inFlight.size() < MAX_UNPACED_BATCHES ? 0 : ageNs / PACING_DIVISOR;
-        long batchingNs = queue.getPendingCommandCount() < MAX_UNBATCHED_COMMANDS
-                ? 0
-                : Math.min(ageNs / BATCHING_DIVISOR, MAX_BATCHING_DELAY_NS);
-        return Math.max(pacingNs, batchingNs) - (nowNs - newestNs);
+        long spanNs = newestNs - inFlight.getFirst().getSealedNs();
+        if (spanNs < MIN_PACED_SPAN_NS && queue.getPendingCommandCount() < MIN_PACED_COMMANDS) {
+            return 0;
+        }
+        long intervalNs = Math.min(spanNs / MIN_FRAMES_PER_SPAN, MAX_PACING_INTERVAL_NS);
+        return Math.max(intervalNs, spanNs / MAX_FRAMES_PER_SPAN) - (nowNs - newestNs);
     }
 
     private void scheduleSend(long delayNs) {

@@ -99,6 +99,29 @@ class SubmissionTest {
     }
 
     @Test
+    void pacesFramesUntilSlowLeaderHasAnswered() {
+        RuthvenClient gateway = cluster.connectClient(ClientSettings.DEFAULT);
+        assertThat(gateway.submit(createFill("a"))).isNotDone();
+        Call oldest = leader.takeCall();
+        cluster.advanceMs(12);
+        assertThat(gateway.submit(createFill("b"))).isNotDone();
+        Call second = leader.takeCall();
+
+        assertThat(gateway.submit(createFill("c"))).isNotDone();
+        cluster.advanceMs(1);
+        assertThat(gateway.submit(createFill("d"))).isNotDone();
+        assertThat(leader.hasCall()).isFalse();
+        cluster.advanceMs(1);
+        assertThat(leader.takeCall().decodeCommands()).containsExactly(createFill("c"), createFill("d"));
+
+        assertThat(gateway.submit(createFill("e"))).isNotDone();
+        assertThat(leader.hasCall()).isFalse();
+        oldest.sendResults(1, Result.ofApplied(1));
+        second.sendResults(2, Result.ofApplied(2));
+        assertThat(leader.takeCall().decodeCommands()).containsExactly(createFill("e"));
+    }
+
+    @Test
     void probesOverloadedLeaderWithOldestBatchOnly() {
         var first = client.submit(createFill("a"));
         Call refused = leader.takeCall();

@@ -20,6 +20,11 @@ final class Proposals {
     private static final int FULL_ENTRY_BYTES = 128 << 10;
     private static final int MAX_OUTSTANDING_BYTES = 8 << 20;
 
+    /** An entry costs each follower a sync and two packets, so slow commits extend the interval to this fraction. */
+    private static final int ENTRIES_PER_COMMIT_TIME = 8;
+
+    private static final long MAX_EXTENDED_INTERVAL_NS = 500_000;
+
     private final RaftNode raft;
     private final Clock clock;
     private final ReplicaListener listener;
@@ -29,7 +34,6 @@ final class Proposals {
     private Proposal open = new Proposal();
     private long openEntryNumber;
     private long outstandingBytes;
-    private long lastProposalNs;
     private boolean hasUndecidedCut;
 
     Proposals(RaftNode raft, Clock clock, ReplicaListener listener, long pipelineIntervalNs) {
@@ -71,7 +75,7 @@ final class Proposals {
 
     /** Requires {@link RaftNode#canPropose}. */
     void proposeIfDue(long nowNs) {
-        if (!open.runs.isEmpty() && (outstanding.isEmpty() || nowNs - lastProposalNs >= pipelineIntervalNs)) {
+        if (!open.runs.isEmpty() && (outstanding.isEmpty() || hasIntervalElapsed(nowNs))) {
             proposeOpenEntry();
         }
     }
@@ -110,6 +114,16 @@ final class Proposals {
         openNextEntry();
     }
 
+    /** {@code spanNs} is the time from the first to the last outstanding proposal: under load, the commit time. */
+    static long computeIntervalNs(long pipelineIntervalNs, long spanNs) {
+        return Math.max(pipelineIntervalNs, Math.min(spanNs / ENTRIES_PER_COMMIT_TIME, MAX_EXTENDED_INTERVAL_NS));
+    }
+
+    private boolean hasIntervalElapsed(long nowNs) {
+        long lastNs = outstanding.getLast().proposedNs;
+        return nowNs - lastNs >= computeIntervalNs(pipelineIntervalNs, lastNs - outstanding.getFirst().proposedNs);
+    }
+
     private void proposeOpenEntry() {
         byte[] bytes = payload.finishEntry(clock.getEpochMicros());
         if (open.byteCount == 0) {
@@ -118,7 +132,7 @@ final class Proposals {
             open.term = raft.getTerm();
             open.index = raft.propose(bytes);
         }
-        lastProposalNs = clock.getMonotonicNs();
+        open.proposedNs = clock.getMonotonicNs();
         outstandingBytes += open.byteCount;
         outstanding.add(open);
         openNextEntry();
@@ -131,6 +145,7 @@ final class Proposals {
 
     private static final class Proposal {
         final List<CommandRun> runs = new ArrayList<>();
+        long proposedNs;
         long index;
         long term;
         int byteCount;
