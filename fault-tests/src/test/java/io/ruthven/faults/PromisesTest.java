@@ -40,6 +40,11 @@ class PromisesTest {
     }
 
     @Test
+    void entriesCommittedThroughARestartedVoterSurviveTheLeadersDisk() throws Exception {
+        checkPromises(3, Fault.REPLAYING_VOTER);
+    }
+
+    @Test
     void fiveReplicasSurviveTheLossOfTwo() throws Exception {
         checkPromises(5, Fault.PARTITION, Fault.KILL);
     }

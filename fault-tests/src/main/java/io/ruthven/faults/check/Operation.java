@@ -14,6 +14,10 @@ public sealed interface Operation {
 
     record Adjustment(Row change) implements Operation {}
 
+    record Split(int instrumentId, int factor) implements Operation {}
+
+    record Expiry(int instrumentId, BigDecimal settlementPrice) implements Operation {}
+
     sealed interface Amendment extends Operation {
         int originalId();
     }

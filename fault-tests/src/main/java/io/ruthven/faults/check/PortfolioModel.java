@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** The rules of docs/bookings.md in their plainest form. */
@@ -40,6 +41,10 @@ final class PortfolioModel {
                     receipt.instrumentId(),
                     receipt.quantity().negate(),
                     receipt.price())));
+        } else if (operation instanceof Operation.Split split) {
+            tradeAllRows(split.instrumentId(), split.factor() - 1, BigDecimal.ZERO);
+        } else if (operation instanceof Operation.Expiry expiry) {
+            tradeAllRows(expiry.instrumentId(), -1, expiry.settlementPrice());
         } else {
             addChange(((Operation.Adjustment) operation).change());
         }
@@ -66,6 +71,18 @@ final class PortfolioModel {
                 .flatMap(rows -> rows.values().stream())
                 .filter(row -> !row.isZero())
                 .count();
+    }
+
+    /** Makes every account buy {@code quantityFactor} times its quantity of the instrument at {@code price}. */
+    private void tradeAllRows(int instrumentId, int quantityFactor, BigDecimal price) {
+        List<Row> rows = rowsByAccount.values().parallelStream()
+                .map(accountRows -> accountRows.get(instrumentId))
+                .filter(Objects::nonNull)
+                .toList();
+        for (Row row : rows) {
+            BigDecimal quantity = row.quantity().multiply(BigDecimal.valueOf(quantityFactor));
+            addChange(computeChange(new Fill(row.accountId(), instrumentId, quantity, price)));
+        }
     }
 
     private void applyAmendment(int id, Amendment amendment) {

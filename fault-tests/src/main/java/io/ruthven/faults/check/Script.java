@@ -24,11 +24,15 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
     private static final int AMENDED_FILL = 30;
     private static final int CORRECTION = 100;
     private static final int CHAINED_CORRECTION = 200;
+    private static final int CORPORATE_ACTION = 250;
     private static final int CANCEL = 300;
     private static final int TRANSFER = 400;
     private static final int ADJUSTMENT = 450;
 
     private static final int FILLS_PER_GROUP = 100;
+
+    /** Instruments whose ID is a multiple of this split and expire, so their fills cannot be amended. */
+    private static final int CORPORATE_ACTION_STRIDE = 100;
 
     public static BigDecimal getMultiplier(int instrumentId) {
         return MULTIPLIERS.get(instrumentId % MULTIPLIERS.size());
@@ -44,20 +48,26 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
 
     /** Returns the fill ID of an operation, or of one leg of a group. Odd gateways use counters, the others UUIDs. */
     public String formatFillId(int id, int legIndex) {
-        return getGatewayIndex(id) % 2 == 1
-                ? Long.toString(seed, Character.MAX_RADIX) + "." + id + "." + legIndex
-                : new UUID(createRandom(id).nextLong(), (long) id << 8 | legIndex).toString();
+        if (getGatewayIndex(id) % 2 == 0) {
+            return new UUID(createRandom(id).nextLong(), (long) id << 8 | legIndex).toString();
+        }
+        // The counter is last and consecutive within its gateway, so that replicas index it in ranges.
+        String prefix = Long.toString(seed, Character.MAX_RADIX) + "." + getGatewayIndex(id) + "." + legIndex;
+        return prefix + "." + (id / gatewayCount);
     }
 
     public Operation getOperation(int id) {
         SplittableRandom random = createRandom(id);
         Fill fill = drawFill(random);
         return switch (id / gatewayCount % CYCLE_LENGTH) {
-            case EARLY_CORRECTION -> new Operation.Correction(findId(id, 0, LATE_FILL), fill);
-            case LATE_FILL, AMENDED_FILL -> fill;
-            case CORRECTION -> new Operation.Correction(drawOriginal(id, random, LATE_FILL, AMENDED_FILL), fill);
+            case EARLY_CORRECTION -> new Operation.Correction(findId(id, 0, LATE_FILL), drawAmendableFill(random));
+            case LATE_FILL, AMENDED_FILL -> drawAmendableFill(random);
+            case CORRECTION ->
+                new Operation.Correction(drawOriginal(id, random, LATE_FILL, AMENDED_FILL), drawAmendableFill(random));
             case CHAINED_CORRECTION ->
-                new Operation.Correction(drawOriginal(id, random, EARLY_CORRECTION, CORRECTION), fill);
+                new Operation.Correction(
+                        drawOriginal(id, random, EARLY_CORRECTION, CORRECTION), drawAmendableFill(random));
+            case CORPORATE_ACTION -> getGatewayIndex(id) == 0 ? drawCorporateAction(random, fill.price()) : fill;
             case CANCEL -> new Operation.Cancel(drawOriginal(id, random, AMENDED_FILL, CHAINED_CORRECTION));
             case TRANSFER -> new Operation.Transfer(fill.accountId() % accountCount + 1, fill);
             case ADJUSTMENT ->
@@ -88,6 +98,16 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
                 instrumentId,
                 BigDecimal.valueOf(quantity, getQuantityScale(instrumentId)),
                 BigDecimal.valueOf(random.nextLong(-10_000, 5_000_000), PRICE_SCALE));
+    }
+
+    private Fill drawAmendableFill(SplittableRandom random) {
+        Fill fill = drawFill(random);
+        return fill.instrumentId() % CORPORATE_ACTION_STRIDE == 0 ? drawAmendableFill(random) : fill;
+    }
+
+    private Operation drawCorporateAction(SplittableRandom random, BigDecimal price) {
+        int instrumentId = CORPORATE_ACTION_STRIDE * (1 + random.nextInt(instrumentCount / CORPORATE_ACTION_STRIDE));
+        return random.nextBoolean() ? new Operation.Split(instrumentId, 2) : new Operation.Expiry(instrumentId, price);
     }
 
     /** Draws mostly recent originals, and some so old that a replica must read them from disk. */

@@ -24,5 +24,10 @@ public enum Fault {
      * A bare majority commits operations. The target then loses its disk and the rest of that majority is paused, which
      * leaves a majority that has never seen those operations.
      */
-    STALE_MAJORITY
+    STALE_MAJORITY,
+    /**
+     * Another replica restarts. As soon as it votes, which is before it has replayed its log, the target reaches
+     * only a bare majority that includes it. The target then loses its disk.
+     */
+    REPLAYING_VOTER
 }

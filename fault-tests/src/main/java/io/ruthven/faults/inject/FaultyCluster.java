@@ -4,9 +4,12 @@ import io.ruthven.cli.bench.TemporaryDirectory;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.local.LocalReplica;
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.protocol.wire.ReplicaStatus.Role;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -22,6 +25,12 @@ import java.util.stream.Stream;
 
 /** Local replica processes that reach each other through proxies. Replica K runs K position shards. */
 public final class FaultyCluster implements AutoCloseable {
+    private static final Duration VOTER_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration STATUS_INTERVAL = Duration.ofMillis(10);
+
+    /** Long enough for many commits, and shorter than a replay. */
+    private static final Duration BARE_MAJORITY_DURATION = Duration.ofMillis(100);
+
     private final LocalCluster cluster;
     private final ProxyNetwork network = new ProxyNetwork();
     private final int replicaCount;
@@ -63,6 +72,7 @@ public final class FaultyCluster implements AutoCloseable {
             case EMPTY_DISK -> eraseDisk(target);
             case OLD_DISK -> revertDisk(target, duration);
             case STALE_MAJORITY -> formStaleMajority(target, others, duration, minorityProbe);
+            case REPLAYING_VOTER -> commitThroughReplayingVoter(target, others);
             case KILL_OTHERS -> {
                 others.forEach(LocalReplica::kill);
                 minorityProbe.accept(target.getId());
@@ -83,7 +93,7 @@ public final class FaultyCluster implements AutoCloseable {
         network.unblockAll();
         List<LocalReplica> stopped = switch (fault) {
             case PAUSE, PARTITION, ONE_WAY_PARTITION -> List.of();
-            case KILL, TERMINATE, EMPTY_DISK, OLD_DISK, STALE_MAJORITY -> List.of(target);
+            case KILL, TERMINATE, EMPTY_DISK, OLD_DISK, STALE_MAJORITY, REPLAYING_VOTER -> List.of(target);
             case KILL_OTHERS -> others;
             case KILL_ALL -> replicas;
         };
@@ -112,6 +122,32 @@ public final class FaultyCluster implements AutoCloseable {
         probe.accept(stale.get(0).getId());
         probe.accept(target.getId());
         requireAllRunning();
+    }
+
+    private void commitThroughReplayingVoter(LocalReplica target, List<LocalReplica> others)
+            throws InterruptedException {
+        LocalReplica voter = others.get(others.size() - 1);
+        voter.kill();
+        voter.start();
+        waitUntilVoting(voter);
+        blockTraffic(List.of(target), others.subList(0, replicaCount / 2));
+        Thread.sleep(BARE_MAJORITY_DURATION.toMillis());
+        eraseDisk(target);
+    }
+
+    private void waitUntilVoting(LocalReplica replica) throws InterruptedException {
+        long deadlineNs = System.nanoTime() + VOTER_TIMEOUT.toNanos();
+        try (RuthvenClient client =
+                RuthvenClient.connect(ClusterConfig.load(cluster.getConfigFile()), ClientSettings.DEFAULT)) {
+            while (client.getStatus().join().replicas().stream()
+                    .noneMatch(status -> status.replicaId() == replica.getId() && status.role() != Role.RECOVERING)) {
+                if (System.nanoTime() - deadlineNs > 0) {
+                    throw new IllegalStateException(
+                            replica + " does not vote after " + VOTER_TIMEOUT.toSeconds() + " s");
+                }
+                Thread.sleep(STATUS_INTERVAL.toMillis());
+            }
+        }
     }
 
     private static void eraseDisk(LocalReplica replica) {

@@ -9,12 +9,14 @@ import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.command.Transfer;
 import java.time.LocalDate;
@@ -72,6 +74,12 @@ record CommandFactory(Script script) {
                     receipt.quantity(),
                     receipt.price(),
                     REASON);
+        }
+        if (operation instanceof Operation.Split split) {
+            return new Split(fillId, split.instrumentId(), split.factor(), 1, REASON);
+        }
+        if (operation instanceof Operation.Expiry expiry) {
+            return new Expiry(fillId, expiry.instrumentId(), expiry.settlementPrice(), REASON);
         }
         Row change = ((Operation.Adjustment) operation).change();
         return new Adjustment(
