@@ -101,3 +101,5 @@ stream. Sites 2 ms apart were therefore not attainable. The worst of three gatew
   had an extra election just after bootstrap, all on machines that ran their first replica.
 - `taskset -c 30,31 bench --rate 25000 --rows 200000 --duration 2m`, while other work raised the machine's load average to 65:
   verified, but 4 elections, p99 381 ms and a gap of 727 ms. No replica's safepoint exceeded 100 ms.
+
+The later runs, beside the Aeron peer, are in [network-pacing.md](network-pacing.md).
