@@ -18,8 +18,8 @@ ROOT = Path(__file__).resolve().parents[2]
 PACKAGE_DIRECTORY = ROOT / "clients/python/src"
 sys.path.insert(0, str(PACKAGE_DIRECTORY))
 
-import pyarrow.compute as pc  # noqa: E402
-import ruthven  # noqa: E402
+import pyarrow.compute as pc
+import ruthven
 
 ROWS_PER_ACCOUNT = 50
 FILL_HEADER = "trade_date,source,fill_id,account_id,instrument_id,quantity,price"
@@ -33,7 +33,8 @@ class Cluster:
         self.environment = {**os.environ, "RUTHVEN_CONFIG": str(self.config_file), "PYTHONPATH": str(PACKAGE_DIRECTORY)}
 
     def run_command(self, *arguments):
-        result = subprocess.run([ROOT / "bin/ruthven", *arguments, "--json"], env=self.environment, capture_output=True)
+        command = [ROOT / "bin/ruthven", *arguments, "--json"]
+        result = subprocess.run(command, env=self.environment, capture_output=True, check=False)
         assert result.returncode == 0, result
         return json.loads(result.stdout)
 
