@@ -30,6 +30,7 @@ final class Leader implements Role {
     private final RaftLog log;
     private final int ownSlot;
     private final long termStartIndex;
+    private final long termStartNs;
     private final Replicator[] replicators;
     private final QuorumTracker durableIndexes;
     private final QuorumTracker acknowledgedRounds;
@@ -56,7 +57,8 @@ final class Leader implements Role {
         Arrays.setAll(replicators, slot -> new Replicator(context, slot));
         durableIndexes = new QuorumTracker(context.voters);
         acknowledgedRounds = new QuorumTracker(context.voters);
-        confirmedNs = context.getRunningTimeNs();
+        termStartNs = context.getRunningTimeNs();
+        confirmedNs = termStartNs;
     }
 
     void startTerm() {
@@ -116,11 +118,23 @@ final class Leader implements Role {
             context.becomeFollower("no quorum responded for " + (nowNs - confirmedNs) / 1_000_000 + " ms");
         } else if (context.isDiskStalled()) {
             resignForStalledDisk();
+        } else if (isUnableToStartTerm()) {
+            context.becomeFollower("this replica has no state and cannot commit; another voter may have both");
         } else if (isTransferring()) {
             continueTransfer();
         } else if (!context.committed.isCurrent()) {
             startTransfer(NO_SLOT);
         }
+    }
+
+    /**
+     * A leader whose checkpoint is corrupt no longer knows that the checkpoint's entry is committed, so no follower writes
+     * it again. If a commit also needs a follower that awaits that checkpoint, only another leader can make progress.
+     */
+    private boolean isUnableToStartTerm() {
+        return !context.committed.isLoaded()
+                && context.committed.getCommitIndex() < termStartIndex
+                && context.getRunningTimeNs() - termStartNs > context.settings.quorumTimeoutNs();
     }
 
     void recordOwnDurableIndex() {

@@ -87,6 +87,28 @@ class ReplayTest extends ThreeVoterFixture {
         five.runUntilConverged();
     }
 
+    @Test
+    void leaderWithoutStateStepsDownIfItsQuorumAwaitsItsCheckpoint() {
+        cluster.killVoter(c);
+        cluster.commitEntries(5);
+        a.takeCheckpoint();
+        cluster.killVoter(b);
+        cluster.proposeEntries(a, 1);
+        cluster.runForMillis(50);
+        cluster.killVoter(a);
+        TestVoter corrupt = cluster.restartVoter(a);
+        corrupt.checkpointLoadBlocked = true;
+        TestVoter intact = cluster.restartVoter(b);
+        TestVoter lagging = cluster.restartVoter(c);
+        lagging.checkpointLoadBlocked = true;
+        cluster.runUntil(corrupt.node::isLeader);
+        long uncommittedIndex = corrupt.log.getLastIndex();
+
+        cluster.runUntil(() -> intact.node.getAppliedIndex() > uncommittedIndex);
+
+        assertThat(intact.node.isLeader()).isTrue();
+    }
+
     private TestVoter restartWithoutReplay(TestVoter voter) {
         TestVoter restarted = cluster.restartVoter(voter);
         restarted.applyBlocked = true;
