@@ -7,6 +7,8 @@ import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -35,6 +37,9 @@ final class FileRecovery {
 
     /** Updates can delete files, so those that arrive while other threads load the state wait here. */
     private final List<Runnable> pendingUpdates = new ArrayList<>();
+
+    /** Files that failed a read between their sealing and the listing of their checkpoint. */
+    private final Set<String> unlistedCorruptNames = new TreeSet<>();
 
     private boolean isLoadingState;
     private @Nullable LoadRequest loadRequest;
@@ -89,15 +94,21 @@ final class FileRecovery {
         updateState(() -> catalog.retainCheckpoint(header));
     }
 
-    /** Reports a failed read. It is ignored unless the file is still in use. */
+    /** Reports a failed read. It is ignored unless the file is still in use, or the next load would use it. */
     void reportCorruption(String name) {
         updateState(() -> {
             FileListing listing = catalog.getListing();
             if (listing.files().containsKey(name)
                     && listing.checkpoint().listAllFiles().contains(name)) {
-                markCorrupt(new CorruptFileException(name, "is unreadable or fails a checksum"));
+                markCorrupt(describeFailedRead(name));
+            } else if (SealedFileNames.parseNumber(name) > listing.checkpoint().position()) {
+                unlistedCorruptNames.add(name);
             }
         });
+    }
+
+    private static CorruptFileException describeFailedRead(String name) {
+        return new CorruptFileException(name, "is unreadable or fails a checksum");
     }
 
     /** No peer has the open segment, and only a load rebuilds an index file, so damage to either reloads the state. */
@@ -161,6 +172,7 @@ final class FileRecovery {
     private void continueLoad(LoadRequest request) {
         try {
             CheckpointHeader header = readNewestHeader();
+            requireNoReportedCorruption(header);
             List<String> unusableNames = listUnusableFiles(header.listRequiredFiles());
             if (!isDamagePersisted && (header.metadata().index() < request.logBaseIndex || !unusableNames.isEmpty())) {
                 LOG.error(
@@ -181,6 +193,14 @@ final class FileRecovery {
             }
         } catch (CorruptFileException e) {
             updateState(() -> markCorrupt(e));
+        }
+    }
+
+    private void requireNoReportedCorruption(CheckpointHeader header) {
+        for (String name : header.listRequiredFiles()) {
+            if (unlistedCorruptNames.contains(name)) {
+                throw describeFailedRead(name);
+            }
         }
     }
 
@@ -205,6 +225,7 @@ final class FileRecovery {
     private void completeLoad(LoadRequest request, CheckpointHeader header, LoadedState state) {
         catalog.abortInstallation();
         catalog.retainCheckpoint(header);
+        unlistedCorruptNames.clear();
         loadRequest = null;
         statusText = "";
         // Completing a load also completes the repair, so later corruption must set the flag again.
@@ -276,6 +297,7 @@ final class FileRecovery {
 
     private void markCorrupt(CorruptFileException cause) {
         LOG.error("The disk is damaged: {}", cause.getMessage());
+        unlistedCorruptNames.remove(cause.getFileName());
         catalog.markCorrupt(cause.getFileName());
     }
 
