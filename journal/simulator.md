@@ -65,58 +65,70 @@ was looser than necessary, and is now one reload per flipped bit; the four seeds
 Seeds 200,000 to 207,999 at 603dd47 then found the lost checkpoint, so 100,000 passing seeds do not exclude a bug. After that
 fix, `bin/simulate 0 100000 12` at f14c931 **passed all 100,000 seeds**, in one run of 775 s on a busy machine.
 
-| Counter, at f14c931 | Count |
+After the apply pipeline, voting before replay and counter IDs, `bin/simulate 2000000 100000` failed three seeds at 8316617.
+
+| Seeds | Failure | Fix |
+| --- | --- | --- |
+| 2043760 | No progress. All three replicas had restarted. The leader had the only copy of the checkpoint at index 58, which was corrupt, and a log that started at 54. It therefore knew only 54 to be committed, so no follower wrote that checkpoint again. A commit needed the third replica, which waited for it | A leader that has neither state nor a commit after 1 s steps down. Storing the commit index at each compaction would also work, but changes the disk format |
+| 2046669, 2057971 | Two reloads for one flipped bit. A history segment failed a read after it was sealed but before its checkpoint was listed, so the report was dropped and the reload used the same file | Such reports are kept for the next load |
+
+I first suspected a lost wake-up in the new shard hand-off for the deadlock, because the follower stopped exactly at the index
+that the others asked for. That index was only the end of a log segment. No check was changed. The same 100,000 seeds **all
+passed at b47f8ca**, in 404 s on 28 threads.
+
+| Counter, at b47f8ca | Count |
 | --- | ---: |
-| `KILL` | 166,682 |
-| `POWER_LOSS` | 167,984 |
-| `POWER_LOSS_OF_ALL` | 168,221 |
-| `PAUSE` | 167,417 |
-| `THREAD_STALL` | 166,939 |
-| `BLOCKED_FSYNC` | 166,342 |
-| `CLOCK_JUMP` | 167,901 |
-| `MINORITY_PARTITION` | 153,388 |
-| `ONE_WAY_PARTITION` | 168,485 |
-| `RANDOM_PARTITION` | 166,073 |
-| `CONNECTION_RESET` | 167,480 |
-| `UNRELIABLE_FRAMES` | 167,053 |
-| `IO_ERROR` | 166,927 |
-| `IO_ERROR_ON_ALL` | 167,547 |
-| `FULL_DISK` | 168,014 |
-| `OLD_DISK` | 85,531 |
-| `EMPTY_DISK` | 85,194 |
-| `BIT_FLIP` | 83,973 |
-| `CLIENT_RESTART` | 165,469 |
-| `LEADERSHIP_TRANSFER` | 166,357 |
-| `FORCE_QUORUM` | 94,025 |
-| `LEADER_ELECTED` | 490,339 |
-| `LEADER_LOST_QUORUM` | 11,848 |
-| `LEADER_RESIGNED_FOR_DISK` | 4,612 |
-| `LEADERSHIP_TRANSFERRED` | 42,532 |
-| `UNSYNCED_WRITE_TORN` | 127,550 |
-| `HALTED_ON_IO_ERROR` | 297,779 |
-| `HALTED_ON_CORRUPT_LOG` | 1,695 |
-| `REJOINED_WITH_INTACT_DISK` | 536,835 |
-| `REJOINED_WITH_OLD_DISK` | 57,756 |
-| `REJOINED_WITH_EMPTY_DISK` | 57,155 |
-| `LOG_CORRUPTION_REPAIRED` | 5,424 |
-| `SEALED_FILE_CORRUPTION_REPAIRED` | 11,280 |
-| `CORRUPTION_FOUND_WHILE_ACTIVE` | 10,468 |
-| `QUORUM_FORCED` | 27,450 |
-| `CHECKPOINT_LOADED_AT_START` | 615,231 |
-| `CHECKPOINT_LOADED_WHILE_RUNNING` | 129,051 |
-| `COMMAND_COMMITTED` | 54,055,887 |
-| `RESULT_APPLIED` | 29,704,376 |
-| `RESULT_PENDING` | 2,026,990 |
-| `RESULT_DUPLICATE` | 21,528,667 |
-| `RESULT_CONFLICT` | 2,420,184 |
-| `RESULT_REJECTED` | 4,119,881 |
-| `RESULT_DATE_CLOSED` | 13,901,106 |
-| `RESULT_DISK_FULL` | 134,567 |
-| `RESULT_UNKNOWN` | 5,662,792 |
-| `MINORITY_REFUSED` | 23,052 |
-| `READ_VERIFIED` | 10,902,932 |
-| `HISTORY_VERIFIED` | 559,096 |
-| `CUT_VERIFIED` | 1,108,858 |
-| `CUT_FETCHED_AGAIN` | 3,195,089 |
-| `CUT_EXPIRED` | 861,315 |
-| `REQUEST_FAILED_VISIBLY` | 1,401,690 |
+| `KILL` | 160,798 |
+| `POWER_LOSS` | 162,511 |
+| `POWER_LOSS_OF_ALL` | 159,503 |
+| `PAUSE` | 160,981 |
+| `THREAD_STALL` | 161,214 |
+| `BLOCKED_FSYNC` | 158,866 |
+| `CLOCK_JUMP` | 158,324 |
+| `MINORITY_PARTITION` | 146,469 |
+| `ONE_WAY_PARTITION` | 160,962 |
+| `RANDOM_PARTITION` | 160,453 |
+| `CONNECTION_RESET` | 160,411 |
+| `UNRELIABLE_FRAMES` | 158,356 |
+| `IO_ERROR` | 161,549 |
+| `IO_ERROR_ON_ALL` | 162,508 |
+| `FULL_DISK` | 160,780 |
+| `OLD_DISK` | 80,147 |
+| `EMPTY_DISK` | 78,505 |
+| `BIT_FLIP` | 79,707 |
+| `BIT_FLIP_BEFORE_REPLAY` | 80,370 |
+| `CLIENT_RESTART` | 160,327 |
+| `LEADERSHIP_TRANSFER` | 158,875 |
+| `FORCE_QUORUM` | 81,991 |
+| `LEADER_ELECTED` | 599,519 |
+| `LEADER_LOST_QUORUM` | 11,471 |
+| `LEADER_RESIGNED_FOR_DISK` | 4,078 |
+| `LEADERSHIP_TRANSFERRED` | 121,271 |
+| `UNSYNCED_WRITE_TORN` | 182,856 |
+| `HALTED_ON_IO_ERROR` | 312,873 |
+| `HALTED_ON_CORRUPT_LOG` | 22,506 |
+| `REJOINED_WITH_INTACT_DISK` | 564,478 |
+| `REJOINED_WITH_OLD_DISK` | 53,647 |
+| `REJOINED_WITH_EMPTY_DISK` | 52,719 |
+| `LOG_CORRUPTION_REPAIRED` | 20,325 |
+| `SEALED_FILE_CORRUPTION_REPAIRED` | 10,776 |
+| `CORRUPTION_FOUND_WHILE_ACTIVE` | 10,148 |
+| `QUORUM_FORCED` | 20,484 |
+| `CHECKPOINT_LOADED_AT_START` | 733,158 |
+| `CHECKPOINT_LOADED_WHILE_RUNNING` | 141,380 |
+| `COMMAND_COMMITTED` | 72,172,475 |
+| `RESULT_APPLIED` | 42,234,991 |
+| `RESULT_PENDING` | 2,029,050 |
+| `RESULT_DUPLICATE` | 29,818,130 |
+| `RESULT_CONFLICT` | 2,390,536 |
+| `RESULT_REJECTED` | 4,101,903 |
+| `RESULT_DATE_CLOSED` | 17,867,405 |
+| `RESULT_DISK_FULL` | 135,247 |
+| `RESULT_UNKNOWN` | 7,467,356 |
+| `MINORITY_REFUSED` | 22,299 |
+| `READ_VERIFIED` | 10,909,530 |
+| `HISTORY_VERIFIED` | 558,469 |
+| `CUT_VERIFIED` | 1,103,523 |
+| `CUT_FETCHED_AGAIN` | 3,186,471 |
+| `CUT_EXPIRED` | 856,507 |
+| `REQUEST_FAILED_VISIBLY` | 1,362,895 |
