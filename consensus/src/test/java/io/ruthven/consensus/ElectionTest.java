@@ -27,6 +27,27 @@ class ElectionTest extends ThreeVoterFixture {
         }
     }
 
+    /** A transfer skips the pre-vote, so only the vote itself compares the logs. */
+    @Test
+    void lateTransferDoesNotElectAVoterThatLacksCommittedEntries() {
+        List<TestCluster.Packet> delayed = new ArrayList<>();
+        cluster.dropFilter = packet -> packet.decodeMessage() instanceof Message.TimeoutNow && delayed.add(packet);
+        assertThat(a.node.transferLeadership(b.id)).isTrue();
+        cluster.runUntil(a.node::canPropose);
+        cluster.isolateVoter(b);
+        long index = cluster.commitEntries(5);
+        long transferTerm = a.node.getTerm() + 1;
+
+        cluster.healNetwork();
+        cluster.deliverPacket(delayed.get(0));
+        cluster.runUntil(
+                () -> cluster.findLeader() != null && cluster.findLeader().node.getTerm() >= transferTerm);
+
+        assertThat(cluster.findLeader().node.getTerm()).isGreaterThan(transferTerm);
+        cluster.runUntilConverged();
+        assertThat(b.node.getAppliedIndex()).isGreaterThan(index);
+    }
+
     @Test
     void followerWithLongerLogCampaignsAsSoonAsItRefusesAPreVote() {
         cluster.isolateVoter(b);
