@@ -33,3 +33,10 @@ All 18 were detected, 16 of them by the simulator within 34 seeds. The two that 
   an independent detection.
 
 The two `fsync` bugs of the first rows passed all 300 seeds until the disk image check was added for them (simulator.md).
+
+## Repeated at b47f8ca
+
+The simulator detected 15 within 18 seeds, and `ReplicationTest` two more: committing by counting, and the read confirmed by an
+earlier round. **The vote that ignores the candidate's log was no longer detected**, since changes to the election had moved
+`RandomizedRaftTest` off that path. A random test that reaches a rule once does not keep covering it. `ElectionTest` now delivers
+a transfer message late, and fails with that bug.
