@@ -78,7 +78,7 @@ Six bugs of `experiments/mutations` were put into a clone of 915216b, each again
 The last exposed a gap: the test did not wait for a checkpoint before its restarts. Now it does, and that bug fails it with
 a diverged replica.
 
-## Repeat at f14c931, after the last change to the product
+## Repeat at f14c931
 
 | Run | Offered (mean achieved) | Operations | Cuts + refetches | Reads | Violations |
 | --- | --- | --- | --- | --- | --- |
@@ -115,3 +115,74 @@ processes, on busy cores and with pauses of up to 2.5 s, reading the term after 
 
 Every position was above the previous one, and the row held exactly the 14.8 million fills. The guess holds. The relaxed
 check would also have accepted a false match with an earlier fill, so it now requires new, ascending positions.
+
+## Repeat at b47f8ca, after the performance work
+
+The check missed three of the new paths, so I extended it first.
+
+| Path | Why it was missed | Change | Evidence that it now runs |
+| --- | --- | --- | --- |
+| Counter ranges | The "counter" IDs ended in the leg index, such as `.0` | A consecutive counter per gateway comes last | One index file had 67,000 ranges for about 1.7 of its 8 million IDs |
+| Splits and expiries on workers | None was sent | One per 15,000 operations, on 1% of the instruments | The model applies them, and all cuts match |
+| A voter that still replays | Each fault waited until all replicas served | `REPLAYING_VOTER` | In two of three trial faults the restarted voter won the election and handed over |
+
+In the local runs, replicas extended their election timeout 87 times. Hand-over for lack of disk needs separate file
+systems, so run C has it.
+
+All runs offered 250k operations/s. A to F use 8-core machines, one per replica and one for the recorder, with TLS.
+
+| Run | Mean achieved | Operations | Cuts + refetches | Reads | Violations |
+| --- | --- | --- | --- | --- | --- |
+| Local, 44 faults: `--faults 11 --faults-per-cluster 11`, seeds 7100, 7111, 7122, 7133 | 230k, 223k, 226k, 243k | 400.9M | 542 + 403 | 837k | 0 |
+| F, 112 faults on seven clusters | 250k each | 402.8M | 738 + 689 | 1,034k | 0 |
+| A | 250k | 60.1M | 97 + 103 | 146k | 0 |
+| B | 250k | 60.0M | 115 + 114 | 162k | 0 |
+| C | 250k | 42.5M | 65 + 75 | 98k | 0 |
+| E | 250k | 15.0M | 30 + 39 | 39k | 4 reported; see below |
+
+- **Local:** four faults of each kind, 23 at the leader. Two clusters at a time shared 25 cores and one disk. A fault took
+  40 s, mostly to catch up, so only four of ten planned seeds fitted into the time. F replaced the others.
+- **F:** 21 kills, 35 pauses, 42 partitions (14 one-way), 7 empty and 7 old disks. The schedule was fixed, so some faults
+  hit while another replica was still recovering. `--config` sends no minority probes; the local runs sent 20.
+- **A:** power loss of the leader and of all replicas, twice each; 15 s of 3% packet loss with reordering and duplication;
+  20 disk operations/s at the leader and at a follower; the leader partitioned from peers and clients.
+- **B:** the leader's machine destroyed and replaced at a new address.
+- **C:** the leader's disk below the reserve (it handed over, and the rate stayed at 250k), then a second disk (`disk_full`);
+  power loss of two replicas, once with both returning and once with one and `force-quorum`. Fills resumed within about a
+  second of that command; at f14c931 they took 40 s.
+- **E:** after a backup of 0.5 million commands and its restore. An earlier cut had the same bytes.
+
+The procedures were those of docs/operations.md, again without systemd and with `/var/lib/ruthven` as a link.
+
+### Access control
+
+Of 279 requests that must be refused, on consensus, session, bulk and HTTP connections of all three replicas, 276 were. They
+were plaintext, without a certificate, from another authority, revoked, outside their role or for another cluster. Followers
+answered 12 forbidden writes with a redirect, and the leader rejected the same writes. The FIX acceptor and the warm-up's
+loopback ports were not tried.
+
+The other three were a consensus Hello with a valid replica certificate and another cluster's ID, which gets a Welcome. That
+is deliberate: Raft checks each message. To test it, run E started replica 3 for 18 s on its disk from before the restore,
+which had a higher term. The others kept their term and rate, and its hard state, history and checkpoint were unchanged.
+**The checker failed that run**, with four `CUT_BYTES_DIFFER`. Each is a download, restricted to replica 3, that was refused
+with "the replica belongs to cluster ...". That refusal is required, and the checker assumes that every replica belongs to
+the cluster. I changed neither.
+
+### Recovery times at 250k/s, with a cut every 2 s
+
+| Event | Time |
+| --- | --- |
+| Restart after a power loss, in A | Votes after 3 s, serves after 12 s |
+| The same in C, after 2 to 30 s without power | Serves after 15 to 39 s |
+| From each of the 21 kills of F until it serves | 6 to 30 s, and once 54 s |
+| No acknowledgements after a power loss of all, including 3 s without power | 12 and 10 s |
+| Rebuild of 32 million IDs, in B | 34 s |
+
+Open, and a matter of availability only: a replica that is still behind at the leader's next checkpoint downloads that
+checkpoint too. In F one served for 2 s, and then downloaded for another 8 s.
+
+### A run that did not count
+
+The first attempt at F timed out unchecked on its first cluster, and all seven had stopped acknowledging. `runuser` stops
+itself when its child gets SIGSTOP, and my script continued only the child. After the next kill it waited forever for the
+zombie, and never restarted that replica. The repeat had the same seeds and schedule.
