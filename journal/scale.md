@@ -103,3 +103,13 @@ stream. Sites 2 ms apart were therefore not attainable. The worst of three gatew
   verified, but 4 elections, p99 381 ms and a gap of 727 ms. No replica's safepoint exceeded 100 ms.
 
 The later runs, beside the Aeron peer, are in [network-pacing.md](network-pacing.md).
+
+## Open at b47f8ca
+
+- With 20 million rows and 300 gateways on a quiet host, the p99 is 15 ms, 8 times the main job's. The earlier ratio of 1.0 came
+  from a noisy reference run. Whether the rows or the connections cause it was not profiled; 300 gateways need about one write
+  per fill, twice as many as 30.
+- The slowest of 20 old cuts rose from 3.7 to 5.4 s, and the median from 1.5 to 2.6 s. The suspects are the replay's smaller,
+  yielding batches and the dearer update of encoded pages. The p99 of fills meanwhile fell only from 48 to 34 ms.
+- `--scenario max-rate` sustained 2.0 million fills/s with a p99 of 8.7 ms, and failed at 2.25 million. A run without the pacing of
+  1fe80eb was cut off by our 90 s limit, so that change's effect at high rates is unknown.
