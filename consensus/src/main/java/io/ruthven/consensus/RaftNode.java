@@ -204,6 +204,10 @@ public final class RaftNode {
         return context.getRole() instanceof Leader;
     }
 
+    public int getMajority() {
+        return context.voters.getMajority();
+    }
+
     public boolean isConnectedToAllPeers() {
         return context.messenger.isConnectedToAllPeers();
     }

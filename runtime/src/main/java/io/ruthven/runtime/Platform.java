@@ -8,6 +8,14 @@ import java.util.random.RandomGenerator;
  * it passes a callback. An exception that escapes a task or a handler is fatal to the whole platform.
  */
 public interface Platform extends AutoCloseable {
+    /**
+     * Returns whether threads may poll or run at low priority. Without spare cores, one that polls takes the core of the
+     * thread that it waits for, and one at low priority takes a second to reach a safepoint, at which all others wait.
+     */
+    static boolean hasSpareCores(int coreCount) {
+        return coreCount >= 8;
+    }
+
     Clock getClock();
 
     /** Returns a thread-safe generator, which is cryptographically strong in production. */

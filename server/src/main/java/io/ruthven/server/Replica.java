@@ -11,6 +11,7 @@ import io.ruthven.runtime.Platform;
 import io.ruthven.server.security.Acceptor;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalRegistry;
+import io.ruthven.server.sequencer.ReplicaActivity;
 import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.sequencer.Sequencer;
 import io.ruthven.server.session.SessionLoop;
@@ -107,9 +108,9 @@ public final class Replica {
         return sendControlRequest(new Request.TransferLeadership(0)).thenApply(Response.Done.class::isInstance);
     }
 
-    /** Returns whether a stall of this replica would delay no fills. Thread-safe. */
-    public boolean isSpare() {
-        return sequencer.isSpare();
+    /** Thread-safe. */
+    public ReplicaActivity getActivity() {
+        return sequencer.getActivity();
     }
 
     public Acceptor getAcceptor() {

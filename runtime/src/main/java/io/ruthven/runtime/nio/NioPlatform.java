@@ -21,9 +21,6 @@ public final class NioPlatform implements Platform {
     private static final long JOIN_TIMEOUT_MS = 10_000;
     private static final int CONNECTOR_THREAD_COUNT = 2;
 
-    /** On fewer, busy cores a low-priority thread takes a second to reach a safepoint, at which all others wait. */
-    private static final int MIN_CORES_FOR_LOW_PRIORITY = 8;
-
     private final @Nullable TlsEngineFactory tls;
     private final Consumer<Throwable> fatalErrorHandler;
     private final String threadNamePrefix;
@@ -105,7 +102,7 @@ public final class NioPlatform implements Platform {
 
     @Override
     public Executor startLowPriorityPool(String name, int threadCount) {
-        boolean hasSpareCores = Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_LOW_PRIORITY;
+        boolean hasSpareCores = Platform.hasSpareCores(Runtime.getRuntime().availableProcessors());
         return new WorkerPool(this, name, threadCount, hasSpareCores ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY);
     }
 

@@ -74,8 +74,8 @@ public final class ReplicaProcess {
     /** Starts a {@link WarmUp} in the background, unless the settings disable it. */
     public void startWarmUp(Supplier<ReplicaListener> listenerFactory) {
         if (settings.warmUpRoundCount() > 0) {
-            warmUpThread = WarmUp.startThread(
-                    new WarmUp.Environment(settings, config.isTls(), listenerFactory, replica::isSpare));
+            warmUpThread = WarmUp.startThread(new WarmUp.Environment(
+                    settings, config.isTls(), listenerFactory, () -> WarmUp.isSpare(replica.getActivity())));
         }
     }
 

@@ -119,8 +119,7 @@ final class PeerLink implements DialHandler {
                 raft.onMessage(peerId, buffer, reader.getOffset(), reader.getRemaining());
             } else if (type == BEACON_FRAME) {
                 onBeacon(reader.readUuid(), reader.readEnum(ResourcePressure.values()));
-                // A build that omits the field becomes ACTIVE only after its replay.
-                raft.setPeerServing(peerId, !reader.hasRemaining() || reader.readBoolean());
+                raft.setPeerServing(peerId, reader.readBoolean());
             } else {
                 throw new MalformedDataException("unexpected frame type " + type);
             }

@@ -45,7 +45,7 @@ final class ResourceGuard {
         }
         for (int index = 0; index < links.size(); index++) {
             PeerLink link = links.get(index);
-            if (link.getPeerPressure() != ResourcePressure.NONE && !isMajority(1 + countHealthyPeers())) {
+            if (link.getPeerPressure() != ResourcePressure.NONE && 1 + countHealthyPeers() < raft.getMajority()) {
                 return link.getPeerPressure().toRefusal(link.getPeerId());
             }
         }
@@ -58,7 +58,7 @@ final class ResourceGuard {
         if (pressure == ResourcePressure.NONE
                 || isBackingOff
                 || !raft.canPropose()
-                || !isMajority(countHealthyPeers())) {
+                || countHealthyPeers() < raft.getMajority()) {
             return;
         }
         targetIndex = (targetIndex + 1) % links.size();
@@ -70,10 +70,6 @@ final class ResourceGuard {
                     QUORUM_TIMEOUTS_PER_TRANSFER * environment.settings().raft().quorumTimeoutNs();
             environment.loop().schedule(delayNs, () -> isBackingOff = false);
         }
-    }
-
-    private boolean isMajority(int voterCount) {
-        return 2 * voterCount > environment.voterIds().size();
     }
 
     private int countHealthyPeers() {

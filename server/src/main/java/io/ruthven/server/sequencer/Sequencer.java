@@ -40,9 +40,6 @@ import org.slf4j.LoggerFactory;
 public final class Sequencer {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
 
-    /** A leader that has received fewer submissions has seen administration at most, and no load. */
-    private static final int MIN_LOAD_SUBMISSIONS = 1000;
-
     /** What a sequencer is built from. */
     public record Environment(
             int replicaId,
@@ -75,7 +72,7 @@ public final class Sequencer {
     private final List<Subscriber> subscribers = new ArrayList<>();
     private LeaderNotice notice = new LeaderNotice(0, 0, false);
     private long submissionCount;
-    private volatile boolean isSpare;
+    private volatile ReplicaActivity activity = ReplicaActivity.STARTING;
     private volatile @Nullable UUID clusterId;
     private volatile boolean isMemoryLow;
 
@@ -162,9 +159,9 @@ public final class Sequencer {
         return clusterId;
     }
 
-    /** Returns whether this replica follows while every voter is connected, or leads and never had load. Thread-safe. */
-    public boolean isSpare() {
-        return isSpare;
+    /** Thread-safe. */
+    public ReplicaActivity getActivity() {
+        return activity;
     }
 
     /** Thread-safe. */
@@ -215,8 +212,8 @@ public final class Sequencer {
         barriers.handleTimeouts(clock.getMonotonicNs());
         duties.proposeIfDue();
         resources.transferLeadershipIfLimited();
-        isSpare = raft.isServing()
-                && (raft.isLeader() ? submissionCount < MIN_LOAD_SUBMISSIONS : raft.isConnectedToAllPeers());
+        activity =
+                new ReplicaActivity(raft.isServing(), raft.isLeader(), raft.isConnectedToAllPeers(), submissionCount);
         environment.loop.schedule(environment.settings.raft().getTickIntervalNs(), this::tickPeriodically);
     }
 

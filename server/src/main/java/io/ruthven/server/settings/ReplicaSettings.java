@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.history.HistorySettings;
+import io.ruthven.runtime.Platform;
 import io.ruthven.server.cut.CutSettings;
 import io.ruthven.server.store.StoreSettings;
 import io.ruthven.state.position.PositionSettings;
@@ -27,17 +28,15 @@ public record ReplicaSettings(
         long pretouchBytes,
         int warmUpRoundCount) {
 
-    /** Below this many cores, a thread that polls takes its core from the thread that it waits for. */
-    private static final int MIN_CORES_TO_SPIN = 8;
-
     /** Returns the defaults for {@code coreCount} cores, changed by the {@code server.*} entries of the configuration. */
     public static ReplicaSettings parse(Map<String, String> entries, int coreCount) {
         SettingValues values = new SettingValues(entries);
+        boolean hasSpareCores = Platform.hasSpareCores(coreCount);
         ReplicaSettings settings = new ReplicaSettings(
                 parseRaft(values),
                 new SequencerSettings(
-                        MICROSECONDS.toNanos(values.takeInt(
-                                "pipeline_interval_us", coreCount >= MIN_CORES_TO_SPIN ? 75 : 500, 0, 100_000)),
+                        MICROSECONDS.toNanos(
+                                values.takeInt("pipeline_interval_us", hasSpareCores ? 75 : 500, 0, 100_000)),
                         values.takeInt("checkpoint_commands", 8_000_000, 100, 16_000_000),
                         1L << 30,
                         values.takeMebibytes("disk_reserve_mb", 1024, 0),
@@ -50,8 +49,8 @@ public record ReplicaSettings(
                         values.takeInt("shards", clamp(coreCount / 4, 1, 4), 1, PositionSettings.MAX_SHARD_COUNT)),
                 CutSettings.createDefault(values.takeInt("render_threads", clamp(coreCount / 4, 1, 4), 1, 64)),
                 values.takeInt("max_connections", 4096, 1, 1_000_000),
-                values.takeMebibytes("pretouch_mb", coreCount >= MIN_CORES_TO_SPIN ? 1280 : 0, 0),
-                values.takeInt("warm_up_rounds", coreCount >= MIN_CORES_TO_SPIN ? 3 : 0, 0, 20));
+                values.takeMebibytes("pretouch_mb", hasSpareCores ? 1280 : 0, 0),
+                values.takeInt("warm_up_rounds", hasSpareCores ? 3 : 0, 0, 20));
         values.refuseRemaining();
         return settings;
     }
@@ -94,7 +93,7 @@ public record ReplicaSettings(
     }
 
     private static ThreadSettings parseThreads(SettingValues values, int coreCount) {
-        boolean maySpin = coreCount >= MIN_CORES_TO_SPIN;
+        boolean maySpin = Platform.hasSpareCores(coreCount);
         return new ThreadSettings(
                 values.takeInt("session_threads", maySpin ? 3 : coreCount / 4, 0, 64),
                 values.takeInt("bulk_threads", clamp(coreCount / 8, 1, 2), 1, 64),

@@ -15,9 +15,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Knows which sealed files are needed and which are corrupt, and deletes the rest. Owned by the recovery thread. */
 final class FileCatalog {
+    private static final Logger LOG = LoggerFactory.getLogger(FileCatalog.class);
+
     /** Holds an empty file, named by the old checkpoint's position, while a newer checkpoint is downloaded. */
     private static final String INSTALLATION = "installation";
 
@@ -29,6 +33,10 @@ final class FileCatalog {
     private final Executor deleter;
     private final IoPacer deletionPacer;
     private final NavigableSet<String> corruptNames = new TreeSet<>();
+
+    /** Files that failed a read after their sealing. They count as corrupt once a checkpoint in use requires them. */
+    private final Set<String> unlistedCorruptNames = new TreeSet<>();
+
     private volatile FileListing listing = new FileListing(false, CheckpointHeader.EMPTY, new TreeMap<>());
 
     FileCatalog(StoreEnvironment environment) {
@@ -87,7 +95,30 @@ final class FileCatalog {
         commitInstallation();
     }
 
-    void markCorrupt(String name) {
+    /** Ignores a file that neither the current checkpoint nor a later one uses, which may have been deleted. */
+    void recordFailedRead(String name) {
+        if (listing.files().containsKey(name)
+                && listing.checkpoint().listAllFiles().contains(name)) {
+            markCorrupt(describeFailedRead(name));
+        } else if (SealedFileNames.parseNumber(name) > listing.checkpoint().position()) {
+            unlistedCorruptNames.add(name);
+        }
+    }
+
+    /** Throws {@link CorruptFileException} if {@code checkpoint} requires a file that failed a read before its listing. */
+    void requireNoFailedReads(CheckpointHeader checkpoint) {
+        checkpoint.listRequiredFiles().forEach(this::requireNoFailedRead);
+    }
+
+    /** Called after a load, whose replay writes every file after the loaded checkpoint again. */
+    void discardFailedReads() {
+        unlistedCorruptNames.clear();
+    }
+
+    void markCorrupt(CorruptFileException cause) {
+        LOG.error("The disk is damaged: {}", cause.getMessage());
+        String name = cause.getFileName();
+        unlistedCorruptNames.remove(name);
         if (CheckpointHeader.isIndexFile(name)) {
             deleteFile(name);
         } else {
@@ -148,15 +179,26 @@ final class FileCatalog {
         for (String name : names) {
             if (!files.containsKey(name) && !corruptNames.contains(name)) {
                 try {
+                    requireNoFailedRead(name);
                     files.put(name, SealedFile.readInfo(directory, name));
                 } catch (CorruptFileException e) {
                     if (checkpoint.listAllFiles().contains(name)) {
-                        markCorrupt(name);
+                        markCorrupt(e);
                     }
                 }
             }
         }
         listing = new FileListing(false, checkpoint, files);
+    }
+
+    private void requireNoFailedRead(String name) {
+        if (unlistedCorruptNames.contains(name)) {
+            throw describeFailedRead(name);
+        }
+    }
+
+    private static CorruptFileException describeFailedRead(String name) {
+        return new CorruptFileException(name, "is unreadable or fails a checksum");
     }
 
     /** Frees the name at once, so that the slow deletion cannot hit a new file with that name. */

@@ -7,8 +7,6 @@ import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -37,9 +35,6 @@ final class FileRecovery {
 
     /** Updates can delete files, so those that arrive while other threads load the state wait here. */
     private final List<Runnable> pendingUpdates = new ArrayList<>();
-
-    /** Files that failed a read between their sealing and the listing of their checkpoint. */
-    private final Set<String> unlistedCorruptNames = new TreeSet<>();
 
     private boolean isLoadingState;
     private @Nullable LoadRequest loadRequest;
@@ -94,21 +89,8 @@ final class FileRecovery {
         updateState(() -> catalog.retainCheckpoint(header));
     }
 
-    /** Reports a failed read. It is ignored unless the file is still in use, or the next load would use it. */
     void reportCorruption(String name) {
-        updateState(() -> {
-            FileListing listing = catalog.getListing();
-            if (listing.files().containsKey(name)
-                    && listing.checkpoint().listAllFiles().contains(name)) {
-                markCorrupt(describeFailedRead(name));
-            } else if (SealedFileNames.parseNumber(name) > listing.checkpoint().position()) {
-                unlistedCorruptNames.add(name);
-            }
-        });
-    }
-
-    private static CorruptFileException describeFailedRead(String name) {
-        return new CorruptFileException(name, "is unreadable or fails a checksum");
+        updateState(() -> catalog.recordFailedRead(name));
     }
 
     /** No peer has the open segment, and only a load rebuilds an index file, so damage to either reloads the state. */
@@ -172,7 +154,7 @@ final class FileRecovery {
     private void continueLoad(LoadRequest request) {
         try {
             CheckpointHeader header = readNewestHeader();
-            requireNoReportedCorruption(header);
+            catalog.requireNoFailedReads(header);
             List<String> unusableNames = listUnusableFiles(header.listRequiredFiles());
             if (!isDamagePersisted && (header.metadata().index() < request.logBaseIndex || !unusableNames.isEmpty())) {
                 LOG.error(
@@ -192,15 +174,7 @@ final class FileRecovery {
                 loadState(request, header);
             }
         } catch (CorruptFileException e) {
-            updateState(() -> markCorrupt(e));
-        }
-    }
-
-    private void requireNoReportedCorruption(CheckpointHeader header) {
-        for (String name : header.listRequiredFiles()) {
-            if (unlistedCorruptNames.contains(name)) {
-                throw describeFailedRead(name);
-            }
+            updateState(() -> catalog.markCorrupt(e));
         }
     }
 
@@ -215,7 +189,7 @@ final class FileRecovery {
                 if (!(e.getCause() instanceof CorruptFileException cause)) {
                     throw e;
                 }
-                markCorrupt(cause);
+                catalog.markCorrupt(cause);
             }
             isLoadingState = false;
             applyPendingUpdates();
@@ -224,8 +198,8 @@ final class FileRecovery {
 
     private void completeLoad(LoadRequest request, CheckpointHeader header, LoadedState state) {
         catalog.abortInstallation();
+        catalog.discardFailedReads();
         catalog.retainCheckpoint(header);
-        unlistedCorruptNames.clear();
         loadRequest = null;
         statusText = "";
         // Completing a load also completes the repair, so later corruption must set the flag again.
@@ -293,12 +267,6 @@ final class FileRecovery {
 
     private List<String> listUnusableFiles(List<String> names) {
         return names.stream().filter(name -> !catalog.isUsable(name)).toList();
-    }
-
-    private void markCorrupt(CorruptFileException cause) {
-        LOG.error("The disk is damaged: {}", cause.getMessage());
-        unlistedCorruptNames.remove(cause.getFileName());
-        catalog.markCorrupt(cause.getFileName());
     }
 
     private void retryStep(String reason) {

@@ -1,5 +1,6 @@
 package io.ruthven.server.warmup;
 
+import io.ruthven.server.sequencer.ReplicaActivity;
 import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
 import java.io.IOException;
@@ -25,6 +26,9 @@ public final class WarmUp {
 
     /** In a smaller heap, the temporary cluster could take memory that the replica needs. */
     private static final long MIN_HEAP_BYTES = 2L << 30;
+
+    /** A leader that has received fewer submissions has seen administration at most, and no load. */
+    private static final int MIN_LOAD_SUBMISSIONS = 1000;
 
     private static final long POLL_INTERVAL_MS = 100;
 
@@ -60,6 +64,14 @@ public final class WarmUp {
         thread.setDaemon(true);
         thread.start();
         return thread;
+    }
+
+    /** Returns whether a stall would delay no fills: the replica follows beside all voters, or leads without load. */
+    public static boolean isSpare(ReplicaActivity activity) {
+        return activity.isServing()
+                && (activity.isLeader()
+                        ? activity.submissionCount() < MIN_LOAD_SUBMISSIONS
+                        : activity.isConnectedToAllPeers());
     }
 
     /** Returns the number of fills that the temporary clusters acknowledged. */
