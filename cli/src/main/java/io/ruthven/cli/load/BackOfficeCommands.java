@@ -33,7 +33,7 @@ final class BackOfficeCommands {
         }
 
         FillId parseId() {
-            return FillId.ofBackOffice(tradeDate.getDate(), id.getText());
+            return FillId.ofBackOffice(tradeDate.getDate(), FillRowParser.parseIdText(id));
         }
     }
 

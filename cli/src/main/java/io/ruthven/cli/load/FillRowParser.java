@@ -114,12 +114,17 @@ final class FillRowParser implements RowParser {
                 : Math.min(MAX_SEGMENT_COUNT, Runtime.getRuntime().availableProcessors());
     }
 
-    private FillId parseId(LocalDate date, CsvField field) {
+    /** Refuses an ID that a spreadsheet has rounded, because it would book a known row under a new identity. */
+    static String parseIdText(CsvField field) {
         String text = field.getText();
         if (text.indexOf('+') >= 0 && SCIENTIFIC_NOTATION.matcher(text).matches()) {
             throw field.createError("a spreadsheet has rounded this ID; format the column as text and export it again");
         }
-        return new FillId(date, source.getInt(1, FillId.MAX_SOURCE), text);
+        return text;
+    }
+
+    private FillId parseId(LocalDate date, CsvField field) {
+        return new FillId(date, source.getInt(1, FillId.MAX_SOURCE), parseIdText(field));
     }
 
     /** Parses the numbers before it resolves names, so that a rejection cannot hide a malformed field. */

@@ -194,6 +194,10 @@ class LoadCommandTest {
         assertRefused("fills", FILL_COLUMNS + ",side\n2024-01-31,8,a,1,1,-5,1,buy\n", "contradicts side");
         assertRefused("fills", FILL_COLUMNS + ",original_fill_id\n2024-01-31,8,a,1,1,5,1,b\n", "set action");
         assertRefused("fills", FILL_COLUMNS + "\n2024-01-31,8,1.23457E+11,1,1,5,1\n", "rounded this ID");
+        assertRefused(
+                "splits",
+                "trade_date,booking_id,symbol,numerator,denominator,reason\n2024-01-31,1.23457E+11,SPLIT,2,1,split\n",
+                "rounded this ID");
     }
 
     private static void assertRefused(String kind, String contents, String expectedMessage) {
