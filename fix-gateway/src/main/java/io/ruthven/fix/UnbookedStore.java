@@ -25,7 +25,7 @@ public final class UnbookedStore {
 
     public UnbookedStore(GatewaySettings settings) throws IOException {
         this.settings = settings;
-        this.directory = Files.createDirectories(settings.storeDirectory.resolve("unbooked-" + settings.source));
+        this.directory = OutputFile.createDirectories(settings.storeDirectory.resolve("unbooked-" + settings.source));
     }
 
     /** Passes each kept message and its reason to {@code consumer}, older batches first. */

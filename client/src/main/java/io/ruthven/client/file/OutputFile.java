@@ -42,9 +42,7 @@ public final class OutputFile implements Closeable {
         }
         this.target = target;
         directory = Objects.requireNonNull(target.toAbsolutePath().getParent());
-        if (!Files.isDirectory(directory)) {
-            Files.createDirectories(directory);
-        }
+        createDirectories(directory);
         String suffix = Long.toHexString(ThreadLocalRandom.current().nextLong());
         temporaryPath = Files.createFile(directory.resolve(".ruthven-" + suffix + ".tmp"));
     }
@@ -57,6 +55,17 @@ public final class OutputFile implements Closeable {
             }
             file.commit();
         }
+    }
+
+    /** Creates {@code directory} and its missing parents durably: a power loss would take their files with them. */
+    public static Path createDirectories(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            Path parent = createDirectories(
+                    Objects.requireNonNull(directory.toAbsolutePath().getParent()));
+            Files.createDirectories(directory);
+            syncPath(parent);
+        }
+        return directory;
     }
 
     /** Returns the file to write, for callers that need a channel or a path instead of a stream. */
