@@ -65,6 +65,7 @@ public final class RestoreCommand extends BaseCommand {
     protected ExitStatus runCommand() throws IOException {
         BackupManifest manifest = BackupManifest.readFrom(backupDirectory);
         UUID clusterId = resolveClusterId(manifest);
+        LocalClusterSettings localSettings = LocalClusterSettings.DEFAULT.withReplicaCount(replicaCount);
         Targets targets = resolveTargets();
         for (Path directory : targets.directories.values()) {
             requireEmpty(directory);
@@ -83,7 +84,7 @@ public final class RestoreCommand extends BaseCommand {
             });
         }
         if (localDirectory != null) {
-            LocalCluster.create(localDirectory, LocalClusterSettings.DEFAULT.withReplicaCount(replicaCount));
+            LocalCluster.create(localDirectory, localSettings);
         }
         printResult(new JsonObject()
                 .put("cluster_id", clusterId)
@@ -115,9 +116,6 @@ public final class RestoreCommand extends BaseCommand {
         }
         if (localDirectory == null || configFile != null || replicaId != null || dataDirectory != null) {
             throw new UsageException("pass either --directory, or --config, --id and --data-directory");
-        }
-        if (!List.of(1, 3, 5).contains(replicaCount)) {
-            throw new UsageException("--replicas must be 1, 3 or 5, not " + replicaCount);
         }
         requireEmpty(localDirectory);
         Map<Integer, Path> directories = new TreeMap<>();

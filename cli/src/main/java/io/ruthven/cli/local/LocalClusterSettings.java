@@ -1,7 +1,9 @@
 package io.ruthven.cli.local;
 
+import io.ruthven.cli.frame.UsageException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -19,8 +21,15 @@ public record LocalClusterSettings(
         Map<Integer, Map<String, String>> replicaSettings,
         List<String> jvmOptions) {
     public static final int FREE_PORTS = 0;
+    public static final Set<Integer> REPLICA_COUNTS = Set.of(1, 3, 5);
     public static final LocalClusterSettings DEFAULT =
             new LocalClusterSettings(3, FREE_PORTS, false, Map.of(), Map.of(), List.of());
+
+    public LocalClusterSettings {
+        if (!REPLICA_COUNTS.contains(replicaCount)) {
+            throw new UsageException("--replicas must be 1, 3 or 5, not " + replicaCount);
+        }
+    }
 
     public LocalClusterSettings withReplicaCount(int count) {
         return new LocalClusterSettings(count, basePort, tls, serverSettings, replicaSettings, jvmOptions);

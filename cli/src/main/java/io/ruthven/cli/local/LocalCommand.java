@@ -98,9 +98,6 @@ public final class LocalCommand {
 
         private LocalClusterSettings createSettings() {
             int count = Objects.requireNonNullElse(replicaCount, LocalClusterSettings.DEFAULT.replicaCount());
-            if (count != 1 && count != 3 && count != 5) {
-                throw new UsageException("--replicas must be 1, 3 or 5, not " + count);
-            }
             if (basePort < 0 || basePort > MAX_BASE_PORT) {
                 throw new UsageException("--base-port must be from 1 to " + MAX_BASE_PORT + ", not " + basePort);
             }

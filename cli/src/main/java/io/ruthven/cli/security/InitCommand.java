@@ -4,6 +4,7 @@ import io.ruthven.cli.frame.BaseCommand;
 import io.ruthven.cli.frame.ExitStatus;
 import io.ruthven.cli.frame.JsonObject;
 import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.server.security.ClusterInitializer;
@@ -13,7 +14,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,8 +21,6 @@ import picocli.CommandLine.Option;
 /** {@code ruthven init}. */
 @Command(name = "init", description = "Create the configuration and credentials of a new cluster.")
 public final class InitCommand extends BaseCommand {
-    private static final Set<Integer> REPLICA_COUNTS = Set.of(1, 3, 5);
-
     @Option(names = "--directory", paramLabel = "DIR", required = true, description = "The output directory.")
     private Path directory;
 
@@ -59,7 +57,7 @@ public final class InitCommand extends BaseCommand {
     }
 
     private List<ReplicaAddress> parseReplicas() {
-        if (!REPLICA_COUNTS.contains(addresses.size())) {
+        if (!LocalClusterSettings.REPLICA_COUNTS.contains(addresses.size())) {
             throw new UsageException(
                     "--addresses has " + addresses.size() + " addresses; expected 3 or 5, or 1 for tests");
         }

@@ -40,19 +40,20 @@ public record BrokerStatement(List<Line> lines) {
         List<CsvColumn> columns =
                 List.of(ReferenceIndex.ACCOUNT_COLUMN, ReferenceIndex.INSTRUMENT_COLUMN, QUANTITY, SIDE, LONG, SHORT);
         try (CsvInput input = CsvInput.open(file, options, columns)) {
-            boolean isNet = input.getField(QUANTITY).isPresent();
-            if (!isNet
-                    && !(input.getField(LONG).isPresent()
-                            && input.getField(SHORT).isPresent())) {
+            CsvField netQuantity = input.getField(QUANTITY);
+            CsvField side = input.getField(SIDE);
+            CsvField longQuantity = input.getField(LONG);
+            CsvField shortQuantity = input.getField(SHORT);
+            if (!netQuantity.isPresent() && !(longQuantity.isPresent() && shortQuantity.isPresent())) {
                 throw input.createHeaderError("expected the column quantity, or the columns long and short");
             }
             CsvField account = input.getField(ReferenceIndex.ACCOUNT_COLUMN);
             CsvField instrument = input.getField(ReferenceIndex.INSTRUMENT_COLUMN);
             List<Line> lines = new ArrayList<>();
             while (input.nextRow()) {
-                BigDecimal quantity = isNet
-                        ? readNetQuantity(input.getField(QUANTITY), input.getField(SIDE))
-                        : readSide(input.getField(LONG), 1).add(readSide(input.getField(SHORT), -1));
+                BigDecimal quantity = netQuantity.isPresent()
+                        ? readNetQuantity(netQuantity, side)
+                        : readSide(longQuantity, 1).add(readSide(shortQuantity, -1));
                 lines.add(new Line(
                         accounts.findId(account),
                         account.getText(),
