@@ -204,8 +204,9 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     }
 
     @Override
-    public HistoryCursor openUnpacedCursor(long firstPosition, long lastPosition) {
-        return new RecordCursor(log, segments, IoPacer.UNPACED, firstPosition, lastPosition);
+    public List<HistoryCursor> openParallelCursors(long firstPosition, long lastPosition) {
+        return new RecordCursor(log, segments, IoPacer.UNPACED, firstPosition, lastPosition)
+                .splitIntoRanges(environment.settings().getBlocksPerCursor());
     }
 
     /** Stops reading the sealed segment that ends at {@code endPosition}, so that the host may delete its files. */

@@ -43,6 +43,11 @@ public record HistorySettings(long cacheBytes, int bufferBytes, int memtableSlot
         return new HistorySettings(byteCount, bufferBytes, memtableSlotCount, maxBlockPointerCount);
     }
 
+    /** Returns the size of each range of {@link DiskFillHistory#openParallelCursors}: 2 MiB by default. */
+    int getBlocksPerCursor() {
+        return bufferBytes / BLOCK_BYTES / 4 + 1;
+    }
+
     IndexSettings toIndexSettings() {
         return new IndexSettings(memtableSlotCount, bufferBytes, maxBlockPointerCount);
     }

@@ -6,9 +6,11 @@ import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryDeletedException;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.storage.file.IoPacer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a range of log positions, segment by segment, while the owner continues to append. */
+/** Reads a range of log positions, as successive ranges of blocks, while the owner continues to append. */
 final class RecordCursor implements HistoryCursor {
     private final RecordLog log;
     private final SegmentFiles segments;
@@ -16,16 +18,12 @@ final class RecordCursor implements HistoryCursor {
     private final long firstPosition;
     private final long lastPosition;
     private final long logEndBlock;
-    private final BlockParser parser = new BlockParser();
-    private byte[] buffer = new byte[BLOCK_BYTES];
-    private int bufferedBlockCount;
-    private int parsedBlockCount;
-    private long nextBlock;
-    private long segmentEndBlock;
-    private long segmentEndPosition;
 
-    /** No record below this position remains to be returned. */
-    private long reachedPosition;
+    private @Nullable HistoryCursor currentRange = () -> null;
+    private long nextRangeBlock;
+    private long segmentEndBlock;
+    private long segmentFirstPosition;
+    private long segmentEndPosition;
 
     RecordCursor(RecordLog log, SegmentFiles segments, IoPacer pacer, long firstPosition, long lastPosition) {
         this.log = log;
@@ -35,77 +33,137 @@ final class RecordCursor implements HistoryCursor {
         this.lastPosition = lastPosition;
         this.logEndBlock = log.getEndBlock();
         this.segmentEndPosition = this.firstPosition - 1;
-        this.reachedPosition = this.firstPosition;
     }
 
     @Override
     public @Nullable HistoryRecord readNext() {
-        while (reachedPosition <= lastPosition) {
-            HistoryRecord record = parser.readNext();
-            if (record == null) {
-                if (!advanceBlock()) {
-                    break;
-                }
-            } else if (record.getPosition() >= firstPosition) {
-                reachedPosition = record.getPosition();
-                return reachedPosition <= lastPosition ? record : null;
+        while (currentRange != null) {
+            HistoryRecord record = currentRange.readNext();
+            if (record != null) {
+                return record;
             }
+            currentRange = openNextRange(Integer.MAX_VALUE);
         }
         return null;
     }
 
-    private boolean advanceBlock() {
-        if (parsedBlockCount == bufferedBlockCount) {
-            while (nextBlock >= segmentEndBlock) {
-                if (segmentEndPosition >= lastPosition) {
-                    return false;
-                }
-                enterSegment(segmentEndPosition + 1);
-            }
-            bufferedBlockCount =
-                    readBlocks(nextBlock, (int) Math.min(RecordLog.BLOCKS_PER_STEP, segmentEndBlock - nextBlock));
-            parsedBlockCount = 0;
-            nextBlock += bufferedBlockCount;
+    /** Divides the records of this unused cursor among cursors of up to {@code maxBlockCount} blocks each. */
+    List<HistoryCursor> splitIntoRanges(int maxBlockCount) {
+        List<HistoryCursor> ranges = new ArrayList<>();
+        for (HistoryCursor range = openNextRange(maxBlockCount); range != null; range = openNextRange(maxBlockCount)) {
+            ranges.add(range);
         }
-        parser.wrap(buffer, parsedBlockCount++ * BLOCK_BYTES);
-        return true;
+        return ranges;
+    }
+
+    private @Nullable HistoryCursor openNextRange(int maxBlockCount) {
+        while (nextRangeBlock >= segmentEndBlock) {
+            if (segmentEndPosition >= lastPosition) {
+                return null;
+            }
+            enterSegment(segmentEndPosition + 1);
+            if (lastPosition < segmentEndPosition && segmentEndBlock - nextRangeBlock > maxBlockCount) {
+                segmentEndBlock = findLastBlockBelow(lastPosition + 1) + 1;
+            }
+        }
+        long firstBlock = nextRangeBlock;
+        nextRangeBlock = Math.min(firstBlock + maxBlockCount, segmentEndBlock);
+        return new RangeCursor(firstBlock, nextRangeBlock);
     }
 
     private void enterSegment(long position) {
-        reachedPosition = position;
         Segment segment = segments.findByPosition(position);
         if (segment.startPosition() >= position) {
-            throw describeDeletion();
+            throw describeDeletion(position);
         }
+        segmentFirstPosition = position;
         segmentEndPosition = segment.endPosition();
         segmentEndBlock = Math.min(segment.endBlock(), logEndBlock);
-        nextBlock = segment.firstBlock();
-        // The records of one position may span blocks, so find the last block that starts strictly below it.
-        long high = position == segment.startPosition() + 1 ? nextBlock : segmentEndBlock - 1;
-        while (nextBlock < high) {
-            long middle = (nextBlock + high + 1) >>> 1;
-            readBlocks(middle, 1);
-            if (BlockParser.getFirstPosition(buffer, 0) < position) {
-                nextBlock = middle;
+        nextRangeBlock = segment.firstBlock();
+        if (position > segment.startPosition() + 1) {
+            // The records of one position may span blocks, so the first can be in a block that starts below it.
+            nextRangeBlock = findLastBlockBelow(position);
+        }
+    }
+
+    /** Returns the last remaining block of the segment that starts below {@code position}, or else the first. */
+    private long findLastBlockBelow(long position) {
+        byte[] block = new byte[BLOCK_BYTES];
+        long low = nextRangeBlock;
+        long high = segmentEndBlock - 1;
+        while (low < high) {
+            long middle = (low + high + 1) >>> 1;
+            readBlocks(middle, 1, block, segmentFirstPosition);
+            if (BlockParser.getFirstPosition(block, 0) < position) {
+                low = middle;
             } else {
                 high = middle - 1;
             }
         }
+        return low;
     }
 
-    private int readBlocks(long firstBlock, int maxBlockCount) {
-        if (buffer.length < maxBlockCount * BLOCK_BYTES) {
-            buffer = new byte[maxBlockCount * BLOCK_BYTES];
-        }
-        int blockCount = log.readBlocks(firstBlock, maxBlockCount, buffer, pacer);
+    private int readBlocks(long firstBlock, int maxBlockCount, byte[] target, long reachedPosition) {
+        int blockCount = log.readBlocks(firstBlock, maxBlockCount, target, pacer);
         if (blockCount == 0) {
-            throw describeDeletion();
+            throw describeDeletion(reachedPosition);
         }
         return blockCount;
     }
 
-    private HistoryDeletedException describeDeletion() {
+    private HistoryDeletedException describeDeletion(long position) {
         return new HistoryDeletedException(
-                reachedPosition, segments.findByPosition(reachedPosition).startPosition() + 1);
+                position, segments.findByPosition(position).startPosition() + 1);
+    }
+
+    /** Reads consecutive blocks of one segment. It shares no mutable state with other cursors. */
+    private final class RangeCursor implements HistoryCursor {
+        private final BlockParser parser = new BlockParser();
+        private final long endBlock;
+        private long nextBlock;
+        private byte[] buffer = {};
+        private int bufferedBlockCount;
+        private int parsedBlockCount;
+
+        /** No record below this position remains to be returned. */
+        private long reachedPosition = segmentFirstPosition;
+
+        RangeCursor(long firstBlock, long endBlock) {
+            this.nextBlock = firstBlock;
+            this.endBlock = endBlock;
+        }
+
+        @Override
+        public @Nullable HistoryRecord readNext() {
+            while (reachedPosition <= lastPosition) {
+                HistoryRecord record = parser.readNext();
+                if (record == null) {
+                    if (!advanceBlock()) {
+                        break;
+                    }
+                } else if (record.getPosition() >= firstPosition) {
+                    reachedPosition = record.getPosition();
+                    return reachedPosition <= lastPosition ? record : null;
+                }
+            }
+            return null;
+        }
+
+        private boolean advanceBlock() {
+            if (parsedBlockCount == bufferedBlockCount) {
+                int blockCount = (int) Math.min(RecordLog.BLOCKS_PER_STEP, endBlock - nextBlock);
+                if (blockCount == 0) {
+                    return false;
+                }
+                if (buffer.length == 0) {
+                    buffer = new byte[blockCount * BLOCK_BYTES];
+                }
+                bufferedBlockCount = readBlocks(nextBlock, blockCount, buffer, reachedPosition);
+                parsedBlockCount = 0;
+                nextBlock += bufferedBlockCount;
+            }
+            parser.wrap(buffer, parsedBlockCount++ * BLOCK_BYTES);
+            return true;
+        }
     }
 }

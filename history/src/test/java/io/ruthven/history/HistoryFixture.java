@@ -80,9 +80,18 @@ final class HistoryFixture {
                         .map(HistoryFixture::formatRecord));
     }
 
+    /** Also checks that parallel cursors return the same records. */
     static List<String> readRange(FillHistory history, long firstPosition, long lastPosition) {
+        List<String> records = readRecords(history.openCursor(firstPosition, lastPosition));
+        assertThat(history.openParallelCursors(firstPosition, lastPosition).stream()
+                        .flatMap(cursor -> readRecords(cursor).stream())
+                        .toList())
+                .isEqualTo(records);
+        return records;
+    }
+
+    private static List<String> readRecords(HistoryCursor cursor) {
         List<String> records = new ArrayList<>();
-        HistoryCursor cursor = history.openCursor(firstPosition, lastPosition);
         for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
             records.add(formatRecord(record));
         }

@@ -23,9 +23,7 @@ import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.catalog.ReferenceCatalog;
-import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.FillHistory;
-import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistorySegment;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
@@ -154,14 +152,9 @@ public final class StateMachine {
         }
     }
 
-    /**
-     * Rebuilds an old cut. This instance must be the cut's restored {@linkplain #getBaseCheckpoint base checkpoint}, and
-     * is unusable afterwards.
-     *
-     * @param records the history after the checkpoint, up to and including {@code cutPosition}
-     */
-    public CutSource replayToCut(HistoryCursor records, long cutPosition) {
-        return new HistoryReplay(state, administration).replayToCut(records, cutPosition);
+    /** Makes this instance unusable for anything but the replay. */
+    HistoryReplay startReplay() {
+        return new HistoryReplay(state, administration);
     }
 
     /** Returns the position of the last applied command. */

@@ -119,7 +119,9 @@ final class StateFixture implements StateListener {
         StateMachine replay = base == 0
                 ? new StateMachine(new InMemoryFillHistory(), PositionSettings.createSmall(1), Runnable::run, 2)
                 : restoreMachine(checkpoints.get(base), new InMemoryFillHistory(), 1);
-        return renderCut(replay.replayToCut(history.openCursor(base + 1, position), position));
+        return renderCut(new ReplayPipeline(Runnable::run, Runnable::run)
+                .replayToCut(replay, history, position)
+                .join());
     }
 
     /** Returns each row as its change from zero. */

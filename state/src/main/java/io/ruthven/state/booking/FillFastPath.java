@@ -72,12 +72,12 @@ final class FillFastPath {
         return true;
     }
 
-    /** Repeats the effect of the recorded fill at index 0 on its row and on the statistics. */
-    boolean tryReplayFill(FillList fills, long position, long timestampMicros) {
-        if (!tryReserve(fills, 0, single)) {
+    /** Repeats the effect of the recorded fill at {@code index} on its row and on the statistics. */
+    boolean tryReplayFill(FillList fills, int index, long position, long timestampMicros) {
+        if (!tryReserve(fills, index, single)) {
             return false;
         }
-        addToRow(fills, 0, single, position, timestampMicros);
+        addToRow(fills, index, single, position, timestampMicros);
         return true;
     }
 

@@ -6,7 +6,6 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.FillId;
-import io.ruthven.protocol.command.FillView;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.InstrumentUnits;
@@ -19,7 +18,6 @@ import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.Closure;
-import io.ruthven.state.collection.KeyIndexer;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.position.PositionStore;
 import java.util.ArrayList;
@@ -38,7 +36,6 @@ public final class Ledger {
     private final FillFastPath fastPath;
     private final ChainPreloader preloader;
     private final PositionStore positions;
-    private final FillList replayedFill = new FillList();
 
     /** Set by a worker, which {@link #planAhead} has started. */
     private volatile @Nullable CorporateActionPlan preparedPlan;
@@ -161,11 +158,8 @@ public final class Ledger {
     }
 
     /** Repeats the effect of a recorded fill without allocation. Returns false if it needs {@link #replayBooking}. */
-    public boolean tryReplayFill(FillView fill, long position, long timestampMicros) {
-        replayedFill.clear();
-        replayedFill.addFill(fill);
-        replayedFill.setHints(0, false, KeyIndexer.NO_INDEX);
-        return fastPath.tryReplayFill(replayedFill, position, timestampMicros);
+    boolean tryReplayFill(FillList fills, int index, long position, long timestampMicros) {
+        return fastPath.tryReplayFill(fills, index, position, timestampMicros);
     }
 
     /** Repeats the effect that an applied booking had on positions and statistics. */

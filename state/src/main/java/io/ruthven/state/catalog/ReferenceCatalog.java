@@ -96,12 +96,10 @@ public final class ReferenceCatalog {
 
     static ReferenceCatalog decode(ByteReader reader) {
         ReferenceCatalog catalog = new ReferenceCatalog();
-        for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
-            catalog.putInstrument(Instrument.decode(reader));
-        }
-        for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
-            catalog.putAccount(Account.decode(reader));
-        }
+        catalog.instruments = catalog.instruments.readValues(reader, Instrument::id);
+        catalog.accounts = catalog.accounts.readValues(reader, Account::id);
+        catalog.scaleCache =
+                catalog.scaleCache.ensureCapacity(catalog.getInstruments().size());
         for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
             catalog.recordCorporateAction(reader.readInt(), reader.readVarLong());
         }

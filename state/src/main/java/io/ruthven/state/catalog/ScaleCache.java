@@ -20,11 +20,11 @@ final class ScaleCache {
         slots = new AtomicLongArray(slotCount);
     }
 
-    /** Returns this cache, or an empty one of twice the size if this one is too small for {@code instrumentCount}. */
+    /** Returns this cache, or a larger, empty one if this one is too small for {@code instrumentCount}. */
     ScaleCache ensureCapacity(int instrumentCount) {
         boolean isLargeEnough =
                 slots.length() == MAX_SLOT_COUNT || slots.length() / SLOTS_PER_INSTRUMENT >= instrumentCount;
-        return isLargeEnough ? this : new ScaleCache(2 * slots.length());
+        return isLargeEnough ? this : new ScaleCache(2 * slots.length()).ensureCapacity(instrumentCount);
     }
 
     @Nullable

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 
 /** The entries of a {@link PackedMap} from {@code minKey} up to that of the next leaf. Immutable. */
 final class PackedLeaf<V> {
@@ -28,6 +29,19 @@ final class PackedLeaf<V> {
 
     static <V> PackedLeaf<V> createEmpty() {
         return new PackedLeaf<>(Integer.MIN_VALUE, new int[0], new int[1], new byte[0]);
+    }
+
+    /** Reads {@code size} values in key order. {@code valueSkipper} moves {@code reader} past one and returns its key. */
+    static <V> PackedLeaf<V> readValues(ByteReader reader, int size, boolean isFirstLeaf, IntSupplier valueSkipper) {
+        int[] keys = new int[size];
+        int[] offsets = new int[size + 1];
+        int start = reader.getOffset();
+        for (int index = 0; index < size; index++) {
+            keys[index] = valueSkipper.getAsInt();
+            offsets[index + 1] = reader.getOffset() - start;
+        }
+        byte[] bytes = Arrays.copyOfRange(reader.getArray(), start, reader.getOffset());
+        return new PackedLeaf<>(isFirstLeaf ? Integer.MIN_VALUE : keys[0], keys, offsets, bytes);
     }
 
     int getMinKey() {

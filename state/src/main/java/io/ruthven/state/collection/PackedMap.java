@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,20 @@ public final class PackedMap<V> {
     public void writeValues(ByteWriter writer) {
         writer.writeVarLong(size);
         leavesByMinKey.values().forEach(leaf -> leaf.writeValues(writer));
+    }
+
+    /** Returns the map that {@link #writeValues} wrote, in linear time. This map must be empty. */
+    public PackedMap<V> readValues(ByteReader reader, ToIntFunction<V> keyFunction) {
+        int valueCount = reader.readVarInt(reader.getRemaining());
+        PersistentMap<Integer, PackedLeaf<V>> leaves = leavesByMinKey;
+        for (int index = 0; index < valueCount; index += MAX_LEAF_SIZE) {
+            int leafSize = Math.min(MAX_LEAF_SIZE, valueCount - index);
+            leaves = putLeaf(
+                    leaves,
+                    PackedLeaf.readValues(
+                            reader, leafSize, index == 0, () -> keyFunction.applyAsInt(decoder.apply(reader))));
+        }
+        return new PackedMap<>(encoder, decoder, leaves, valueCount);
     }
 
     private PackedLeaf<V> getLeaf(int key) {

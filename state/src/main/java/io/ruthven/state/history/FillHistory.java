@@ -1,5 +1,6 @@
 package io.ruthven.state.history;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -7,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An append-only log of opaque records with an exact index on their keys.
  *
- * <p>One thread owns an instance, and every returned future completes on that thread. Only {@link #hashKey} and {@link
- * #openCursor} are thread-safe. A {@code hash} parameter is the {@link #hashKey} of the key beside it. Trade dates are
+ * <p>One thread owns an instance, and every returned future completes on that thread. Only {@link #hashKey} and opening
+ * cursors are thread-safe. A {@code hash} parameter is the {@link #hashKey} of the key beside it. Trade dates are
  * integers that increase with time.
  */
 public interface FillHistory extends KeyFilter {
@@ -83,9 +84,12 @@ public interface FillHistory extends KeyFilter {
      */
     HistoryCursor openCursor(long firstPosition, long lastPosition);
 
-    /** Like {@link #openCursor}, but without pauses between disk reads. The caller must read only one at a time. */
-    default HistoryCursor openUnpacedCursor(long firstPosition, long lastPosition) {
-        return openCursor(firstPosition, lastPosition);
+    /**
+     * Divides the records of {@link #openCursor}, in order, among cursors of bounded size. Different threads may read
+     * these at once, and they do not pause between disk reads. Blocks for a few reads.
+     */
+    default List<HistoryCursor> openParallelCursors(long firstPosition, long lastPosition) {
+        return List.of(openCursor(firstPosition, lastPosition));
     }
 
     /** Checks the arguments of {@link #append}, for implementations. */

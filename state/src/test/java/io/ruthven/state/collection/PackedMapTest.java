@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PackedMapTest {
     private static final int KEY_LIMIT = 1000;
@@ -42,6 +45,27 @@ class PackedMapTest {
 
         assertThat(map.put(Integer.MIN_VALUE, "first").values()).isSameAs(map.values());
         assertThat(map.put(Integer.MAX_VALUE, "LAST").values()).containsExactly("first", "LAST");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 32, 33, 500})
+    void aMapThatWasReadAcceptsKeysBelowBetweenAndAboveItsOwn(int valueCount) {
+        SortedMap<Integer, String> expected = new TreeMap<>();
+        IntStream.range(0, valueCount)
+                .map(index -> 2 * index - 100)
+                .forEach(key -> expected.put(key, Integer.toString(key)));
+        byte[] encoded = new ByteWriter()
+                .writeList(expected.values(), PackedMapTest::encodeValue)
+                .toByteArray();
+
+        PackedMap<String> map = EMPTY.readValues(new ByteReader(encoded), Integer::parseInt);
+        assertSameEntries(map, expected);
+
+        for (int key = -KEY_LIMIT; key < KEY_LIMIT; key += 3) {
+            map = map.put(key, "updated");
+            expected.put(key, "updated");
+        }
+        assertSameEntries(map, expected);
     }
 
     private static void encodeValue(String value, ByteWriter writer) {

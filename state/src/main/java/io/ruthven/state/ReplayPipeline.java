@@ -1,0 +1,72 @@
+package io.ruthven.state;
+
+import io.ruthven.state.booking.RecordedRun;
+import io.ruthven.state.cut.CutSource;
+import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.history.HistoryCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
+/**
+ * Rebuilds old cuts, one at a time. Several threads read, parse and resolve consecutive ranges of the history, and one
+ * replays them in order. The buffers are kept for the next cut.
+ */
+public final class ReplayPipeline {
+    /** The number of ranges that are being read or await their replay. */
+    private static final int RANGE_BUFFER_COUNT = 6;
+
+    private final Executor readers;
+    private final Executor replayer;
+    private final List<RangeBuffer> buffers =
+            Stream.generate(RangeBuffer::new).limit(RANGE_BUFFER_COUNT).toList();
+
+    /** {@code replayer} has one thread. */
+    public ReplayPipeline(Executor readers, Executor replayer) {
+        this.readers = readers;
+        this.replayer = replayer;
+    }
+
+    /**
+     * Advances {@code base}, which is unusable afterwards, to a cut. It blocks for a few reads. The future
+     * fails only once no task runs.
+     *
+     * @param base the cut's restored {@linkplain StateMachine#getBaseCheckpoint base checkpoint}
+     * @param history holds the records after {@code base}, up to and including {@code cutPosition}
+     */
+    public CompletableFuture<CutSource> replayToCut(StateMachine base, FillHistory history, long cutPosition) {
+        HistoryReplay replay = base.startReplay();
+        CompletableFuture<Void> replayed = CompletableFuture.allOf();
+        buffers.forEach(buffer -> buffer.released = CompletableFuture.allOf());
+        int rangeIndex = 0;
+        for (HistoryCursor range : history.openParallelCursors(base.getPosition() + 1, cutPosition)) {
+            RangeBuffer buffer = buffers.get(rangeIndex++ % RANGE_BUFFER_COUNT);
+            replayed = buffer.released
+                    .thenRunAsync(() -> buffer.readRuns(range, replay), readers)
+                    .runAfterBothAsync(replayed, () -> buffer.replayRuns(replay), replayer);
+            buffer.released = replayed;
+        }
+        return replayed.thenApplyAsync(unused -> replay.finishAtCut(cutPosition), replayer);
+    }
+
+    private static final class RangeBuffer {
+        private final List<RecordedRun> runs = new ArrayList<>();
+        private int runCount;
+        CompletableFuture<Void> released = CompletableFuture.allOf();
+
+        void readRuns(HistoryCursor range, HistoryReplay replay) {
+            runCount = 0;
+            do {
+                if (runCount == runs.size()) {
+                    runs.add(new RecordedRun());
+                }
+            } while (replay.prepareRun(range, runs.get(runCount++)));
+        }
+
+        void replayRuns(HistoryReplay replay) {
+            runs.subList(0, runCount).forEach(replay::replayRun);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.FillView;
+import io.ruthven.protocol.history.RecordKind;
+import io.ruthven.state.history.HistoryCursor;
+import io.ruthven.state.history.HistoryRecord;
+import java.util.function.Consumer;
+
+/** Consecutive history records, which one thread reads and resolves and another replays. Reusable. */
+public final class RecordedRun {
+    /** The lookups of this many fills are prefetched together. */
+    private static final int MAX_RECORD_COUNT = 128;
+
+    private final FillList fills = new FillList();
+    private final long[] positions = new long[MAX_RECORD_COUNT];
+    private final long[] fillTimestampsMicros = new long[MAX_RECORD_COUNT];
+    private final boolean[] isFill = new boolean[MAX_RECORD_COUNT];
+
+    // Only a record that the fast path declines is read from these.
+    private final ByteWriter recordBytes = new ByteWriter();
+    private final int[] recordOffsets = new int[MAX_RECORD_COUNT + 1];
+    private final int[] keyLengths = new int[MAX_RECORD_COUNT];
+    private final int[] tradeDates = new int[MAX_RECORD_COUNT];
+
+    private final ByteReader reader = new ByteReader(new byte[0]);
+    private final FillView fill = new FillView();
+    private int recordCount;
+
+    /** Keeps the compiler from removing prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
+    /** Replaces the contents with the next records of {@code cursor}. Returns false if the cursor has ended. */
+    public boolean readRecords(HistoryCursor cursor) {
+        fills.clear();
+        recordBytes.clear();
+        for (recordCount = 0; recordCount < MAX_RECORD_COUNT; recordCount++) {
+            HistoryRecord record = cursor.readNext();
+            if (record == null) {
+                return false;
+            }
+            copyRecord(record, recordCount);
+            isFill[recordCount] = tryParseFill(recordCount);
+        }
+        return true;
+    }
+
+    /** Looks up accounts and instruments, on any thread. {@link #replayRecords} repeats the lookups that fail. */
+    public void resolveFills(Ledger ledger) {
+        PositionBook book = ledger.getBook();
+        prefetchSink = book.prefetchIds(fills);
+        for (int index = 0; index < fills.getCount(); index++) {
+            fills.setHints(
+                    index, false, book.findInstrumentIndex(fills.getAccountId(index), fills.getInstrumentId(index)));
+        }
+    }
+
+    /** Repeats the effects of plain fills on {@code ledger}, and passes each other record to {@code fallback}. */
+    public void replayRecords(Ledger ledger, Consumer<HistoryRecord> fallback) {
+        prefetchSink = ledger.getBook().getInstruments().prefetchInstruments(fills);
+        int fillIndex = 0;
+        for (int index = 0; index < recordCount; index++) {
+            if (!isFill[index]
+                    || !ledger.tryReplayFill(fills, fillIndex++, positions[index], fillTimestampsMicros[index])) {
+                fallback.accept(getRecord(index));
+            }
+        }
+    }
+
+    private void copyRecord(HistoryRecord record, int index) {
+        positions[index] = record.getPosition();
+        tradeDates[index] = record.getTradeDate();
+        keyLengths[index] = record.getKeyLength();
+        recordBytes.writeRaw(
+                record.getBuffer(), record.getKeyOffset(), record.getKeyLength() + record.getValueLength());
+        recordOffsets[index + 1] = recordBytes.getLength();
+    }
+
+    private boolean tryParseFill(int index) {
+        byte[] buffer = recordBytes.getArray();
+        int keyOffset = recordOffsets[index];
+        int valueOffset = keyOffset + keyLengths[index];
+        int endOffset = recordOffsets[index + 1];
+        if (RecordKind.readTag(reader.wrap(buffer, valueOffset, endOffset - valueOffset)) != RecordKind.FILL) {
+            return false;
+        }
+        fill.readBody(reader.wrap(buffer, keyOffset, endOffset - keyOffset));
+        fills.addFill(fill);
+        reader.skip(reader.getRemaining() - Long.BYTES);
+        fillTimestampsMicros[index] = reader.readLong();
+        return true;
+    }
+
+    private HistoryRecord getRecord(int index) {
+        int keyOffset = recordOffsets[index];
+        int valueLength = recordOffsets[index + 1] - keyOffset - keyLengths[index];
+        return new HistoryRecord()
+                .wrap(
+                        positions[index],
+                        tradeDates[index],
+                        recordBytes.getArray(),
+                        keyOffset,
+                        keyLengths[index],
+                        valueLength);
+    }
+}
