@@ -5,7 +5,10 @@ import java.text.Normalizer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
@@ -14,6 +17,15 @@ import java.util.TreeSet;
 public final class CsvField {
     private static final int MAX_QUOTED_LENGTH = 80;
     private static final int MAX_FAST_INT_DIGITS = 9;
+
+    /** Also accepts the offsets +0100 and +01, which strftime and PostgreSQL write. */
+    private static final DateTimeFormatter TIME_FORMAT = new DateTimeFormatterBuilder()
+            .parseCaseInsensitive()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+            .parseLenient()
+            .appendOffset("+HH", "Z")
+            .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
 
     private final CsvInput input;
     private final int index;
@@ -109,7 +121,8 @@ public final class CsvField {
     /** Returns an ISO 8601 time. It must have a UTC offset, because a local time is ambiguous. */
     public Instant getInstant() {
         try {
-            return OffsetDateTime.parse(getText().replace(' ', 'T')).toInstant();
+            return OffsetDateTime.parse(getText().replace(' ', 'T'), TIME_FORMAT)
+                    .toInstant();
         } catch (DateTimeParseException e) {
             throw createError("expected a time with a UTC offset, such as 2024-01-31T14:30:00.25Z");
         }

@@ -133,6 +133,29 @@ class CsvInputTest {
     }
 
     @Test
+    void readsEachSpellingOfAnOffsetAndRefusesLocalTime() throws IOException {
+        CsvColumn column = CsvColumn.ofText("time");
+        String rows = """
+                time
+                2024-01-31t14:30z
+                2024-01-31T20:00:00+05:30
+                2024-01-31T20:00:00+0530
+                2024-01-31 09:30:00.000-05
+                2024-01-31 14:30:00
+                """;
+        Path file = Files.writeString(directory.resolve("input.csv"), rows);
+        try (CsvInput input = CsvInput.open(file, CsvOptions.DEFAULT, List.of(column))) {
+            CsvField time = input.getField(column);
+            for (int row = 0; row < 4; row++) {
+                assertThat(input.nextRow()).isTrue();
+                assertThat(time.getInstant()).isEqualTo("2024-01-31T14:30:00Z");
+            }
+            assertThat(input.nextRow()).isTrue();
+            assertThatThrownBy(time::getInstant).hasMessageContaining("UTC offset");
+        }
+    }
+
+    @Test
     void segmentsCoverEveryRowOnceWithItsLineNumber() throws IOException {
         String rows = "title\ntrade_date,price\n" + "2024-01-31,1\r\n\n2024-01-31,2\r2024-01-31,3\n".repeat(20)
                 + "2024-01-31,4";

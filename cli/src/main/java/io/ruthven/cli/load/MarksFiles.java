@@ -37,7 +37,11 @@ final class MarksFiles {
                     throw price.createError(e);
                 }
             }
-            return List.copyOf(marks.toMap().values());
+            List<Mark> distinctMarks = List.copyOf(marks.toMap().values());
+            if (distinctMarks.isEmpty()) {
+                throw input.createHeaderError("no row follows the header; later cuts would have no marks");
+            }
+            return distinctMarks;
         }
     }
 

@@ -200,6 +200,13 @@ class LoadCommandTest {
                 "rounded this ID");
     }
 
+    @Test
+    void refusesMarksFileWithoutRows() {
+        CommandResult result = cluster.loadCsv("marks", "instrument_id,mark\n", "--marks-version", "empty");
+
+        assertThat(result.assertExitStatus(2).err()).contains("no row follows the header");
+    }
+
     private static void assertRefused(String kind, String contents, String expectedMessage) {
         assertThat(cluster.loadCsv(kind, contents).assertExitStatus(2).err()).contains(expectedMessage);
     }

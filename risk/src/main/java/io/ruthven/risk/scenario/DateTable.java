@@ -42,6 +42,9 @@ final class DateTable {
                     .filter(index -> index != dateField.getIndex())
                     .mapToObj(input::getNumberField)
                     .toList();
+            if (fields.isEmpty()) {
+                throw input.createHeaderError("the header has no column besides the date; expected one per symbol");
+            }
             for (CsvField field : fields) {
                 columnNumbers.addName(columnNames.get(field.getIndex()), field.getIndex() + 1);
             }
@@ -77,13 +80,13 @@ final class DateTable {
                 .toList();
     }
 
-    /** Finds the column of {@code symbol}. A column in another letter case counts unless it is one of {@code allSymbols}. */
+    /** Finds the column of {@code symbol}. A column in another letter case counts unless both spellings are in {@code allSymbols}. */
     OptionalInt findColumn(String symbol, Set<String> allSymbols) {
         try {
             return columnNumbers.findNumber(symbol).stream()
                     .map(number -> number - 1)
-                    .filter(index ->
-                            columnNames.get(index).equals(symbol) || !allSymbols.contains(columnNames.get(index)))
+                    .filter(index -> columnNames.get(index).equals(symbol)
+                            || !allSymbols.containsAll(List.of(symbol, columnNames.get(index))))
                     .findFirst();
         } catch (IllegalArgumentException e) {
             throw createError(String.valueOf(e.getMessage()));

@@ -251,6 +251,21 @@ class RiskCalculatorTest {
                 .hasMessageContainingAll("profits.csv", "OLI");
     }
 
+    @Test
+    void proxyNamesAnotherInstrumentInAnyLetterCase() throws IOException {
+        book.addStock("A", "1");
+        book.addRow(book.addAccount(""), book.addStock("NEW", "8"), "1", "0");
+
+        assertThat(computeReport("symbol,proxy\nNEW,a\n", null).firm().scenarioProfits())
+                .containsExactly(-4, 8, -2, 0);
+    }
+
+    @Test
+    void refusesScenarioProfitsWithoutSymbols() {
+        assertThatThrownBy(() -> readMarketData(null, "date\n2024-01-05\n"))
+                .hasMessageContainingAll("profits.csv", "no column besides the date");
+    }
+
     private static void assertAmounts(RiskFigures figures, String profit, String grossExposure, String netExposure) {
         assertThat(figures.amounts().profit()).isEqualByComparingTo(profit);
         assertThat(figures.amounts().grossExposure()).isEqualByComparingTo(grossExposure);
