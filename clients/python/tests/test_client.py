@@ -61,6 +61,17 @@ def test_follows_rotation_and_reports_revocation(cluster: LocalCluster) -> None:
             client.read_positions(3)
 
 
+def test_refuses_certificate_of_another_replica(cluster: LocalCluster) -> None:
+    settings = dict(line.split("=") for line in cluster.config_file.read_text().splitlines())
+    misdirected = cluster.directory / "misdirected.properties"
+    misdirected.write_text(f"tls=true\nreplica.1.http_address={settings['replica.2.http_address']}")
+    with Client(misdirected, timeout=2) as client, pytest.raises(UnavailableError):
+        client.read_positions(3)
+    misdirected.write_text(misdirected.read_text().replace("replica.1", "replica.2"))
+    with Client(misdirected) as client:
+        assert client.read_positions(3).rows == []
+
+
 def test_reports_unknown_cut_and_wrong_cluster(cluster: LocalCluster) -> None:
     with Client(cluster.config_file) as client, pytest.raises(RequestError, match="cut_not_found"):
         client.get_cut(1)

@@ -16,6 +16,8 @@ _LOOPBACK_HOST = re.compile(r"localhost|127(\.\d{1,3}){3}|::1|(0:){7}1")
 @dataclass(frozen=True)
 class Config:
     addresses: list[str]
+    replica_names: dict[str, str]
+    """The common name that the certificate at each address must have."""
     cluster_id: str | None
     tls_context: ssl.SSLContext | None
     headers: dict[str, str] = field(repr=False)
@@ -50,19 +52,24 @@ def _parse_settings(text: str) -> dict[str, str]:
 
 
 def _create_config(settings: dict[str, str], directory: Path) -> Config:
-    addresses = [value for name, value in sorted(settings.items()) if name.endswith(".http_address")]
+    replica_names = {
+        address: f"replica-{name.split('.')[1]}"
+        for name, address in sorted(settings.items())
+        if name.endswith(".http_address")
+    }
+    addresses = list(replica_names)
     if not addresses:
         raise ValueError("no replica has an http_address")
     credentials = directory / settings.get("credentials_directory", "credentials")
     principal = settings.get("principal", "admin")
     if not _requires_tls(settings):
         token = (credentials / f"{principal}.token").read_text("utf-8").strip()
-        return Config(addresses, settings.get("cluster_id"), None, {"Authorization": f"Bearer {token}"})
+        return Config(addresses, replica_names, settings.get("cluster_id"), None, {"Authorization": f"Bearer {token}"})
     # The errors of the ssl module omit the name of a missing file; those of resolve include it.
     context = ssl.create_default_context(cafile=(credentials / "ca.crt").resolve(strict=True))
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.load_cert_chain((credentials / f"{principal}.pem").resolve(strict=True))
-    return Config(addresses, settings.get("cluster_id"), context, {})
+    return Config(addresses, replica_names, settings.get("cluster_id"), context, {})
 
 
 def _requires_tls(settings: dict[str, str]) -> bool:

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from ruthven._config import load_config
 from ruthven.errors import CorruptCutError, RequestError, UnavailableError
@@ -94,4 +94,12 @@ class Transport:
             self._connection = HTTPConnection(address, timeout=timeout_s)
         else:
             self._connection = HTTPSConnection(address, timeout=timeout_s, context=self.config.tls_context)
+            self._connection.connect()
+            _verify_common_name(self._connection.sock.getpeercert(), self.config.replica_names[address])
         return self._connection
+
+
+def _verify_common_name(certificate: Any, expected: str) -> None:
+    """A firm's authority also certifies the other services of a replica's host."""
+    if not any(("commonName", expected) in attributes for attributes in certificate["subject"]):
+        raise UnavailableError(f"the server's certificate does not have CN={expected}")
