@@ -61,6 +61,7 @@ final class StoreFixture implements StoreHost, StateListener {
     final NavigableMap<Long, CompletableFuture<String>> cutChecksums = new TreeMap<>();
     private final List<StoreFixture> peers;
     private QueuePlatform platform;
+    StoreEnvironment environment;
     SegmentedLog log;
     StateStore store;
     LoadedState state;
@@ -89,7 +90,7 @@ final class StoreFixture implements StoreHost, StateListener {
         directory.losePower();
         platform = new QueuePlatform(directory.getMutationCount());
         log = SegmentedLog.open(directory, LogSettings.TINY, LogExecutors.start(platform, platform), IoPacer.UNPACED);
-        StoreEnvironment environment = new StoreEnvironment(
+        environment = new StoreEnvironment(
                 platform,
                 platform,
                 directory,
