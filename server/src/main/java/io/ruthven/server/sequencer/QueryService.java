@@ -23,10 +23,19 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** Answers queries. The sequencer only fixes the log position; shards and workers produce the bytes. */
+/**
+ * Answers queries. The sequencer answers a few small position reads per poll itself, which costs it less than waking a
+ * worker. For all other queries it only fixes the log position; shards and workers produce the bytes.
+ */
 final class QueryService {
+    /** Bounds the reads of one poll of the sequencer to about 0.1 ms. */
+    private static final int INLINE_ROWS_PER_POLL = 1024;
+
+    /** What a read counts against that bound, beyond its rows. */
+    private static final int READ_COST_IN_ROWS = 12;
+
     /** The shard encodes this many rows itself, which takes less time than waking another thread. */
-    private static final int MAX_INLINE_ROWS = 128;
+    private static final int MAX_SHARD_ENCODED_ROWS = 128;
 
     private static final int TYPICAL_ROW_BYTES = 32;
 
@@ -34,6 +43,7 @@ final class QueryService {
     private final ReadBarriers barriers;
     private final Executor workers;
     private final HistoryService history;
+    private int inlineRowBudget = INLINE_ROWS_PER_POLL;
 
     QueryService(Applier applier, ReadBarriers barriers, Executor workers, HistoryService history) {
         this.applier = applier;
@@ -45,6 +55,12 @@ final class QueryService {
     void answerRead(Request.Read read, Responder responder) {
         barriers.runAfter(
                 read.barrier(), ErrorCode.UNAVAILABLE, () -> answerQuery(read.query(), responder), responder::respond);
+    }
+
+    /** Answers the reads whose barrier has been reached. Called once per poll of the sequencer. */
+    void releaseReads() {
+        barriers.releaseAppliedReads();
+        inlineRowBudget = INLINE_ROWS_PER_POLL;
     }
 
     private void answerQuery(Query query, Responder responder) {
@@ -76,8 +92,17 @@ final class QueryService {
         StateMachine state = applier.getState();
         ReferenceCatalog reference = state.getReferenceData();
         int lastInstrumentId = query.instrumentId() == 0 ? Integer.MAX_VALUE : query.instrumentId();
+        RowBatch inlineRows = inlineRowBudget > 0
+                ? state.getPositions()
+                        .tryReadRows(query.accountId(), query.instrumentId(), lastInstrumentId, inlineRowBudget)
+                : null;
+        if (inlineRows != null) {
+            inlineRowBudget -= READ_COST_IN_ROWS + inlineRows.getRowCount();
+            onAnswer.accept(encodeRows(inlineRows, reference));
+            return;
+        }
         state.getPositions().readRows(query.accountId(), query.instrumentId(), lastInstrumentId, rows -> {
-            if (rows.getRowCount() <= MAX_INLINE_ROWS) {
+            if (rows.getRowCount() <= MAX_SHARD_ENCODED_ROWS) {
                 onAnswer.accept(encodeRows(rows, reference));
             } else {
                 workers.execute(() -> onAnswer.accept(encodeRows(rows, reference)));

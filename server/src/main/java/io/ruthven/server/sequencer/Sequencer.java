@@ -203,7 +203,7 @@ public final class Sequencer {
         for (int index = 0; index < subscribers.size(); index++) {
             subscribers.get(index).outbox.flush();
         }
-        barriers.releaseAppliedReads();
+        queries.releaseReads();
         return madeProgress || raft.getCommitIndex() > commitIndex || hasLeaderChanged();
     }
 

@@ -14,6 +14,9 @@ final class PagePool {
     /** Keeps a slab and its array header just within 4 MiB, a whole number of heap regions. */
     private static final int MAX_PAGES_PER_SLAB = ((4 << 20) - 64) / Page.BYTES;
 
+    /** Slabs grow by a factor of 4 from one page, so this many hold 85 pages. */
+    private static final int SMALL_SLAB_COUNT = 4;
+
     /** Keeps the pages of one snapshot from being recycled. */
     static final class Pin {
         private final long epoch;
@@ -57,6 +60,11 @@ final class PagePool {
 
     boolean isPinned(long allocationEpoch) {
         return allocationEpoch <= newestPinnedEpoch;
+    }
+
+    /** Returns whether {@code pageCount} pages are available without a slab that takes over 100 microseconds to zero. */
+    boolean canAllocateQuickly(int pageCount) {
+        return freePages.size >= pageCount || slabs.length < SMALL_SLAB_COUNT;
     }
 
     /** Returns a page with arbitrary contents. */

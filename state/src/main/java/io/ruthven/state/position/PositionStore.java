@@ -97,12 +97,32 @@ public final class PositionStore {
     public void readRows(int accountId, int firstInstrumentId, int lastInstrumentId, Consumer<RowBatch> callback) {
         getShard(accountId).submitMarker(table -> {
             RowBatch rows = new RowBatch();
-            if (accountId > 0 && firstInstrumentId >= 0 && firstInstrumentId <= lastInstrumentId) {
+            if (isValidRange(accountId, firstInstrumentId, lastInstrumentId)) {
                 table.copyRange(
-                        RowKey.pack(accountId, firstInstrumentId), RowKey.pack(accountId, lastInstrumentId), rows);
+                        RowKey.pack(accountId, firstInstrumentId),
+                        RowKey.pack(accountId, lastInstrumentId),
+                        Integer.MAX_VALUE,
+                        rows);
             }
             callback.accept(rows);
         });
+    }
+
+    /**
+     * Does {@link #readRows} on the calling thread. Returns null if the range has more than {@code maxRowCount} rows, or if
+     * the shard is busy or too far behind to catch up in microseconds.
+     */
+    public @Nullable RowBatch tryReadRows(int accountId, int firstInstrumentId, int lastInstrumentId, int maxRowCount) {
+        RowBatch rows = new RowBatch();
+        long firstKey = RowKey.pack(accountId, firstInstrumentId);
+        long lastKey = RowKey.pack(accountId, lastInstrumentId);
+        boolean isComplete = !isValidRange(accountId, firstInstrumentId, lastInstrumentId)
+                || getShard(accountId).tryCopyRange(firstKey, lastKey, maxRowCount, rows);
+        return isComplete ? rows : null;
+    }
+
+    private static boolean isValidRange(int accountId, int firstInstrumentId, int lastInstrumentId) {
+        return accountId > 0 && firstInstrumentId >= 0 && firstInstrumentId <= lastInstrumentId;
     }
 
     /** Queues one marker per shard and returns at once. The receiver of the snapshot must close it. */
@@ -152,7 +172,7 @@ public final class PositionStore {
         RowBatch rows = new RowBatch(accountIds.length);
         for (int accountId : accountIds) {
             long key = RowKey.pack(accountId, instrumentId);
-            table.copyRange(key, key, rows);
+            table.copyRange(key, key, Integer.MAX_VALUE, rows);
         }
         return rows;
     }

@@ -121,21 +121,28 @@ final class PositionTable {
                 Page.getFirstTradeDate(slab, base, slot));
     }
 
-    /** Appends the rows with keys from {@code firstKey} to {@code lastKey} inclusive. */
-    void copyRange(long firstKey, long lastKey, RowBatch output) {
+    /**
+     * Appends the rows with keys from {@code firstKey} to {@code lastKey} inclusive. Stops and returns false if {@code
+     * output} would exceed {@code maxRowCount} rows.
+     */
+    boolean copyRange(long firstKey, long lastKey, int maxRowCount, RowBatch output) {
         for (int directoryIndex = findDirectory(firstKey); directoryIndex < directoryCount; directoryIndex++) {
             PageDirectory directory = directories[directoryIndex];
             for (int pageIndex = directory.findPage(firstKey); pageIndex < directory.pageCount; pageIndex++) {
                 if (directory.lowerBounds[pageIndex] > lastKey) {
-                    return;
+                    return true;
                 }
                 byte[] slab = pool.getSlab(directory.pageIds[pageIndex]);
                 int base = Page.getBase(directory.pageIds[pageIndex]);
                 int startSlot = Page.countKeysBelow(slab, base, firstKey);
                 int endSlot = Page.countKeysBelow(slab, base, lastKey + 1);
+                if (endSlot - startSlot > maxRowCount - output.getRowCount()) {
+                    return false;
+                }
                 Page.decodeRows(slab, base, startSlot, endSlot, output);
             }
         }
+        return true;
     }
 
     /** Returns the accounts that have a row in {@code instrumentId}, in no particular order. */

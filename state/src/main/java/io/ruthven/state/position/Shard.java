@@ -5,20 +5,26 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 
 /**
  * One {@link PositionTable} behind an ordered queue. The sequencer is the only producer. Whichever thread holds the
- * table's monitor is the consumer: normally a worker, and the sequencer when it needs an exact value or the ring is
- * full. Progress therefore never depends on a worker being scheduled.
+ * lock is the consumer: normally a worker, and the sequencer when it needs an exact value, answers a small read or finds
+ * the ring full. Progress therefore never depends on a worker being scheduled.
  */
 final class Shard {
+    /** The sequencer adds this many deltas in less than 100 microseconds. */
+    static final int MAX_INLINE_DELTA_COUNT = 256;
+
     /** An action that must see exactly the first {@code deltaCount} deltas. */
     private record Marker(long deltaCount, Consumer<PositionTable> action) {}
 
     private final PositionTable table = new PositionTable();
+    private final Lock consumerLock = new ReentrantLock();
     private final long[] ring;
     private final int capacity;
     private final int batchSize;
@@ -82,9 +88,29 @@ final class Shard {
     /** Drains the queue on the calling sequencer thread and evaluates {@code query}. */
     <T> T queryNow(Function<PositionTable, T> query) {
         publishedCount = producedCount;
-        synchronized (table) {
+        consumerLock.lock();
+        try {
             drainQueue(producedCount);
             return query.apply(table);
+        } finally {
+            consumerLock.unlock();
+        }
+    }
+
+    /**
+     * Drains the queue on the calling sequencer thread and does {@link PositionTable#copyRange}. Returns false
+     * instead of waiting for a worker, running a marker, allocating a slab or copying more than {@code maxRowCount} rows.
+     */
+    boolean tryCopyRange(long firstKey, long lastKey, int maxRowCount, RowBatch output) {
+        int deltaCount = (int) (producedCount - consumedCount);
+        if (deltaCount > MAX_INLINE_DELTA_COUNT || !markers.isEmpty() || !consumerLock.tryLock()) {
+            return false;
+        }
+        try {
+            return table.getPool().canAllocateQuickly(deltaCount)
+                    && queryNow(drained -> drained.copyRange(firstKey, lastKey, maxRowCount, output));
+        } finally {
+            consumerLock.unlock();
         }
     }
 
@@ -93,9 +119,7 @@ final class Shard {
         publishedCount = producedCount;
         batchEnd = producedCount + batchSize;
         if (batchEnd - consumedCount > capacity) {
-            synchronized (table) {
-                drainQueue(batchEnd - capacity);
-            }
+            drainQueue(batchEnd - capacity);
         }
     }
 
@@ -109,9 +133,7 @@ final class Shard {
     private void drainOnWorker() {
         do {
             while (hasWork()) {
-                synchronized (table) {
-                    drainQueue(Math.min(publishedCount, consumedCount + batchSize));
-                }
+                drainQueue(Math.min(publishedCount, consumedCount + batchSize));
             }
             scheduled.set(false);
         } while (hasWork() && scheduled.compareAndSet(false, true));
@@ -123,13 +145,20 @@ final class Shard {
 
     /** A marker is queued before any later delta is published, so every marker below {@code endCount} is visible. */
     private void drainQueue(long endCount) {
-        table.getPool().reclaimPages();
-        for (Marker marker = markers.peek(); marker != null && marker.deltaCount <= endCount; marker = markers.peek()) {
-            applyDeltas(marker.deltaCount);
-            markers.remove();
-            marker.action.accept(table);
+        consumerLock.lock();
+        try {
+            table.getPool().reclaimPages();
+            for (Marker marker = markers.peek();
+                    marker != null && marker.deltaCount <= endCount;
+                    marker = markers.peek()) {
+                applyDeltas(marker.deltaCount);
+                markers.remove();
+                marker.action.accept(table);
+            }
+            applyDeltas(endCount);
+        } finally {
+            consumerLock.unlock();
         }
-        applyDeltas(endCount);
     }
 
     private void applyDeltas(long endCount) {

@@ -1,5 +1,6 @@
 package io.ruthven.state.position;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -95,6 +96,56 @@ class PositionStoreTest {
                             .filter(key -> RowKey.getInstrumentId(key) == instrumentId)
                             .mapToInt(RowKey::getAccountId)
                             .toArray());
+        }
+    }
+
+    @Test
+    void inlineReadAppliesAShortQueueWithoutAWorker() {
+        PositionStore store = new PositionStore(PositionSettings.createDefault(1), task -> {});
+        for (int instrumentId = 1; instrumentId <= 10; instrumentId++) {
+            addDelta(store, 7, instrumentId);
+        }
+
+        assertThat(store.tryReadRows(7, 0, Integer.MAX_VALUE, 9)).isNull();
+        assertThat(toRows(requireNonNull(store.tryReadRows(7, 0, Integer.MAX_VALUE, 10))))
+                .isEqualTo(toRows(model));
+        assertThat(toRows(requireNonNull(store.tryReadRows(-7, 0, Integer.MAX_VALUE, 10))))
+                .isEmpty();
+    }
+
+    @Test
+    void inlineReadLeavesLongQueuesAndMarkersToTheWorker() {
+        Queue<Runnable> tasks = new ArrayDeque<>();
+        PositionStore store = new PositionStore(PositionSettings.createDefault(1), tasks::add);
+        CompletableFuture<PositionSnapshot> snapshot = store.takeSnapshot();
+        assertThat(store.tryReadRows(7, 1, 1, 1)).isNull();
+        assertThat(snapshot).isNotDone();
+
+        tasks.remove().run();
+        assertThat(store.tryReadRows(7, 1, 1, 1)).isNotNull();
+
+        for (int count = 0; count <= Shard.MAX_INLINE_DELTA_COUNT; count++) {
+            addDelta(store, 7, 1);
+        }
+        assertThat(store.tryReadRows(7, 1, 1, 1)).isNull();
+    }
+
+    @Test
+    void inlineReadsSeeEveryEarlierDeltaWhileWorkersDrain() {
+        ExecutorService workers = Executors.newFixedThreadPool(2);
+        try {
+            PositionStore store = new PositionStore(new PositionSettings(2, 256, 32), workers);
+            long key = RowKey.pack(1000, 77);
+            for (int inlineReadCount = 0; inlineReadCount < 2000; ) {
+                addRandomDeltas(store, random.nextInt(40));
+                RowBatch rows = store.tryReadRows(1000, 77, 77, 1);
+                if (rows != null) {
+                    assertThat(toRows(rows)).isEqualTo(toRows(model.subMap(key, key + 1)));
+                    inlineReadCount++;
+                }
+            }
+        } finally {
+            workers.shutdown();
         }
     }
 
