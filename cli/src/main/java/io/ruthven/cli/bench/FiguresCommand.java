@@ -14,7 +14,10 @@ import java.util.concurrent.CompletionException;
 
 /** A command that runs a benchmark and prints its figures, or {@code verified: false} if an answer is wrong or missing. */
 public abstract class FiguresCommand extends BaseCommand {
-    private static final long PRETOUCH_BYTES = 768 << 20;
+    private static final long PRETOUCH_BASE_BYTES = 768 << 20;
+
+    /** The book, the reference model and two cuts. */
+    private static final long PRETOUCH_BYTES_PER_ROW = 64;
 
     protected abstract Figures runBenchmark() throws IOException;
 
@@ -22,7 +25,8 @@ public abstract class FiguresCommand extends BaseCommand {
     protected static void pretouchHeap(JobSettings settings) {
         if (settings.pollingLoopCount() > 0) {
             HeapPretouch.touchYoungGeneration();
-            HeapPretouch.touchOldGeneration(PRETOUCH_BYTES);
+            HeapPretouch.touchOldGeneration(PRETOUCH_BASE_BYTES
+                    + PRETOUCH_BYTES_PER_ROW * settings.bookSize().rowCount());
         }
     }
 
