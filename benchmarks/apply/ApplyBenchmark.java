@@ -58,10 +58,12 @@ public final class ApplyBenchmark {
     private final FillEncoder encoder = new FillEncoder();
     private final ByteWriter commands = new ByteWriter();
     private final StateMachine machine;
+    private final long[] counters = new long[30];
     private long fillCount;
 
     private enum Traffic {
         FILL(4_000_000),
+        COUNTER_FILL(4_000_000),
         GROUP_OF_TWO(500_000),
         CANCEL(300_000),
         CORRECTION(300_000);
@@ -96,7 +98,7 @@ public final class ApplyBenchmark {
 
     public static void main(String[] arguments) throws Exception {
         ApplyBenchmark benchmark = new ApplyBenchmark(Path.of(arguments[0]));
-        for (String traffic : System.getProperty("traffic", "FILL,GROUP_OF_TWO,CANCEL,CORRECTION")
+        for (String traffic : System.getProperty("traffic", "FILL,COUNTER_FILL,GROUP_OF_TWO,CANCEL,CORRECTION")
                 .split(",")) {
             for (int round = 0; round < 4; round++) {
                 benchmark.measureCommands(Traffic.valueOf(traffic));
@@ -172,7 +174,7 @@ public final class ApplyBenchmark {
         commands.clear();
         for (int index = 0; index < RUN_LENGTH; index++) {
             switch (traffic) {
-                case FILL -> encodeFill(commands);
+                case FILL, COUNTER_FILL -> encodeFill(commands, traffic);
                 case GROUP_OF_TWO -> Group.of(createFill(), createFill()).encode(commands);
                 case CANCEL, CORRECTION -> createAmendment(traffic).encode(commands);
             }
@@ -193,15 +195,19 @@ public final class ApplyBenchmark {
 
     private Fill createFill() {
         ByteWriter writer = new ByteWriter();
-        encodeFill(writer);
+        encodeFill(writer, Traffic.FILL);
         return (Fill) Command.decode(new ByteReader(writer.toByteArray()));
     }
 
-    private void encodeFill(ByteWriter writer) {
+    private void encodeFill(ByteWriter writer, Traffic traffic) {
         int accountId = drawSkewed(ACCOUNT_COUNT);
-        int source = 1 + (int) (fillCount++ / FILLS_PER_FRAME % 30);
-        encoder.setUuid(EPOCH_DAY, source, random.nextLong(), random.nextLong())
-                .setRow(accountId, 1 + (accountId * 7 + drawSkewed(ROWS_PER_ACCOUNT) * 131) % INSTRUMENT_COUNT)
+        int source = 1 + (int) (fillCount++ / FILLS_PER_FRAME % counters.length);
+        if (traffic == Traffic.COUNTER_FILL) {
+            encoder.setId(EPOCH_DAY, source, Long.toString(++counters[source - 1]));
+        } else {
+            encoder.setUuid(EPOCH_DAY, source, random.nextLong(), random.nextLong());
+        }
+        encoder.setRow(accountId, 1 + (accountId * 7 + drawSkewed(ROWS_PER_ACCOUNT) * 131) % INSTRUMENT_COUNT)
                 .setQuantity((random.nextBoolean() ? 1L : -1L) * drawSkewed(5000), 0)
                 .setPrice(100 + random.nextInt(50_000), 2)
                 .setTimeMicros(EPOCH_DAY * 86_400_000_000L + random.nextLong(86_400_000_000L))

@@ -3,6 +3,8 @@ package io.ruthven.history;
 import static io.ruthven.storage.sealed.Blocks.PAYLOAD_BYTES;
 
 import io.ruthven.protocol.Bytes;
+import io.ruthven.state.collection.Prefetch;
+import io.ruthven.state.history.RecordBatch;
 
 /** Encodes records into one block, in the format of docs/history.md. {@link BlockParser} is its inverse. */
 final class BlockBuilder {
@@ -20,10 +22,16 @@ final class BlockBuilder {
     private long lastPosition;
     private int lastTradeDate;
 
+    /** Keeps the compiler from removing prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
     void startBlock(byte[] buffer, int blockOffset) {
         this.buffer = buffer;
         this.blockOffset = blockOffset;
         this.offset = blockOffset;
+        // Loads miss the cache in parallel, whereas stores that miss it fill the store buffer.
+        prefetchSink = Prefetch.loadRange(buffer, blockOffset, blockOffset + PAYLOAD_BYTES);
     }
 
     int getLength() {
@@ -46,17 +54,31 @@ final class BlockBuilder {
     }
 
     /** Appends a record's bytes and a zero tag after them, which ends the block unless another record overwrites it. */
-    void writeBody(byte[] head, int headOffset, int headLength, byte[] tail, int tailLength) {
-        byte[] target = buffer;
+    void writeBody(byte[] head, int headOffset, int headLength, byte[] tail, int tailOffset, int tailLength) {
         int start = offset;
         offset = start + headLength + tailLength;
-        target[offset] = 0;
-        System.arraycopy(head, headOffset, target, start, headLength);
-        // The caller has just stored the tail field by field. A vector load of it would wait until every earlier
-        // store has left the store buffer, including those that miss the cache.
-        for (int index = 0; index < tailLength; index++) {
-            target[start + headLength + index] = tail[index];
+        System.arraycopy(head, headOffset, buffer, start, headLength);
+        System.arraycopy(tail, tailOffset, buffer, start + headLength, tailLength);
+        buffer[offset] = 0;
+    }
+
+    /** Writes the records from {@code start} on while they fit and have one date. Returns the next index. */
+    int writeRecords(RecordBatch records, int start, int end) {
+        int tradeDate = records.getTradeDate(start);
+        byte[] heads = records.getHeads();
+        byte[] tails = records.getTails();
+        for (int index = start; index < end; index++) {
+            int headLength = records.getHeadLength(index);
+            int tailOffset = records.getTailOffset(index);
+            int tailLength = records.getTailOffset(index + 1) - tailOffset;
+            if (records.getTradeDate(index) != tradeDate || !hasCapacity(headLength + tailLength)) {
+                return index;
+            }
+            int keyLength = records.getKeyLength(index);
+            writeHeader(records.getPosition(index), tradeDate, keyLength, headLength - keyLength + tailLength);
+            writeBody(heads, records.getHeadOffset(index), headLength, tails, tailOffset, tailLength);
         }
+        return end;
     }
 
     private void writeLongHeader(long position, int tradeDate, int keyLength, int valueLength) {

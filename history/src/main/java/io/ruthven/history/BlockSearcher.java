@@ -1,5 +1,8 @@
 package io.ruthven.history;
 
+import static io.ruthven.storage.sealed.Blocks.PAYLOAD_BYTES;
+
+import io.ruthven.state.collection.Prefetch;
 import io.ruthven.state.history.HistoryRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +12,10 @@ final class BlockSearcher {
     private long lastBlock = -1;
     private byte[] lastBuffer = {};
 
+    /** Keeps the compiler from removing prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
     /** Searches block number {@code block}, at {@code blockOffset}. The record is valid until the next call. */
     @Nullable
     HistoryRecord findKey(long block, byte[] buffer, int blockOffset, byte[] key, int keyOffset, int keyLength) {
@@ -16,6 +23,11 @@ final class BlockSearcher {
         lastBlock = block;
         lastBuffer = buffer;
         HistoryRecord record = canResume ? parser.findKey(key, keyOffset, keyLength) : null;
-        return record != null ? record : parser.wrap(buffer, blockOffset).findKey(key, keyOffset, keyLength);
+        if (record != null) {
+            return record;
+        }
+        // Each record's offset depends on the previous header, so the search alone would take its misses one by one.
+        prefetchSink = Prefetch.loadRange(buffer, blockOffset, blockOffset + PAYLOAD_BYTES);
+        return parser.wrap(buffer, blockOffset).findKey(key, keyOffset, keyLength);
     }
 }

@@ -13,6 +13,7 @@ import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.HistorySegment;
 import io.ruthven.state.history.KeyFilter;
+import io.ruthven.state.history.RecordBatch;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.sealed.SealedFile;
@@ -169,10 +170,22 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
         FillHistory.validateRecord(position, log.getMinNextPosition(), keyLength, valueLength);
         BlockBuilder builder = log.beginRecord(position, keyLength + valueLength);
         builder.writeHeader(position, tradeDate, keyLength, valueLength);
-        builder.writeBody(head, headOffset, headLength, tail, tailLength);
+        builder.writeBody(head, headOffset, headLength, tail, 0, tailLength);
         long block = log.publishRecords();
         if (keyLength > 0) {
             index.insert(hash, block, tradeDate);
+        }
+    }
+
+    @Override
+    public void appendBatch(RecordBatch records, int start, int end) {
+        requireLoadedIndex();
+        FillHistory.validateRecord(records.getPosition(start), log.getMinNextPosition(), 0, 0);
+        int next = start;
+        while (next < end) {
+            int first = next;
+            next = log.appendToOneBlock(records, first, end);
+            index.insertAll(records.getHashes(), first, next, log.publishRecords(), records.getTradeDate(first));
         }
     }
 

@@ -4,6 +4,7 @@ import static io.ruthven.history.Segment.FileType.HISTORY;
 import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
 
 import io.ruthven.history.Segment.FileType;
+import io.ruthven.state.history.RecordBatch;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileWriter;
@@ -70,6 +71,17 @@ final class RecordLog {
             endBlock();
         }
         return builder;
+    }
+
+    /** Appends the record at {@code start} and the following ones of its date and block. Returns the next index. */
+    int appendToOneBlock(RecordBatch records, int start, int end) {
+        int next = builder.writeRecords(records, start, end);
+        if (next == start) {
+            endBlock();
+            next = builder.writeRecords(records, start, end);
+        }
+        minNextPosition = records.getPosition(next - 1);
+        return next;
     }
 
     /** Makes the records in the builder visible to cursors and returns the number of their block. */

@@ -54,8 +54,8 @@ public final class ReplicaMetrics implements ReplicaListener {
     }
 
     @Override
-    public void onResult(Status status) {
-        resultCounts.setOpaque(status.getCode(), resultCounts.getPlain(status.getCode()) + 1);
+    public void onResults(Status status, int count) {
+        resultCounts.setOpaque(status.getCode(), resultCounts.getPlain(status.getCode()) + count);
     }
 
     @Override

@@ -8,7 +8,8 @@ import java.util.function.BiConsumer;
 
 /** Appends values to a growing, reusable array. {@link ByteReader} is its inverse. */
 public final class ByteWriter {
-    private static final int MAX_VARINT_BYTES = 10;
+    private static final int VARINT_BITS_PER_WORD = 56;
+    private static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
 
     private byte[] array;
     private int length;
@@ -81,15 +82,18 @@ public final class ByteWriter {
         return this;
     }
 
-    /** Writes unsigned LEB128. */
+    /** Writes unsigned LEB128. Up to 56 bits, no branch depends on the length, and 8 bytes are stored. */
     public ByteWriter writeVarLong(long value) {
-        reserve(MAX_VARINT_BYTES);
-        long remaining = value;
-        while ((remaining & ~0x7FL) != 0) {
-            array[length++] = (byte) (remaining | 0x80);
-            remaining >>>= 7;
+        reserve(Long.BYTES);
+        long groups = (value & 0x0FFF_FFFFL) | ((value << 4) & 0x0FFF_FFFF_0000_0000L);
+        groups = (groups & 0x0000_3FFF_0000_3FFFL) | ((groups << 2) & 0x3FFF_0000_3FFF_0000L);
+        groups = (groups & 0x007F_007F_007F_007FL) | ((groups << 1) & 0x7F00_7F00_7F00_7F00L);
+        if (value >>> VARINT_BITS_PER_WORD != 0) {
+            return writeLong(groups | CONTINUATION_BITS).writeVarLong(value >>> VARINT_BITS_PER_WORD);
         }
-        array[length++] = (byte) remaining;
+        int lastByteShift = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups | 1)) & -Byte.SIZE;
+        Bytes.putLong(array, length, groups | (CONTINUATION_BITS & ((1L << lastByteShift) - 1)));
+        length += lastByteShift / Byte.SIZE + 1;
         return this;
     }
 

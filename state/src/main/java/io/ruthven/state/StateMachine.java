@@ -129,16 +129,12 @@ public final class StateMachine {
         resolver.resolveRun(run);
         state.getLedger().prefetchRun(run);
         run.setFirstPosition(log.getPosition() + 1);
-        for (int index = 0; index < run.getCommandCount(); index++) {
-            if (run.hasEarlyResult(index)) {
-                continue;
+        int index = state.getLedger().applySpan(run, 0);
+        while (index < run.getCommandCount()) {
+            if (!run.hasEarlyResult(index)) {
+                applySingleCommand(run, index, principal);
             }
-            log.advancePosition();
-            if (!state.getLedger().tryApplyPlain(run, index)) {
-                run.setResult(index, applyCommand(run.getCommand(index), principal));
-                // The first genesis replaces the ledger and the hash seed.
-                resolver.resolveRun(run);
-            }
+            index += 1 + state.getLedger().applySpan(run, index + 1);
         }
     }
 
@@ -222,6 +218,15 @@ public final class StateMachine {
     /** Directly after {@link #restore}, equals {@link StateSnapshot#getRetainedSegments}. */
     public List<HistorySegment> getRetainedSegments() {
         return catalogs.getRetainedSegments();
+    }
+
+    private void applySingleCommand(PreparedRun run, int index, String principal) {
+        log.advancePosition(1);
+        if (!state.getLedger().tryApplyPlain(run, index)) {
+            run.setResult(index, applyCommand(run.getCommand(index), principal));
+            // The first genesis replaces the ledger and the hash seed.
+            resolver.resolveRun(run);
+        }
     }
 
     private Result applyCommand(@Nullable Command command, String principal) {

@@ -22,13 +22,9 @@ final class CounterRanges {
         words[wordCount++] = ((long) counter << Integer.SIZE) | (counter + 1);
     }
 
-    /** Adds the next counter to the newest range, if there is one. */
-    boolean tryExtendRange() {
-        if (wordCount == 0) {
-            return false;
-        }
-        words[wordCount - 1]++;
-        return true;
+    /** Adds the next {@code count} counters to the newest range. */
+    void extendRange(int count) {
+        words[wordCount - 1] += count;
     }
 
     boolean isFull() {

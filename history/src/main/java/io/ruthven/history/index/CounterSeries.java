@@ -38,11 +38,11 @@ final class CounterSeries {
         ranges[rangeCount++] = (block << (2 * COUNTER_BITS)) | ((long) firstCounter << COUNTER_BITS) | endCounter;
     }
 
-    /** Adds the next counter to the newest range. */
-    void extendRange() {
-        ranges[rangeCount - 1]++;
-        keyCount++;
-        endCounter++;
+    /** Adds the next {@code count} counters to the newest range. */
+    void extendRange(int count) {
+        ranges[rangeCount - 1] += count;
+        keyCount += count;
+        endCounter += count;
     }
 
     /** Requires a counter below {@link #getEndCounter}. */

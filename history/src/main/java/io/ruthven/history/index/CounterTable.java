@@ -49,11 +49,28 @@ final class CounterTable {
                 && consecutiveCount > 0
                 && block == openBlock
                 && tradeDate == openTradeDate
-                && memtable.getRanges().tryExtendRange()) {
-            series.extendRange();
+                && memtable.getRanges().getCount() > 0) {
+            memtable.getRanges().extendRange(1);
+            series.extendRange(1);
         } else {
             startRangeOrAddEntry(hash, block, tradeDate, memtable);
         }
+    }
+
+    /**
+     * Directly after {@link #addKey}, adds the keys of the same block and date that continue its range, if it is in one.
+     * Returns the index of the first other key.
+     */
+    int extendOpenRange(long[] hashes, int start, int end, Memtable memtable) {
+        if (openSeries == null) {
+            return start;
+        }
+        int count = KeyHasher.countSuccessors(lastHash, hashes, start, end);
+        openSeries.extendRange(count);
+        memtable.getRanges().extendRange(count);
+        lastHash += count * KeyHasher.COUNTER_STEP;
+        consecutiveCount += count;
+        return start + count;
     }
 
     /** Adds those ranges of a stored run whose blocks have a date from {@code firstOpenDate} on. */

@@ -104,11 +104,24 @@ public final class FingerprintIndex {
         }
         frontierHash = hash == frontierHash ? hash : NO_FRONTIER;
         counters.addKey(hash, block, tradeDate, active);
-        if (active.getEntryCount() == memtableSlotCount / 4 && spares.isEmpty() && !spareRequested) {
+        if (active.getEntryCount() >= memtableSlotCount / 4 && spares.isEmpty() && !spareRequested) {
             // Half of the capacity is used and the merge has not returned a memtable yet.
             mergeUrgent = merging;
             spareRequested = true;
             allocator.execute(() -> offerSpare(new Memtable(memtableSlotCount)));
+        }
+    }
+
+    /** Does {@link #insert} for the hashes from {@code start} to {@code end} exclusive. */
+    public void insertAll(long[] hashes, int start, int end, long block, int tradeDate) {
+        frontierHash = NO_FRONTIER;
+        int index = start;
+        while (index < end) {
+            long hash = hashes[index++];
+            insert(hash, block, tradeDate);
+            index = KeyHasher.hasCounter(hash)
+                    ? counters.extendOpenRange(hashes, index, end, active)
+                    : active.addToLastBlock(hashes, index, end);
         }
     }
 
@@ -161,6 +174,17 @@ public final class FingerprintIndex {
         } else {
             active.findCandidates(hash, candidates);
         }
+    }
+
+    /** Skips the hashes for which a first test shows that {@link #findNewCandidates} would find nothing. */
+    private int skipAbsentNewKeys(long[] hashes, int start, int end) {
+        int successorCount = KeyHasher.countSuccessors(frontierHash, hashes, start, end);
+        frontierHash += successorCount * KeyHasher.COUNTER_STEP;
+        int index = start + successorCount;
+        while (index < end && !KeyHasher.hasCounter(hashes[index]) && !active.mayContain(hashes[index])) {
+            index++;
+        }
+        return index;
     }
 
     private void startMergeIfNeeded() {
@@ -232,6 +256,15 @@ public final class FingerprintIndex {
                 findCandidates(hash, candidates);
             }
             return !candidates.isEmpty();
+        }
+
+        @Override
+        public int skipAbsentKeys(long[] hashes, int start, int end) {
+            int index = start;
+            while (index < end && !mayContain(hashes[index])) {
+                index = this == newKeyFilter ? skipAbsentNewKeys(hashes, index + 1, end) : index + 1;
+            }
+            return index;
         }
     }
 }

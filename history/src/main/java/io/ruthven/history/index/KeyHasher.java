@@ -45,6 +45,15 @@ public final class KeyHasher {
         return hash - getCounter(hash) * COUNTER_STEP;
     }
 
+    /** Returns how many hashes from {@code start} on, before {@code end}, continue the counter of {@code hash}. */
+    static int countSuccessors(long hash, long[] hashes, int start, int end) {
+        int index = start;
+        for (long next = hash + COUNTER_STEP; index < end && hashes[index] == next; next += COUNTER_STEP) {
+            index++;
+        }
+        return index - start;
+    }
+
     /** Converts four bytes of 0 to 9, of which the lowest is the most significant, to their number. */
     private static int combineDigits(int digits) {
         int pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF;

@@ -1,5 +1,6 @@
 package io.ruthven.history.index;
 
+import io.ruthven.state.collection.Prefetch;
 import java.util.Arrays;
 
 /**
@@ -42,29 +43,29 @@ final class Memtable {
         return blockCount == 0;
     }
 
-    /** Returns whether one more key fits. The last slot stays empty, which ends every probe. */
+    /** Returns whether one more key fits. */
     boolean hasCapacity(long block) {
-        return isEmpty()
-                || (entryCount < capacity
-                        && block - firstBlock < maxDates.length
-                        && slots[slots.length - 2] == 0
-                        && !ranges.isFull());
+        return isEmpty() || (hasFreeSlot() && block - firstBlock < maxDates.length && !ranges.isFull());
     }
 
     void addEntry(long hash, long block, int tradeDate) {
-        entryCount++;
         if (KeyHasher.hasCounter(hash)) {
             int boundIndex = getBoundIndex(hash);
             counterBounds[boundIndex] = (char) Math.max(counterBounds[boundIndex], KeyHasher.getCounter(hash) + 1);
         }
-        long entry = Entries.encodeEntry(hash, recordBlock(block, tradeDate));
-        int index = getHomeSlot(hash);
-        for (long occupant = slots[index]; occupant != 0; occupant = slots[++index]) {
-            long smaller = Long.compareUnsigned(entry, occupant) < 0 ? entry : occupant;
-            slots[index] = smaller;
-            entry ^= occupant ^ smaller;
+        insertEntry(hash, recordBlock(block, tradeDate));
+    }
+
+    /**
+     * Adds entries with the block and date of the previous one, until a key has a counter or does not fit. Returns the
+     * index of that key.
+     */
+    int addToLastBlock(long[] hashes, int start, int end) {
+        int index = start;
+        while (index < end && !KeyHasher.hasCounter(hashes[index]) && hasFreeSlot()) {
+            insertEntry(hashes[index++], blockCount - 1);
         }
-        slots[index] = entry;
+        return index;
     }
 
     void addRange(long hash, long block, int tradeDate) {
@@ -80,20 +81,21 @@ final class Memtable {
         blockCount = 0;
     }
 
-    void findCandidates(long hash, Candidates candidates) {
-        if (isAboveCounterBound(hash)) {
-            return;
-        }
-        long prefix = Entries.getFingerprint(hash) << Entries.BLOCK_BITS;
+    /** Tests three slots at once. The length of a probe is unpredictable, but nearly all end within these. */
+    boolean mayContain(long hash) {
         int index = getHomeSlot(hash);
-        // The length of a probe is unpredictable, but nearly all end within three slots, and nearly none matches.
-        if (!(hasFingerprint(index, hash)
+        return hasFingerprint(index, hash)
                 || hasFingerprint(index + 1, hash)
                 || hasFingerprint(index + 2, hash)
-                || isBelow(index + 2, prefix))) {
+                || isBelow(index + 2, hash);
+    }
+
+    void findCandidates(long hash, Candidates candidates) {
+        if (isAboveCounterBound(hash) || !mayContain(hash)) {
             return;
         }
-        while (isBelow(index, prefix)) {
+        int index = getHomeSlot(hash);
+        while (isBelow(index, hash)) {
             index++;
         }
         for (; hasFingerprint(index, hash) && slots[index] != 0; index++) {
@@ -103,7 +105,7 @@ final class Memtable {
 
     /** Loads the first three slots of each probe. The caller consumes the result so that the compiler keeps the loads. */
     long prefetch(long[] hashes, int count) {
-        long sum = 0;
+        long sum = Prefetch.loadRange(hashes, 0, count);
         for (int i = 0; i < count; i++) {
             if (!isAboveCounterBound(hashes[i])) {
                 int index = getHomeSlot(hashes[i]);
@@ -138,6 +140,23 @@ final class Memtable {
         return Arrays.copyOf(maxDates, blockCount);
     }
 
+    /** The last slot stays empty, which ends every probe. */
+    private boolean hasFreeSlot() {
+        return entryCount < capacity && slots[slots.length - 2] == 0;
+    }
+
+    private void insertEntry(long hash, int blockIndex) {
+        entryCount++;
+        long entry = Entries.encodeEntry(hash, blockIndex);
+        int index = getHomeSlot(hash);
+        for (long occupant = slots[index]; occupant != 0; occupant = slots[++index]) {
+            long smaller = Long.compareUnsigned(entry, occupant) < 0 ? entry : occupant;
+            slots[index] = smaller;
+            entry ^= occupant ^ smaller;
+        }
+        slots[index] = entry;
+    }
+
     /** Returns the index of {@code block} within this table. Block numbers never decrease. */
     private int recordBlock(long block, int tradeDate) {
         if (isEmpty()) {
@@ -154,8 +173,8 @@ final class Memtable {
     }
 
     /** Subtracting 1 turns an empty slot into the largest value, so one comparison ends a search. */
-    private boolean isBelow(int index, long prefix) {
-        return Long.compareUnsigned(slots[index] - 1, prefix) < 0;
+    private boolean isBelow(int index, long hash) {
+        return Long.compareUnsigned(slots[index] - 1, Entries.getFingerprint(hash) << Entries.BLOCK_BITS) < 0;
     }
 
     private int getBoundIndex(long hash) {

@@ -1,6 +1,7 @@
 package io.ruthven.protocol.command;
 
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.Bytes;
 
 /** Writes the length prefix of a command after its body, without a temporary buffer. */
 final class CommandFraming {
@@ -22,8 +23,10 @@ final class CommandFraming {
         int prefixLength = (Integer.SIZE - Integer.numberOfLeadingZeros(length) + 6) / 7;
         writer.reserve(prefixLength);
         System.arraycopy(writer.getArray(), start + 1, writer.getArray(), start + prefixLength, length);
+        // writeVarLong stores a whole word, so the start of the body is written again.
+        long firstWord = Bytes.getLong(writer.getArray(), start + prefixLength);
         writer.setLength(start);
-        writer.writeVarLong(length);
+        writer.writeVarLong(length).writeLong(firstWord);
         writer.setLength(start + prefixLength + length);
     }
 }

@@ -5,6 +5,7 @@ import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.booking.PreparedRun;
@@ -96,9 +97,14 @@ final class CommandRun {
 
     /** Reports the run as decided, which answers its submission if it is the last. */
     void complete(Watermark applied, long nowNs, ReplicaListener listener) {
-        for (int index = 0; index < commands.getCommandCount(); index++) {
-            listener.onResult(commands.getStatus(index));
+        int ordinaryCount = commands.getCommandCount();
+        for (int index = commands.findSpecialCommand(0);
+                index < commands.getCommandCount();
+                index = commands.findSpecialCommand(index + 1)) {
+            listener.onResults(commands.getStatus(index), 1);
+            ordinaryCount--;
         }
+        listener.onResults(Status.APPLIED, ordinaryCount);
         if (submission.completeRun(applied)) {
             listener.onSubmissionAnswered(submission.getCommandCount(), nowNs - submission.arrivalNs);
         }

@@ -17,7 +17,7 @@ public interface ReplicaListener {
     default void onStatusChanged(RaftStatus status, String description) {}
 
     /** Reports one result for a client of this leader. */
-    default void onResult(Status status) {}
+    default void onResults(Status status, int count) {}
 
     /** {@code latencyNs} runs from the arrival at this leader until the last result is decided. */
     default void onSubmissionAnswered(int commandCount, long latencyNs) {}

@@ -8,6 +8,7 @@ import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -99,8 +100,8 @@ class WarmUpTest {
     private static ReplicaListener createListener(Consumer<Status> consumer) {
         return new ReplicaListener() {
             @Override
-            public void onResult(Status status) {
-                consumer.accept(status);
+            public void onResults(Status status, int count) {
+                Collections.nCopies(count, status).forEach(consumer);
             }
         };
     }

@@ -33,6 +33,13 @@ record BookingContext(
                 : getUncheckedKeys(run).mayContain(hash);
     }
 
+    /** Returns the number of ordinary commands from {@code startIndex} on whose identities are certainly not booked. */
+    int countUnbookedFills(PreparedRun run, int startIndex) {
+        int firstFill = run.getFirstFill(startIndex);
+        int endFill = firstFill + run.findSpecialCommand(startIndex) - startIndex;
+        return getUncheckedKeys(run).skipAbsentKeys(run.fills.getHashes(), firstFill, endFill) - firstFill;
+    }
+
     InstrumentUnits requireInstrument(int instrumentId) {
         int index = book.getInstruments().getIds().findIndex(instrumentId);
         RejectionException.rejectIf(index == KeyIndexer.NO_INDEX, Reason.UNKNOWN_INSTRUMENT);

@@ -1,27 +1,27 @@
 package io.ruthven.state.booking;
 
-import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.state.catalog.Catalogs;
-import io.ruthven.state.catalog.LogState;
+import io.ruthven.state.catalog.Closure;
 import io.ruthven.state.collection.KeyIndexer;
-import java.util.Arrays;
 
 /**
- * Applies a fill or a group of fills without allocation, if it certainly succeeds. In any doubt it leaves the command to
+ * Applies fills and groups of fills without allocation, if they certainly succeed. In any doubt it leaves the command to
  * {@link Transaction}, which gives the same state and history bytes for the commands that both accept.
+ *
+ * <p>Each step is a short loop over a range of the run's fills, from {@code start} to {@code end} exclusive, so that
+ * their cache misses overlap. A step that checks returns the index of the first fill that fails, or else {@code end}.
  */
 final class FillFastPath {
     /** No valid amount has this value, and it propagates through further multiplications by nonzero factors. */
     private static final long OVERFLOW = Long.MIN_VALUE;
 
-    /** The effect of one fill on its row, for which the bounds have been raised. */
-    private static final class Reservation {
-        int instrumentIndex;
-        long quantity;
-        long cashHigh;
-        long cashLow;
-    }
+    // A reservation is the effect of one fill on its row, for which the bounds have been raised.
+    private static final int INSTRUMENT_INDEX = 0;
+    private static final int QUANTITY = 1;
+    private static final int CASH_HIGH = 2;
+    private static final int CASH_LOW = 3;
+    private static final int RESERVATION_LENGTH = 4;
 
     private final BookingContext context;
     private final Catalogs catalogs;
@@ -30,8 +30,10 @@ final class FillFastPath {
     private final InstrumentTable instruments;
     private final SourceCounters counters;
     private final PendingFilter pendingFilter;
-    private final Reservation single = new Reservation();
-    private Reservation[] members = {};
+    private final FillRecords records = new FillRecords();
+
+    /** Those of the latest {@link #reserveFills}, in order. */
+    private final long[] reservations = new long[RESERVATION_LENGTH * FillRecords.MAX_COUNT];
 
     /** Keeps the compiler from removing prefetching loads. */
     @SuppressWarnings("UnusedVariable")
@@ -49,66 +51,75 @@ final class FillFastPath {
 
     /** The run was written by another core, and the keys and instruments are scattered over memory. */
     void prefetchRun(PreparedRun run) {
-        FillList fills = run.fills;
-        byte[] buffer = run.getBuffer();
-        long sum = instruments.prefetchInstruments(fills);
-        for (int index = 0; index < fills.getCount(); index++) {
-            sum += buffer[fills.getKeyOffset(index)];
-        }
-        prefetchSink = sum;
+        prefetchSink = run.prefetchContents() + instruments.prefetchInstruments(run.fills);
         context.prefetchKeys(run);
     }
 
-    boolean tryApplyCommand(PreparedRun run, int commandIndex) {
-        int firstFill = run.getFirstFill(commandIndex);
-        int fillCount = run.getFirstFill(commandIndex + 1) - firstFill;
-        if (fillCount != 1) {
-            return fillCount > 1 && tryApplyGroup(run, firstFill, fillCount);
+    /** Implements {@link Ledger#applySpan}. */
+    int applySpan(PreparedRun run, int commandIndex) {
+        int start = run.getFirstFill(commandIndex);
+        int end = start + context.countUnbookedFills(run, commandIndex);
+        end = checkDatesAndAmendments(run.fills, start, end);
+        end = reserveFills(run.fills, start, end);
+        if (start < end) {
+            commitFills(run, start, end, catalogs.getLog().getPosition() + 1, 1);
+            catalogs.getLog().advancePosition(end - start);
         }
-        if (!isIdentityFree(run, firstFill) || !tryReserve(run.fills, firstFill, single)) {
+        return end - start;
+    }
+
+    boolean tryApplyCommand(PreparedRun run, int commandIndex) {
+        int start = run.getFirstFill(commandIndex);
+        int end = run.getFirstFill(commandIndex + 1);
+        if (start == end
+                || checkIdentities(run, start, end) < end
+                || checkDatesAndAmendments(run.fills, start, end) < end
+                || reserveFills(run.fills, start, end) < end) {
             return false;
         }
-        commitFill(run, firstFill, single);
+        commitFills(run, start, end, catalogs.getLog().getPosition(), 0);
         return true;
     }
 
     /** Repeats the effect of the recorded fill at {@code index} on its row and on the statistics. */
     boolean tryReplayFill(FillList fills, int index, long position, long timestampMicros) {
-        if (!tryReserve(fills, index, single)) {
+        if (!tryReserve(fills, index, 0)) {
             return false;
         }
-        addToRow(fills, index, single, position, timestampMicros);
+        addToRow(fills, index, 0, position, timestampMicros);
         return true;
     }
 
-    private boolean tryApplyGroup(PreparedRun run, int firstFill, int fillCount) {
-        if (members.length < fillCount) {
-            members = new Reservation[Math.min(2 * fillCount, Group.MAX_MEMBER_COUNT)];
-            Arrays.setAll(members, index -> new Reservation());
+    private int checkIdentities(PreparedRun run, int start, int end) {
+        int index = start;
+        while (index < end && !context.mayBeBooked(run, index) && !repeatsHash(run.fills, start, index)) {
+            index++;
         }
-        for (int member = 0; member < fillCount; member++) {
-            int index = firstFill + member;
-            if (!isIdentityFree(run, index)
-                    || repeatsHash(run.fills, firstFill, index)
-                    || !tryReserve(run.fills, index, members[member])) {
-                return false;
-            }
-        }
-        for (int member = 0; member < fillCount; member++) {
-            commitFill(run, firstFill + member, members[member]);
-        }
-        return true;
+        return index;
     }
 
-    /** Returns true if the fill's date is open, and no booking or pending amendment has its identity. */
-    private boolean isIdentityFree(PreparedRun run, int index) {
-        return !catalogs.getClosure().isClosed(run.fills.getEpochDay(index))
-                && !pendingFilter.mayAwait(run.fills.getHash(index))
-                && !context.mayBeBooked(run, index);
+    /** Checks that each fill's date is open and that no pending amendment names it. */
+    private int checkDatesAndAmendments(FillList fills, int start, int end) {
+        Closure closure = catalogs.getClosure();
+        int index = start;
+        while (index < end
+                && !closure.isClosed(fills.getEpochDay(index))
+                && !pendingFilter.mayAwait(fills.getHash(index))) {
+            index++;
+        }
+        return index;
+    }
+
+    private int reserveFills(FillList fills, int start, int end) {
+        int index = start;
+        while (index < end && tryReserve(fills, index, (index - start) * RESERVATION_LENGTH)) {
+            index++;
+        }
+        return index;
     }
 
     /** Computes cash as one 64 x 64-bit product, (quantity x price) x (multiplier x missing price decimals). */
-    private boolean tryReserve(FillList fills, int index, Reservation reservation) {
+    private boolean tryReserve(FillList fills, int index, int reservationOffset) {
         int instrument = fills.getInstrumentIndex(index);
         if (instrument == KeyIndexer.NO_INDEX) {
             instrument = book.findInstrumentIndex(fills.getAccountId(index), fills.getInstrumentId(index));
@@ -128,27 +139,44 @@ final class FillFastPath {
         if (quantity == 0 || quantity == OVERFLOW || notional == OVERFLOW || factor == OVERFLOW) {
             return false;
         }
-        reservation.instrumentIndex = instrument;
-        reservation.quantity = quantity;
-        reservation.cashHigh = Math.multiplyHigh(notional, factor);
-        reservation.cashLow = notional * factor;
-        return book.tryRaiseBounds(instrument, quantity, reservation.cashHigh);
+        long cashHigh = Math.multiplyHigh(notional, factor);
+        reservations[reservationOffset + INSTRUMENT_INDEX] = instrument;
+        reservations[reservationOffset + QUANTITY] = quantity;
+        reservations[reservationOffset + CASH_HIGH] = cashHigh;
+        reservations[reservationOffset + CASH_LOW] = notional * factor;
+        return book.tryRaiseBounds(instrument, quantity, cashHigh);
     }
 
-    private void commitFill(PreparedRun run, int index, Reservation reservation) {
-        LogState log = catalogs.getLog();
-        addToRow(run.fills, index, reservation, log.getPosition(), log.getTimestampMicros());
-        recorder.recordFill(
-                run.getBuffer(),
-                run.fills,
+    /** {@code positionStep} is 1 in a span and 0 in a group. */
+    private void commitFills(PreparedRun run, int start, int end, long firstPosition, int positionStep) {
+        long timestampMicros = catalogs.getLog().getTimestampMicros();
+        records.reset(run, start, firstPosition, positionStep);
+        for (int index = start; index < end; index++) {
+            int reservationOffset = (index - start) * RESERVATION_LENGTH;
+            int instrument = (int) reservations[reservationOffset + INSTRUMENT_INDEX];
+            records.addRecord(
+                    instruments.getUnscaledMultiplier(instrument),
+                    instruments.getMultiplierScale(instrument),
+                    timestampMicros);
+        }
+        addToRows(run.fills, start, end, timestampMicros);
+        recorder.recordFills(records, start, end);
+    }
+
+    private void addToRows(FillList fills, int start, int end, long timestampMicros) {
+        for (int index = start; index < end; index++) {
+            addToRow(fills, index, (index - start) * RESERVATION_LENGTH, records.getPosition(index), timestampMicros);
+        }
+    }
+
+    private void addToRow(FillList fills, int index, int reservationOffset, long position, long timestampMicros) {
+        instruments.markHasRows((int) reservations[reservationOffset + INSTRUMENT_INDEX]);
+        book.addFill(
+                fills,
                 index,
-                instruments.getUnscaledMultiplier(reservation.instrumentIndex),
-                instruments.getMultiplierScale(reservation.instrumentIndex));
-    }
-
-    private void addToRow(FillList fills, int index, Reservation reservation, long position, long timestampMicros) {
-        instruments.markHasRows(reservation.instrumentIndex);
-        book.addFill(fills, index, reservation.quantity, reservation.cashHigh, reservation.cashLow);
+                reservations[reservationOffset + QUANTITY],
+                reservations[reservationOffset + CASH_HIGH],
+                reservations[reservationOffset + CASH_LOW]);
         counters.countBooking(
                 fills.getEpochDay(index),
                 fills.getSource(index),

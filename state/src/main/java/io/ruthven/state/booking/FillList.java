@@ -2,6 +2,7 @@ package io.ruthven.state.booking;
 
 import io.ruthven.protocol.command.FillView;
 import io.ruthven.state.collection.KeyIndexer;
+import io.ruthven.state.collection.Prefetch;
 import java.util.Arrays;
 
 /** Parsed fills in consecutive memory, so that handing them to another core moves 48 bytes each. Reusable. */
@@ -57,6 +58,11 @@ final class FillList {
 
     int getCount() {
         return count;
+    }
+
+    /** The caller must use the result. */
+    long prefetchFields() {
+        return Prefetch.loadRange(fields, 0, count * FIELD_COUNT);
     }
 
     int getKeyOffset(int index) {

@@ -12,9 +12,16 @@ import java.util.function.Supplier;
  * to be checked. Whatever was not found, the sequencer looks up again. Results therefore do not depend on timing.
  */
 public final class FillResolver {
+    private static final int SLOT_BITS = 14;
+
     private final FillHistory history;
     private final KeyFilter oldKeys;
     private final Supplier<Ledger> currentLedger;
+
+    /** Indexed by the top bits of a hash: the {@link #runNumber} in which such a hash occurred last. */
+    private final byte[] lastRunNumbers = new byte[1 << SLOT_BITS];
+
+    private byte runNumber;
 
     /** Keeps the compiler from removing prefetching loads. */
     @SuppressWarnings("UnusedVariable")
@@ -35,6 +42,22 @@ public final class FillResolver {
             // Before the probes: a memtable that freezes between the two steps would otherwise escape both filters.
             run.uncheckedKeys = history.getNewKeyFilter();
             resolveFills(run.getBuffer(), run.fills, ledger.getBook());
+            markPossibleRepeats(run);
+        }
+    }
+
+    /** Ensures that the keys of a span are distinct, and that none is among the old keys. */
+    private void markPossibleRepeats(PreparedRun run) {
+        runNumber++;
+        for (int index = 0; index < run.getCommandCount(); index++) {
+            if (run.isPlain(index)) {
+                int fillIndex = run.getFirstFill(index);
+                int slot = (int) (run.fills.getHash(fillIndex) >>> (Long.SIZE - SLOT_BITS));
+                if (lastRunNumbers[slot] == runNumber || run.fills.mayBeOld(fillIndex)) {
+                    run.markSpecial(index);
+                }
+                lastRunNumbers[slot] = runNumber;
+            }
         }
     }
 

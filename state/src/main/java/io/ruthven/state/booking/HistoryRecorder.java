@@ -62,21 +62,12 @@ public final class HistoryRecorder {
         return epochDay;
     }
 
-    /** Records the applied fill at {@code index}, whose body is in {@code buffer}. Allocates nothing. */
-    void recordFill(byte[] buffer, FillList fills, int index, long unscaledMultiplier, int multiplierScale) {
-        record.clear();
-        HistoryEntry.writeFillTrailer(record, unscaledMultiplier, multiplierScale, log.getTimestampMicros());
-        maxEpochDay = Math.max(maxEpochDay, fills.getEpochDay(index));
-        history.append(
-                log.getPosition(),
-                fills.getEpochDay(index),
-                fills.getHash(index),
-                buffer,
-                fills.getKeyOffset(index),
-                fills.getKeyLength(index),
-                fills.getBodyLength(index),
-                record.getArray(),
-                record.getLength());
+    /** Records the applied fills from {@code start} to {@code end} exclusive. Allocates nothing. */
+    void recordFills(FillRecords fills, int start, int end) {
+        for (int index = start; index < end; index++) {
+            maxEpochDay = Math.max(maxEpochDay, fills.getTradeDate(index));
+        }
+        history.appendBatch(fills, start, end);
     }
 
     void recordFill(Fill fill, BigDecimal multiplier) {

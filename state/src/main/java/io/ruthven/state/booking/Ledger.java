@@ -77,9 +77,17 @@ public final class Ledger {
         return preloader.preloadChains(run);
     }
 
-    /** Loads the memory that {@link #tryApplyPlain} needs for a resolved run. */
+    /** Loads the memory that {@link #applySpan} and {@link #tryApplyPlain} need for a resolved run. */
     public void prefetchRun(PreparedRun run) {
         fastPath.prefetchRun(run);
+    }
+
+    /**
+     * Applies the ordinary commands of a resolved run from {@code startIndex} on, as far as they certainly succeed, and
+     * advances the log position. Returns their number.
+     */
+    public int applySpan(PreparedRun run, int startIndex) {
+        return fastPath.applySpan(run, startIndex);
     }
 
     /** Applies the command at {@code index} of a resolved run if it is plain and certainly succeeds. */

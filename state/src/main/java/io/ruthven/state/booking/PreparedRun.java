@@ -8,6 +8,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.state.collection.Prefetch;
 import io.ruthven.state.history.KeyFilter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * {@link FillResolver} on any thread, then {@link RepeatFinder} and apply on the sequencer. One thread uses it at a time.
  *
  * <p>A <em>plain</em> command is a fill or a group of fills. It is never decoded into objects unless it fails or repeats.
+ * An <em>ordinary</em> command is a single fill about which no stage has found anything. Consecutive ones form a
+ * <em>span</em>, which the sequencer handles as a whole. All other commands are <em>special</em>.
  */
 public final class PreparedRun {
     public static final int MAX_COMMAND_COUNT = 128;
@@ -50,6 +53,11 @@ public final class PreparedRun {
     private int[] starts = new int[8];
 
     private int commandCount;
+
+    /** One bit for each special command. Fields, unlike an array, cross cores in the same cache line as the others. */
+    private long lowSpecialBits;
+
+    private long highSpecialBits;
     private boolean isWhollyPlain;
     private @Nullable Detail @Nullable [] details;
     private long firstPosition;
@@ -59,6 +67,8 @@ public final class PreparedRun {
         buffer = newBuffer;
         starts[0] = offset;
         commandCount = 0;
+        lowSpecialBits = 0;
+        highSpecialBits = 0;
         isWhollyPlain = true;
         fills.clear();
         details = null;
@@ -87,6 +97,23 @@ public final class PreparedRun {
 
     public boolean isPlain(int index) {
         return getFirstFill(index) < getFirstFill(index + 1);
+    }
+
+    /** Returns the index of the first special command from {@code startIndex} on, or else the command count. */
+    public int findSpecialCommand(int startIndex) {
+        if (startIndex < Long.SIZE && lowSpecialBits >>> startIndex != 0) {
+            return Math.min(commandCount, startIndex + Long.numberOfTrailingZeros(lowSpecialBits >>> startIndex));
+        }
+        int index = Math.max(startIndex, Long.SIZE);
+        return Math.min(commandCount, index + Long.numberOfTrailingZeros(highSpecialBits >>> index));
+    }
+
+    void markSpecial(int index) {
+        if (index < Long.SIZE) {
+            lowSpecialBits |= 1L << index;
+        } else {
+            highSpecialBits |= 1L << index;
+        }
     }
 
     boolean isWhollyPlain() {
@@ -134,7 +161,7 @@ public final class PreparedRun {
     /** Copies the commands that have no early result. */
     public void copyLoggedCommands(ByteWriter target) {
         int start = getOffset(0);
-        for (int index = 0; details != null && index < commandCount; index++) {
+        for (int index = findSpecialCommand(0); index < commandCount; index = findSpecialCommand(index + 1)) {
             if (hasEarlyResult(index)) {
                 target.writeRaw(buffer, start, getOffset(index) - start);
                 start = getOffset(index + 1);
@@ -177,6 +204,11 @@ public final class PreparedRun {
         return buffer;
     }
 
+    /** Loads the commands and their fills, which another core wrote. The caller must use the result. */
+    long prefetchContents() {
+        return Prefetch.loadRange(buffer, getOffset(0), getOffset(commandCount)) + fills.prefetchFields();
+    }
+
     /** Returns the number of fills in the commands before {@code index}, which may be the command count. */
     int getFirstFill(int index) {
         return starts[2 * index + 1];
@@ -193,7 +225,10 @@ public final class PreparedRun {
         }
         starts[next] = endOffset;
         starts[next + 1] = fills.getCount();
-        isWhollyPlain &= isPlain(commandCount - 1);
+        if (fills.getCount() != getFirstFill(commandCount - 1) + 1) {
+            markSpecial(commandCount - 1);
+            isWhollyPlain &= isPlain(commandCount - 1);
+        }
     }
 
     private int getOffset(int index) {
@@ -217,6 +252,7 @@ public final class PreparedRun {
         if (detail == null) {
             detail = new Detail();
             details[index] = detail;
+            markSpecial(index);
         }
         return detail;
     }

@@ -39,12 +39,14 @@ final class RepeatFinder {
     static CompletableFuture<Void> findRepeats(BookingContext context, PreparedRun run) {
         context.prefetchKeys(run);
         RepeatFinder finder = null;
-        for (int index = 0; index < run.getCommandCount(); index++) {
+        int index = context.countUnbookedFills(run, 0);
+        while (index < run.getCommandCount()) {
             // A forbidden command has its result already, and so never learns whether its identity is booked.
             if (mayRepeat(context, run, index) && !run.hasEarlyResult(index)) {
                 finder = finder == null ? new RepeatFinder(context, run) : finder;
                 finder.startLookup(index);
             }
+            index += 1 + context.countUnbookedFills(run, index + 1);
         }
         return finder == null ? COMPLETED : finder.joinLookups();
     }

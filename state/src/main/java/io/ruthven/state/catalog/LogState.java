@@ -27,8 +27,8 @@ public final class LogState {
         }
     }
 
-    public void advancePosition() {
-        position++;
+    public void advancePosition(int commandCount) {
+        position += commandCount;
     }
 
     /** Moves to a recorded command, when replaying the fill history. */

@@ -2,6 +2,7 @@ package io.ruthven.state.history;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -106,6 +107,24 @@ public final class InMemoryFillHistory implements FillHistory {
         }
         records.add(record);
         minNextPosition = position;
+    }
+
+    @Override
+    public void appendBatch(RecordBatch records, int start, int end) {
+        for (int index = start; index < end; index++) {
+            byte[] tail = Arrays.copyOfRange(
+                    records.getTails(), records.getTailOffset(index), records.getTailOffset(index + 1));
+            append(
+                    records.getPosition(index),
+                    records.getTradeDate(index),
+                    records.getHashes()[index],
+                    records.getHeads(),
+                    records.getHeadOffset(index),
+                    records.getKeyLength(index),
+                    records.getHeadLength(index),
+                    tail,
+                    tail.length);
+        }
     }
 
     @Override

@@ -7,4 +7,13 @@ public interface KeyFilter {
 
     /** Returns false if no key in the set has this hash. */
     boolean mayContain(long hash);
+
+    /** Returns the first index from {@code start} on whose hash passes {@link #mayContain}, or else {@code end}. */
+    default int skipAbsentKeys(long[] hashes, int start, int end) {
+        int index = start;
+        while (index < end && !mayContain(hashes[index])) {
+            index++;
+        }
+        return index;
+    }
 }
