@@ -24,6 +24,7 @@ import io.ruthven.state.booking.FillResolver;
 import io.ruthven.state.booking.PreparedRun;
 import io.ruthven.state.booking.RunParser;
 import io.ruthven.state.position.PositionSettings;
+import io.ruthven.state.position.PositionStore;
 import io.ruthven.storage.file.DiskDirectory;
 import io.ruthven.storage.file.IoPacer;
 import java.lang.management.ManagementFactory;
@@ -85,7 +86,8 @@ public final class ApplyBenchmark {
                 Executors.newSingleThreadExecutor(),
                 Runnable::run,
                 System.err::println));
-        machine = new StateMachine(history, PositionSettings.createDefault(4), Executors.newFixedThreadPool(4), 2);
+        machine = new StateMachine(
+                history, new PositionStore(PositionSettings.createDefault(4), Executors.newFixedThreadPool(4)), 2);
         history.load(List.of(), 0).join();
         applyCommand(new Genesis(new UUID(1, 1), random.nextLong(), StateMachine.VERSION));
         for (int id = 1; id <= ACCOUNT_COUNT; id++) {

@@ -20,6 +20,7 @@ import io.ruthven.state.booking.FillResolver;
 import io.ruthven.state.booking.PreparedRun;
 import io.ruthven.state.booking.RunParser;
 import io.ruthven.state.position.PositionSettings;
+import io.ruthven.state.position.PositionStore;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ class RepeatPipelineTest {
 
     private final HistoryFixture fixture = new HistoryFixture(1, HistorySettings.TINY);
     private final StateMachine machine =
-            new StateMachine(fixture.history, PositionSettings.createSmall(1), Runnable::run, 1);
+            new StateMachine(fixture.history, new PositionStore(PositionSettings.createSmall(1), Runnable::run), 1);
     private final SplittableRandom random = new SplittableRandom(1);
     private final Map<FillId, Original> originals = new HashMap<>();
 

@@ -17,6 +17,7 @@ import io.ruthven.state.StateMachine;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.InMemoryFillHistory;
 import io.ruthven.state.position.PositionSettings;
+import io.ruthven.state.position.PositionStore;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -89,7 +90,8 @@ class SpanApplyTest {
     }
 
     private static StateMachine createMachine(FillHistory history) {
-        StateMachine machine = new StateMachine(history, PositionSettings.createSmall(1), Runnable::run, 1);
+        StateMachine machine =
+                new StateMachine(history, new PositionStore(PositionSettings.createSmall(1), Runnable::run), 1);
         applyCommands(
                 machine,
                 List.of(

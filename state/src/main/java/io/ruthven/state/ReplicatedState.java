@@ -29,12 +29,6 @@ final class ReplicatedState {
         this.history = history;
         this.positions = positions;
         this.recorder = new HistoryRecorder(history, catalogs.getLog());
-        Genesis genesis = catalogs.getLog().getGenesis();
-        if (genesis != null) {
-            checkVersion(genesis);
-            history.setHashSeed(genesis.hashSeed());
-            history.closeDatesBefore(catalogs.getClosure().firstOpenEpochDay());
-        }
         this.ledger = new Ledger(catalogs, history, recorder, positions, statistics);
     }
 
@@ -83,7 +77,7 @@ final class ReplicatedState {
                 positions.takeSnapshot());
     }
 
-    private static void checkVersion(Genesis genesis) {
+    static void checkVersion(Genesis genesis) {
         if (genesis.stateMachineVersion() > StateMachine.VERSION) {
             throw new UnsupportedOperationException("state machine version " + genesis.stateMachineVersion()
                     + " is newer than the supported version " + StateMachine.VERSION);

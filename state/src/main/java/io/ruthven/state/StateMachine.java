@@ -25,7 +25,6 @@ import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistorySegment;
-import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
 import java.io.IOException;
 import java.io.InputStream;
@@ -60,12 +59,8 @@ public final class StateMachine {
      *
      * @param requiredReportCount equal reports that confirm a checksum: 2, or 1 in a cluster of one voter
      */
-    public StateMachine(
-            FillHistory history, PositionSettings settings, Executor shardWorkers, int requiredReportCount) {
-        this(
-                new ReplicatedState(new Catalogs(), history, new PositionStore(settings, shardWorkers), List.of()),
-                history,
-                requiredReportCount);
+    public StateMachine(FillHistory history, PositionStore emptyPositions, int requiredReportCount) {
+        this(new ReplicatedState(new Catalogs(), history, emptyPositions, List.of()), history, requiredReportCount);
     }
 
     private StateMachine(ReplicatedState state, FillHistory history, int requiredReportCount) {
@@ -77,16 +72,22 @@ public final class StateMachine {
         this.resolver = createResolver();
     }
 
-    /** Loads what {@link StateSnapshot#writeTo} wrote, and sets the hash seed and closed dates of {@code history}. */
+    /**
+     * Loads what {@link StateSnapshot#writeTo} wrote.
+     *
+     * @param onHistoryConfigured runs once {@code history} has its hash seed and closed dates, before the rows are read
+     */
     public static StateMachine restore(
             InputStream input,
             FillHistory history,
-            PositionSettings settings,
-            Executor shardWorkers,
-            int requiredReportCount)
+            PositionStore emptyPositions,
+            int requiredReportCount,
+            Runnable onHistoryConfigured)
             throws IOException {
         return new StateMachine(
-                StateSnapshot.readState(input, history, settings, shardWorkers), history, requiredReportCount);
+                StateSnapshot.readState(input, history, emptyPositions, onHistoryConfigured),
+                history,
+                requiredReportCount);
     }
 
     public void setListener(StateListener listener) {

@@ -4,11 +4,11 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.Bytes;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistorySegment;
-import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionSnapshot;
 import io.ruthven.state.position.PositionStore;
 import java.io.IOException;
@@ -16,7 +16,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /**
  * The immutable state at a checkpoint, readable on any thread. Its bytes depend on the log alone: a 4-byte length, that
@@ -74,7 +73,7 @@ public final class StateSnapshot implements AutoCloseable {
     }
 
     static ReplicatedState readState(
-            InputStream input, FillHistory history, PositionSettings settings, Executor shardWorkers)
+            InputStream input, FillHistory history, PositionStore positions, Runnable onHistoryConfigured)
             throws IOException {
         int length = new ByteReader(input.readNBytes(Integer.BYTES)).readInt();
         ByteReader header = new ByteReader(input.readNBytes(Math.max(length, 0)));
@@ -86,7 +85,14 @@ public final class StateSnapshot implements AutoCloseable {
         Catalogs catalogs = Catalogs.decode(header);
         List<SourceStatistics> statistics = header.readList(SourceStatistics::decode);
         header.requireEnd();
-        return new ReplicatedState(
-                catalogs, history, PositionStore.readFrom(input, settings, shardWorkers), statistics);
+        Genesis genesis = catalogs.getLog().getGenesis();
+        if (genesis != null) {
+            ReplicatedState.checkVersion(genesis);
+            history.setHashSeed(genesis.hashSeed());
+            history.closeDatesBefore(catalogs.getClosure().firstOpenEpochDay());
+        }
+        onHistoryConfigured.run();
+        positions.readFrom(input);
+        return new ReplicatedState(catalogs, history, positions, statistics);
     }
 }

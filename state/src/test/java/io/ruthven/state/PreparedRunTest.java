@@ -25,6 +25,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.state.booking.PreparedRun;
 import io.ruthven.state.history.InMemoryFillHistory;
 import io.ruthven.state.position.PositionSettings;
+import io.ruthven.state.position.PositionStore;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.UUID;
@@ -61,7 +62,8 @@ class PreparedRunTest {
 
     @Test
     void fillAfterTheGenesisOfItsRunIsHashedWithTheNewSeed() {
-        state.machine = new StateMachine(new InMemoryFillHistory(), PositionSettings.createSmall(1), Runnable::run, 1);
+        state.machine = new StateMachine(
+                new InMemoryFillHistory(), new PositionStore(PositionSettings.createSmall(1), Runnable::run), 1);
         applyRun(prepareRun(
                 new Genesis(new UUID(1, 1), 42, StateMachine.VERSION),
                 new PutAccount(new Account(1, "A", "")),

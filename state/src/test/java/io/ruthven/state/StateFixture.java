@@ -30,6 +30,7 @@ import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.InMemoryFillHistory;
 import io.ruthven.state.position.PositionSettings;
+import io.ruthven.state.position.PositionStore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -53,7 +54,7 @@ final class StateFixture implements StateListener {
     StateMachine machine;
 
     StateFixture() {
-        machine = new StateMachine(history, PositionSettings.createSmall(2), Runnable::run, 2);
+        machine = new StateMachine(history, new PositionStore(PositionSettings.createSmall(2), Runnable::run), 2);
         machine.setListener(this);
         machine.beginEntry(1, 1_000_000);
         requireApplied(new Genesis(new UUID(1, 2), 42, StateMachine.VERSION));
@@ -117,7 +118,8 @@ final class StateFixture implements StateListener {
     Cut rebuildCut(long position) {
         long base = machine.getBaseCheckpoint(position);
         StateMachine replay = base == 0
-                ? new StateMachine(new InMemoryFillHistory(), PositionSettings.createSmall(1), Runnable::run, 2)
+                ? new StateMachine(
+                        new InMemoryFillHistory(), new PositionStore(PositionSettings.createSmall(1), Runnable::run), 2)
                 : restoreMachine(checkpoints.get(base), new InMemoryFillHistory(), 1);
         return renderCut(new ReplayPipeline(Runnable::run, Runnable::run)
                 .replayToCut(replay, history, position)
@@ -181,9 +183,9 @@ final class StateFixture implements StateListener {
             return StateMachine.restore(
                     new ByteArrayInputStream(checkpoint),
                     history,
-                    PositionSettings.createSmall(shardCount),
-                    Runnable::run,
-                    2);
+                    new PositionStore(PositionSettings.createSmall(shardCount), Runnable::run),
+                    2,
+                    () -> {});
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 
 /** Rebuilds and loads the index files of sealed segments on a thread pool. A future fails only once no task runs. */
 public final class IndexLoader {
-    /** A power of two. Each task needs a memtable or a read buffer of about 32 MiB. */
-    static final int MAX_PARALLEL_TASKS = 8;
+    /** The rebuild of a file needs a memtable of about 32 MiB. */
+    private static final int MAX_PARALLEL_SEGMENTS = 8;
 
     private final DataDirectory directory;
     private final IndexSettings settings;
@@ -79,7 +79,7 @@ public final class IndexLoader {
     private CompletableFuture<List<FileRun>> mapSegments(Function<IndexedSegment, List<FileRun>> task) {
         List<CompletableFuture<List<FileRun>>> results = new ArrayList<>();
         for (IndexedSegment segment : segments) {
-            int predecessorIndex = results.size() - MAX_PARALLEL_TASKS;
+            int predecessorIndex = results.size() - MAX_PARALLEL_SEGMENTS;
             CompletableFuture<?> predecessor =
                     predecessorIndex < 0 ? CompletableFuture.allOf() : results.get(predecessorIndex);
             results.add(predecessor.thenApplyAsync(unused -> task.apply(segment), pool));

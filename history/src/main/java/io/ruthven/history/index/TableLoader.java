@@ -10,6 +10,9 @@ import java.util.function.IntSupplier;
 
 /** Builds the packed table from index files, as independent partitions of the fingerprint range. Thread-safe. */
 final class TableLoader {
+    /** A power of two. A partition spends three quarters of its time waiting for reads and page faults. */
+    private static final int MAX_PARTITION_COUNT = 16;
+
     private static final int MAX_BLOCKS_PER_READ = 64;
 
     /** The read buffer of a partition, 32 MiB, which all runs share. */
@@ -34,7 +37,7 @@ final class TableLoader {
 
     int getPartitionCount() {
         long sliceCount = layout.getBucketCount() / layout.getBucketsPerSlice(chunkBytes);
-        return pointerMap.isEmpty() ? 0 : (int) Math.min(IndexLoader.MAX_PARALLEL_TASKS, sliceCount);
+        return pointerMap.isEmpty() ? 0 : (int) Math.min(MAX_PARTITION_COUNT, sliceCount);
     }
 
     ChunkBuilder openPartition(int partitionIndex) {

@@ -1,5 +1,6 @@
 package io.ruthven.runtime.nio;
 
+import io.ruthven.runtime.HeapRegions;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
@@ -12,8 +13,9 @@ import java.util.Arrays;
  */
 @SuppressWarnings("ReachabilityFenceUsage") // The fences keep arrays alive; they guard no clean-up.
 public final class HeapPretouch {
-    private static final int REGION_BYTES = 4 << 20;
-    private static final int ARRAY_HEADER_BYTES = 64;
+    /** Threads touch all but the first page of an array in parallel. Larger arrays would delay a safepoint for longer. */
+    private static final int LARGE_ARRAY_BYTES = HeapRegions.getArrayLength(8);
+
     private static final int SMALL_ARRAY_BYTES = 64 << 10;
     private static final int SURVIVOR_BYTES = 64 << 20;
     private static final int MAX_YOUNG_ROUNDS = 32;
@@ -22,7 +24,7 @@ public final class HeapPretouch {
 
     public static void touchOldGeneration(long byteCount) {
         long limitedBytes = Math.min(byteCount, Runtime.getRuntime().maxMemory() / 8);
-        Reference.reachabilityFence(allocateArrays(limitedBytes, REGION_BYTES - ARRAY_HEADER_BYTES));
+        Reference.reachabilityFence(allocateArrays(limitedBytes, LARGE_ARRAY_BYTES));
         // Until the arrays are collected, the state grows into untouched regions beyond them.
         System.gc();
     }

@@ -9,6 +9,7 @@ import io.ruthven.runtime.Clock;
 import io.ruthven.server.store.FileTransfer.Offer;
 import io.ruthven.state.history.InMemoryFillHistory;
 import io.ruthven.state.position.PositionSettings;
+import io.ruthven.state.position.PositionStore;
 import io.ruthven.storage.file.AveragingPacer;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
@@ -100,8 +101,9 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
                 file.verifyContents(IoPacer.UNPACED);
             }
         }
+        PositionStore positions = new PositionStore(PositionSettings.createDefault(1), Runnable::run);
         return createCheckpointFiles()
-                .readState(position, new InMemoryFillHistory())
+                .readState(position, new InMemoryFillHistory(), positions, () -> {})
                 .getSummary();
     }
 
@@ -135,7 +137,7 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
     }
 
     private CheckpointFiles createCheckpointFiles() {
-        return new CheckpointFiles(directory, PositionSettings.createDefault(1), Runnable::run, 1);
+        return new CheckpointFiles(directory, 1);
     }
 
     /** Runs {@code tasks} on the calling thread until {@code operation} calls back. */

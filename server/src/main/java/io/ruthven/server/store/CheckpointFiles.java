@@ -6,7 +6,7 @@ import io.ruthven.protocol.Bytes;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.StateSnapshot;
 import io.ruthven.state.history.FillHistory;
-import io.ruthven.state.position.PositionSettings;
+import io.ruthven.state.position.PositionStore;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.sealed.PayloadInputStream;
@@ -17,11 +17,9 @@ import io.ruthven.storage.sealed.SealedFileWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.concurrent.Executor;
 
 /** Reads and writes checkpoints: sealed files of a 4-byte length, a header and a state snapshot. Every method blocks. */
-record CheckpointFiles(
-        DataDirectory directory, PositionSettings positionSettings, Executor shardWorkers, int requiredReportCount) {
+record CheckpointFiles(DataDirectory directory, int requiredReportCount) {
     static String formatName(long position) {
         return SealedFileNames.formatName(SealedFileNames.CHECKPOINTS, position);
     }
@@ -47,16 +45,17 @@ record CheckpointFiles(
         }
     }
 
-    /** Returns the state at the checkpoint at {@code position}, or the empty state for position 0. */
-    StateMachine readState(long position, FillHistory history) {
+    /** Does {@link StateMachine#restore} for the checkpoint at {@code position}. Position 0 is the empty state. */
+    StateMachine readState(long position, FillHistory history, PositionStore positions, Runnable onHistoryConfigured) {
         if (position == 0) {
-            return new StateMachine(history, positionSettings, shardWorkers, requiredReportCount);
+            onHistoryConfigured.run();
+            return new StateMachine(history, positions, requiredReportCount);
         }
         try (SealedFile file = SealedFile.open(directory, formatName(position))) {
             PayloadInputStream input = file.openStream(IoPacer.UNPACED);
             readHeader(input);
             StateMachine state =
-                    StateMachine.restore(input, history, positionSettings, shardWorkers, requiredReportCount);
+                    StateMachine.restore(input, history, positions, requiredReportCount, onHistoryConfigured);
             input.skipToEnd();
             return state;
         } catch (IOException e) {

@@ -4,18 +4,24 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.Platform;
 import io.ruthven.state.ReplayPipeline;
+import io.ruthven.state.StateMachine;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryDeletedException;
 import io.ruthven.state.history.InMemoryFillHistory;
 import io.ruthven.state.position.PositionSettings;
+import io.ruthven.state.position.PositionStore;
 import io.ruthven.storage.file.CorruptFileException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Recomputes old cuts, one at a time, from a checkpoint and the history after it. Thread-safe. */
 final class CutRebuilder {
@@ -24,7 +30,11 @@ final class CutRebuilder {
 
     private static final int MAX_SHARD_COUNT = 6;
 
+    private static final long POSITIONS_RETENTION_NS = TimeUnit.MINUTES.toNanos(1);
+
+    private final StoreEnvironment environment;
     private final CheckpointFiles checkpointFiles;
+    private final Supplier<PositionStore> positionsFactory;
     private final Executor executor;
     private final ReplayPipeline pipeline;
     private final Consumer<String> corruptionListener;
@@ -32,10 +42,15 @@ final class CutRebuilder {
     /** The first element is in progress. Belongs to the thread of {@link #executor}. */
     private final Queue<Request> requests = new ArrayDeque<>();
 
+    /** Kept for the next rebuild, because the page faults of a new table would delay every thread that allocates. */
+    private @Nullable PositionStore positions;
+
+    private long startedCount;
+
     private record Request(
             FillHistory history, long basePosition, long cutPosition, CompletableFuture<CutSource> result) {}
 
-    CutRebuilder(StoreEnvironment environment, Consumer<String> corruptionListener) {
+    CutRebuilder(StoreEnvironment environment, CheckpointFiles checkpointFiles, Consumer<String> corruptionListener) {
         Platform platform = environment.platform();
         PositionSettings live = environment.positionSettings();
         // Updating a row takes four times as long as computing its delta.
@@ -45,8 +60,9 @@ final class CutRebuilder {
         Executor shardWorkers = platform.startLowPriorityPool("replay-shard", shardCount);
         Executor readers =
                 platform.startLowPriorityPool("replay-reader", Math.min(live.shardCount(), MAX_READER_COUNT));
-        this.checkpointFiles =
-                new CheckpointFiles(environment.directory(), settings, shardWorkers, environment.requiredReportCount());
+        this.environment = environment;
+        this.checkpointFiles = checkpointFiles;
+        this.positionsFactory = () -> new PositionStore(settings, shardWorkers);
         this.executor = platform.startLowPriorityPool("replay", 1);
         this.pipeline = new ReplayPipeline(readers, executor);
         this.corruptionListener = corruptionListener;
@@ -65,16 +81,34 @@ final class CutRebuilder {
     }
 
     private void startRebuild(Request request) {
-        CompletableFuture<CutSource> cut = CompletableFuture.supplyAsync(
-                        () -> checkpointFiles.readState(request.basePosition, new InMemoryFillHistory()), executor)
+        startedCount++;
+        CompletableFuture<CutSource> cut = CompletableFuture.supplyAsync(() -> readBase(request.basePosition), executor)
                 .thenCompose(base -> pipeline.replayToCut(base, request.history, request.cutPosition));
         var unused = cut.whenComplete((source, failure) -> executor.execute(() -> finishRebuild(cut)));
+    }
+
+    private StateMachine readBase(long position) {
+        PositionStore reused = Objects.requireNonNullElseGet(positions, positionsFactory);
+        positions = reused;
+        reused.removeAllRows();
+        return checkpointFiles.readState(position, new InMemoryFillHistory(), reused, () -> {});
+    }
+
+    private void scheduleReleaseOfPositions() {
+        long expectedCount = startedCount;
+        environment.scheduleTask(POSITIONS_RETENTION_NS, executor, () -> {
+            if (startedCount == expectedCount) {
+                positions = null;
+            }
+        });
     }
 
     private void finishRebuild(CompletableFuture<CutSource> cut) {
         Request request = requests.remove();
         if (!requests.isEmpty()) {
             startRebuild(requests.element());
+        } else {
+            scheduleReleaseOfPositions();
         }
         try {
             request.result.complete(cut.join());

@@ -4,6 +4,7 @@ import io.ruthven.history.DiskFillHistory;
 import io.ruthven.history.HistoryEnvironment;
 import io.ruthven.runtime.Platform;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.position.PositionStore;
 import io.ruthven.storage.sealed.SealedFile;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -12,11 +13,13 @@ import java.util.function.Consumer;
 final class StateLoader {
     private static final int HISTORY_READ_THREAD_COUNT = 16;
 
+    private final StoreEnvironment environment;
     private final CheckpointFiles checkpointFiles;
     private final HistoryEnvironment historyEnvironment;
 
     StateLoader(StoreEnvironment environment, CheckpointFiles checkpointFiles, Consumer<String> corruptionListener) {
         Platform platform = environment.platform();
+        this.environment = environment;
         this.checkpointFiles = checkpointFiles;
         this.historyEnvironment = new HistoryEnvironment(
                 environment.directory(),
@@ -37,14 +40,22 @@ final class StateLoader {
     }
 
     /**
-     * Blocks to read the checkpoint, and then rebuilds missing index files on other threads. Fails with a {@code
-     * CorruptFileException} rather than yield a partial state.
+     * Blocks to read the checkpoint, while other threads rebuild missing index files and load the index. Fails with a
+     * {@code CorruptFileException} rather than yield a partial state, and only once no index file is being rebuilt.
      */
     CompletableFuture<LoadedState> loadState(CheckpointHeader header) {
         DiskFillHistory history = DiskFillHistory.create(historyEnvironment);
-        return CompletableFuture.supplyAsync(() -> readCheckpoint(header, history), Runnable::run)
-                .thenCompose(state ->
-                        history.load(header.segments(), header.position()).thenApply(unused -> state))
+        CompletableFuture<Void> configured = new CompletableFuture<>();
+        CompletableFuture<Void> historyLoaded =
+                configured.thenCompose(unused -> history.load(header.segments(), header.position()));
+        return CompletableFuture.supplyAsync(
+                        () -> readCheckpoint(header, history, () -> configured.complete(null)), Runnable::run)
+                .whenComplete((state, failure) -> {
+                    if (failure != null) {
+                        configured.completeExceptionally(failure);
+                    }
+                })
+                .thenCombine(historyLoaded, (state, unused) -> state)
                 .whenComplete((state, failure) -> {
                     if (failure != null) {
                         history.close();
@@ -52,8 +63,10 @@ final class StateLoader {
                 });
     }
 
-    private LoadedState readCheckpoint(CheckpointHeader header, DiskFillHistory history) {
-        StateMachine stateMachine = checkpointFiles.readState(header.position(), history);
+    private LoadedState readCheckpoint(CheckpointHeader header, DiskFillHistory history, Runnable onHistoryConfigured) {
+        PositionStore positions = new PositionStore(environment.positionSettings(), environment.shardWorkers());
+        StateMachine stateMachine =
+                checkpointFiles.readState(header.position(), history, positions, onHistoryConfigured);
         String checksum = header.position() == 0
                 ? ""
                 : SealedFile.readInfo(checkpointFiles.directory(), header.getFileName())

@@ -50,11 +50,7 @@ public final class StateStore {
         this.environment = environment;
         this.log = log;
         this.host = host;
-        checkpointFiles = new CheckpointFiles(
-                directory,
-                environment.positionSettings(),
-                environment.shardWorkers(),
-                environment.requiredReportCount());
+        checkpointFiles = new CheckpointFiles(directory, environment.requiredReportCount());
         catalog = new FileCatalog(environment);
         catalog.deleteScratchFiles("");
         recovery = new FileRecovery(environment, host, catalog, checkpointFiles, peers);
@@ -63,7 +59,7 @@ public final class StateStore {
                 catalog,
                 environment.platform().startWorkerPool("store-server", 2),
                 recovery::reportCorruption);
-        cutRebuilder = new CutRebuilder(environment, recovery::reportCorruption);
+        cutRebuilder = new CutRebuilder(environment, checkpointFiles, recovery::reportCorruption);
         checkpointWriter = environment.platform().startWorkerPool("checkpoint-writer", 1);
         new Scrubber(environment, log, catalog, host, recovery::reportCorruption).schedulePass();
         refreshFreeBytes();

@@ -12,9 +12,8 @@ import org.junit.jupiter.api.Test;
 class FileCatalogTest {
     private final StoreEnvironment environment = StoreFixture.createAtIndex(StoreFixture.ROUND_LENGTH).environment;
     private final FileCatalog catalog = new FileCatalog(environment);
-    private final CheckpointHeader checkpoint = new CheckpointFiles(
-                    environment.directory(), environment.positionSettings(), Runnable::run, 1)
-            .readHeader(catalog.findNewestCheckpoint());
+    private final CheckpointHeader checkpoint =
+            new CheckpointFiles(environment.directory(), 1).readHeader(catalog.findNewestCheckpoint());
     private final String segmentName = SealedFileNames.formatName(SealedFileNames.HISTORY, checkpoint.position());
 
     @BeforeEach

@@ -29,6 +29,12 @@ final class InstrumentIndex {
         }
     }
 
+    void clear() {
+        Arrays.fill(heads, 0);
+        instrumentCount = 0;
+        nodeCount = 1;
+    }
+
     int[] findAccounts(int instrumentId) {
         IntStream.Builder accountIds = IntStream.builder();
         for (int index = (int) heads[findSlot(instrumentId)]; index != 0; ) {

@@ -81,7 +81,7 @@ final class PagePool {
         return copyId;
     }
 
-    /** Takes back a pinned page that the live table has replaced with a copy. */
+    /** Takes back a page that has left the live table. It is reused once no snapshot can see it. */
     void retirePage(int pageId, long allocationEpoch) {
         retirePage(pageId, allocationEpoch, pins.size() - 1);
     }

@@ -37,12 +37,16 @@ public final class PositionStore {
         Arrays.setAll(shards, index -> new Shard(settings, workers, this::publishBatches));
     }
 
-    /** Loads exactly the bytes that {@link PositionSnapshot#writeTo} wrote, with any shard count. */
-    public static PositionStore readFrom(InputStream input, PositionSettings settings, Executor workers)
-            throws IOException {
-        PositionStore store = new PositionStore(settings, workers);
-        CheckpointRows.read(input, store);
-        return store;
+    /** Adds the rows in exactly the bytes that {@link PositionSnapshot#writeTo} wrote, with any shard count. */
+    public void readFrom(InputStream input) throws IOException {
+        CheckpointRows.read(input, this);
+    }
+
+    /** Removes every row and keeps the memory for new ones. Open snapshots stay valid. Drains every shard. */
+    public void removeAllRows() {
+        for (Shard shard : shards) {
+            shard.queryNow(PositionTable::removeAllRows);
+        }
     }
 
     /**

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one shard in key order: a B+ tree of fixed height (root, directories, pages). Rows are never deleted.
+ * The rows of one shard in key order: a B+ tree of fixed height (root, directories, pages). No single row is deleted.
  * Only pages are copy-on-write; a snapshot copies the list of pages, 16 bytes for each. Not thread-safe.
  */
 final class PositionTable {
@@ -20,12 +20,33 @@ final class PositionTable {
     private final InstrumentIndex instrumentIndex = new InstrumentIndex();
     private final GroupLookup lookup = new GroupLookup(pool);
     private long[] lowerBounds = {0};
-    private PageDirectory[] directories = {new PageDirectory()};
-    private int directoryCount = 1;
-    private int pageCount = 1;
+    private PageDirectory[] directories = new PageDirectory[1];
+    private int directoryCount;
+    private int pageCount;
     private int rowCount;
 
     PositionTable() {
+        createFirstPage();
+    }
+
+    /** Returns the number of rows that it removed. */
+    int removeAllRows() {
+        for (PageDirectory directory : Arrays.copyOf(directories, directoryCount)) {
+            for (int index = 0; index < directory.pageCount; index++) {
+                pool.retirePage(directory.pageIds[index], directory.allocationEpochs[index]);
+            }
+        }
+        instrumentIndex.clear();
+        int removedCount = rowCount;
+        createFirstPage();
+        return removedCount;
+    }
+
+    private void createFirstPage() {
+        directories[0] = new PageDirectory();
+        directoryCount = 1;
+        pageCount = 1;
+        rowCount = 0;
         int pageId = pool.allocatePage();
         Page.clear(pool.getSlab(pageId), Page.getBase(pageId));
         directories[0].insertPage(0, 0, pageId, pool.getEpoch(), 0);

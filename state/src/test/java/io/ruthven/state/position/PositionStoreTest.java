@@ -58,6 +58,24 @@ class PositionStoreTest {
     }
 
     @Test
+    void removingAllRowsLeavesOpenSnapshotsIntact() {
+        PositionStore store = new PositionStore(PositionSettings.createSmall(2), Runnable::run);
+        List<OpenSnapshot> open = new ArrayList<>();
+        for (int round = 0; round < 20; round++) {
+            addRandomDeltas(store, random.nextInt(1, 5000));
+            open.add(new OpenSnapshot(store.takeSnapshot(), toRows(model)));
+            int instrumentId = RowKey.getInstrumentId(model.firstKey());
+            if (random.nextBoolean()) {
+                verifyAndClose(open.remove(random.nextInt(open.size())));
+            }
+            store.removeAllRows();
+            model.clear();
+            assertThat(store.findInstrumentRows(instrumentId)).allMatch(rows -> rows.getRowCount() == 0);
+        }
+        open.forEach(snapshot -> verifyAndClose(snapshot));
+    }
+
+    @Test
     void snapshotsAndReadsSeeTheirOwnPositionWhileWorkersApplyLaterDeltas() {
         ExecutorService workers = Executors.newFixedThreadPool(3);
         try {
@@ -197,15 +215,15 @@ class PositionStoreTest {
         addRandomDeltas(store, 60_000);
         byte[] checkpoint = writeCheckpoint(store);
 
-        PositionStore restored = PositionStore.readFrom(
-                new ByteArrayInputStream(checkpoint), PositionSettings.createSmall(3), Runnable::run);
+        PositionStore restored = new PositionStore(PositionSettings.createSmall(3), Runnable::run);
+        restored.readFrom(new ByteArrayInputStream(checkpoint));
 
         assertThat(writeCheckpoint(restored)).isEqualTo(checkpoint);
         model.forEach((key, balance) -> assertThat(
                         restored.findBalance(RowKey.getAccountId(key), RowKey.getInstrumentId(key)))
                 .isEqualTo(balance));
         ByteArrayInputStream truncated = new ByteArrayInputStream(checkpoint, 0, checkpoint.length - 5);
-        assertThatThrownBy(() -> PositionStore.readFrom(truncated, PositionSettings.createSmall(1), Runnable::run))
+        assertThatThrownBy(() -> new PositionStore(PositionSettings.createSmall(1), Runnable::run).readFrom(truncated))
                 .isInstanceOf(MalformedDataException.class);
     }
 
