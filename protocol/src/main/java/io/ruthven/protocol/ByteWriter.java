@@ -5,12 +5,14 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Appends values to a growing, reusable array. {@link ByteReader} is its inverse. */
 public final class ByteWriter {
     private static final int VARINT_BITS_PER_WORD = 56;
     private static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
 
+    private final @Nullable GatherBuffer owner;
     private byte[] array;
     private int length;
 
@@ -19,6 +21,11 @@ public final class ByteWriter {
     }
 
     public ByteWriter(int initialCapacity) {
+        this(initialCapacity, null);
+    }
+
+    ByteWriter(int initialCapacity, @Nullable GatherBuffer owner) {
+        this.owner = owner;
         array = new byte[initialCapacity];
     }
 
@@ -116,6 +123,15 @@ public final class ByteWriter {
         reserve(byteCount);
         System.arraycopy(source, offset, array, length, byteCount);
         length += byteCount;
+        return this;
+    }
+
+    /** Like {@link #writeRaw}, for a whole array that never changes. The writer of a {@link GatherBuffer} does not copy it. */
+    public ByteWriter writeImmutable(byte[] source) {
+        if (owner == null) {
+            return writeRaw(source, 0, source.length);
+        }
+        owner.insertArray(source);
         return this;
     }
 

@@ -2,7 +2,7 @@ package io.ruthven.state;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.Bytes;
+import io.ruthven.protocol.GatherBuffer;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.SourceStatistics;
@@ -58,11 +58,12 @@ public final class StateSnapshot implements AutoCloseable {
         if (!positions.isDone()) {
             throw new IllegalStateException("the shards have not reached position " + getPosition());
         }
-        ByteWriter header = new ByteWriter().writeInt(0).writeVarLong(FORMAT_VERSION);
-        catalogs.encode(header);
-        header.writeList(statistics, SourceStatistics::encode);
-        Bytes.putInt(header.getArray(), 0, header.getLength() - Integer.BYTES);
-        output.write(header.getArray(), 0, header.getLength());
+        GatherBuffer header = new GatherBuffer();
+        catalogs.encode(header.getWriter().writeVarLong(FORMAT_VERSION));
+        header.getWriter().writeList(statistics, SourceStatistics::encode);
+        output.write(
+                new ByteWriter().writeInt(Math.toIntExact(header.getLength())).toByteArray());
+        header.writeTo(output);
         positions.join().writeTo(output);
     }
 

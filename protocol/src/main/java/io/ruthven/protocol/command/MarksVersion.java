@@ -37,7 +37,7 @@ public record MarksVersion(String name, String checksum, List<Chunk> chunks, Lis
         }
 
         public void encode(ByteWriter writer) {
-            writer.writeRaw(bytes, 0, bytes.length);
+            writer.writeImmutable(bytes);
         }
 
         public static Chunk decode(ByteReader reader) {

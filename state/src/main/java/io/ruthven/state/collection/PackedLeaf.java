@@ -71,7 +71,7 @@ final class PackedLeaf<V> {
     }
 
     void writeValues(ByteWriter writer) {
-        writer.writeRaw(bytes, 0, bytes.length);
+        writer.writeImmutable(bytes);
     }
 
     /** Returns this leaf itself if it already has the entry. */
