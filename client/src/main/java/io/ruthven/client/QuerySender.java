@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class QuerySender {
     private static final long FIRST_ATTEMPT_TIMEOUT_NS = 250_000_000;
 
+    /** How long queries stay on the leader after a failure has moved them there. */
+    private static final long LEADER_FALLBACK_NS = 2_000_000_000;
+
     private final Clock clock;
     private final ClusterSessions sessions;
     private final long timeoutNs;
@@ -35,6 +38,7 @@ final class QuerySender {
 
     private int sessionIndex;
     private int avoidedLeaderId;
+    private long lastFailureNs;
     private long lastReadPosition;
 
     /** Whether the watermark is known to cover everything that was acknowledged before this client started. */
@@ -88,6 +92,7 @@ final class QuerySender {
     CompletableFuture<Versioned<byte[]>> startQuery(Query query, long minPosition) {
         PendingQuery pending = new PendingQuery(query, minPosition, clock.getMonotonicNs());
         unanswered.add(pending);
+        avoidLeader();
         sendQuery(pending);
         return pending.future;
     }
@@ -125,10 +130,10 @@ final class QuerySender {
         onSessionsChanged();
     }
 
-    /** Leaves a new leader, whose threads carry the fills. Queries return to it only if the other replicas fail. */
+    /** Leaves the leader, whose threads carry the fills, unless another replica has just failed. */
     private void avoidLeader() {
         int leaderId = sessions.getLeaderId();
-        if (leaderId != avoidedLeaderId) {
+        if (leaderId != avoidedLeaderId || clock.getMonotonicNs() - lastFailureNs >= LEADER_FALLBACK_NS) {
             avoidedLeaderId = leaderId;
             List<ReplicaSession> candidates = sessions.getSessions();
             if (candidates.get(sessionIndex % candidates.size()).getReplicaId() == leaderId) {
@@ -224,6 +229,7 @@ final class QuerySender {
     private void abandonAttempt(Attempt attempt) {
         attempt.pending.attempt = null;
         sessionIndex = sessions.getSessions().indexOf(attempt.session) + 1;
+        lastFailureNs = clock.getMonotonicNs();
     }
 
     private void failQuery(PendingQuery pending, Failure failure) {

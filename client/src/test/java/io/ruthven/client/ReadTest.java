@@ -62,6 +62,24 @@ class ReadTest {
     }
 
     @Test
+    void returnsToFollowerAfterFallingBackToLeader() {
+        var first = client.readPositions(1);
+        while (!cluster.getReplica(1).hasCall()) {
+            cluster.takeCall().sendFailure(ErrorCode.UNAVAILABLE);
+            cluster.advanceMs(50);
+        }
+        cluster.takeCall().sendAnswer(4);
+        assertThat(first).isCompleted();
+
+        cluster.advanceMs(2000);
+        var second = client.readPositions(1);
+
+        assertThat(cluster.getReplica(1).hasCall()).isFalse();
+        cluster.takeCall().sendAnswer(4);
+        assertThat(second).isCompleted();
+    }
+
+    @Test
     void movesReadFromSilentReplica() {
         var read = client.readPositions(1);
         ScriptedReplica silent = cluster.getReplicas().stream()
