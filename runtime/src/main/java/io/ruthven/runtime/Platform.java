@@ -26,10 +26,11 @@ public interface Platform extends AutoCloseable {
 
     /**
      * Starts a loop that runs on the thread of {@code host} while that thread polls and has time for both, and otherwise
-     * on its own. A loop can be the host of one other.
+     * on its own. It also takes its own thread under a load that makes it poll, given {@code spinNs}. A loop can be the host
+     * of one other, even while it is a guest.
      */
-    default EventLoop startGuestEventLoop(String name, EventLoop host) {
-        return startEventLoop(name, 0);
+    default EventLoop startGuestEventLoop(String name, long spinNs, EventLoop host) {
+        return startEventLoop(name, spinNs);
     }
 
     /** Starts a loop for large transfers, which never polls and calls {@link #yieldCore} in each iteration. */

@@ -150,12 +150,11 @@ public final class Replica {
     }
 
     private void startSessionLoops(Platform platform, ThreadSettings threads) {
-        // The loops form pairs that share a thread under moderate load, starting with the sequencer's.
+        // Under light load all loops share the sequencer's thread, and under moderate load they form pairs.
         EventLoop loop = sequencer.getLoop();
         for (int index = 0; index < threads.sessionLoopCount(); index++) {
-            loop = index % 2 == 0
-                    ? platform.startGuestEventLoop("session-" + index, loop)
-                    : platform.startEventLoop("session-" + index, threads.sessionSpinNs());
+            long spinNs = index % 2 == 0 ? 0 : threads.sessionSpinNs();
+            loop = platform.startGuestEventLoop("session-" + index, spinNs, loop);
             sessionLoops.add(new SessionLoop(loop, platform.getClock(), sequencer));
         }
         if (sessionLoops.isEmpty()) {

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a loop in the time that another loop's thread, the host, would spend polling. The loop returns to its own thread
- * when the host stops polling or cannot keep up. One thread runs it at a time, and {@link #owner} orders their accesses.
+ * when the host stops polling or cannot keep up, or when the loop has enough load to poll itself. One thread runs it at a
+ * time, and {@link #owner} orders their accesses.
  *
  * <p>Utilization does not show whether the host keeps up, because a busier loop just reads more per system call. The
  * duration of a sweep over the ready sockets does. See journal/fill-latency.md.
@@ -57,7 +58,7 @@ final class GuestLoop {
 
     private void offerToHostIfDue() {
         long offerNs = System.nanoTime();
-        if (offerNs - nextOfferNs < 0 || !host.isPolling()) {
+        if (offerNs - nextOfferNs < 0 || !host.isPolling() || loop.hasSustainedLoad()) {
             return;
         }
         sweepStartNs = offerNs;
@@ -87,7 +88,7 @@ final class GuestLoop {
     }
 
     boolean runIteration() throws IOException {
-        boolean hadEvent = loop.runIteration(false);
+        boolean hadEvent = loop.runHostedIteration();
         if (!loop.hasReadyKeys()) {
             long nowNs = System.nanoTime();
             long weight = Math.min((nowNs - sweepStartNs) / SLOW_SWEEP_NS, MAX_SWEEP_WEIGHT);
@@ -97,7 +98,11 @@ final class GuestLoop {
         return hadEvent;
     }
 
-    boolean isBehind() {
+    boolean needsOwnThread() {
+        return isBehind() || loop.hasSustainedLoad();
+    }
+
+    private boolean isBehind() {
         return slowSweepExcess >= MAX_SLOW_SWEEP_EXCESS;
     }
 

@@ -117,7 +117,7 @@ final class NioEventLoop implements EventLoop {
         selector.wakeup();
     }
 
-    /** Returns whether this loop's thread polls between events. Thread-safe. */
+    /** Returns whether the thread that runs this loop polls between events. Thread-safe. */
     boolean isPolling() {
         return isPolling;
     }
@@ -131,15 +131,12 @@ final class NioEventLoop implements EventLoop {
     void run(Runnable afterEvent) {
         try (selector) {
             schedule(SHRINK_INTERVAL_NS, this::shrinkBuffers);
-            boolean mayBlock = false;
             while (!platform.isClosed()) {
-                boolean hadEvent = runIteration(mayBlock);
-                hadEvent |= guest != null && guest.runIteration();
-                updatePolling(hadEvent);
-                mayBlock = !hasWork && !isPolling;
+                boolean hadEvent = runWithGuest(!isPolling);
+                setPolling(hasSustainedLoad());
                 if (hadEvent) {
                     afterEvent.run();
-                } else if (!mayBlock) {
+                } else if (hasWork || isPolling) {
                     platform.yieldCore();
                 }
             }
@@ -150,8 +147,29 @@ final class NioEventLoop implements EventLoop {
         }
     }
 
+    /** Runs one iteration on the polling thread of a host, and returns whether it handled an event. */
+    boolean runHostedIteration() throws IOException {
+        boolean hadEvent = runWithGuest(false);
+        setPolling(true);
+        return hadEvent;
+    }
+
+    /** Returns whether events are frequent enough for this loop's own thread to poll. */
+    boolean hasSustainedLoad() {
+        return spinPolicy.shouldSpin(iterationNs);
+    }
+
+    private boolean runWithGuest(boolean mayBlock) throws IOException {
+        boolean hadEvent = runIteration(mayBlock);
+        hadEvent |= guest != null && guest.runIteration();
+        if (hadEvent || hasWork) {
+            spinPolicy.recordEvent(iterationNs);
+        }
+        return hadEvent;
+    }
+
     /** Returns whether any socket was ready or any task ran. */
-    boolean runIteration(boolean mayBlock) throws IOException {
+    private boolean runIteration(boolean mayBlock) throws IOException {
         if (readyKeys.isEmpty()) {
             selectKeys(mayBlock && !hasWork);
         }
@@ -169,15 +187,11 @@ final class NioEventLoop implements EventLoop {
         return !readyKeys.isEmpty();
     }
 
-    private void updatePolling(boolean hadEvent) {
-        if (hadEvent || hasWork) {
-            spinPolicy.recordEvent(iterationNs);
-        }
-        boolean shouldPoll = spinPolicy.shouldSpin(iterationNs);
+    private void setPolling(boolean shouldPoll) {
         if (shouldPoll != isPolling) {
             isPolling = shouldPoll;
         }
-        if (!shouldPoll || (guest != null && guest.isBehind())) {
+        if (!shouldPoll || (guest != null && guest.needsOwnThread())) {
             dismissGuest();
         }
     }

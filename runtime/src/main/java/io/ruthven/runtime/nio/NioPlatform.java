@@ -78,8 +78,8 @@ public final class NioPlatform implements Platform {
     }
 
     @Override
-    public EventLoop startGuestEventLoop(String name, EventLoop host) {
-        NioEventLoop loop = new NioEventLoop(this, 0);
+    public EventLoop startGuestEventLoop(String name, long spinNs, EventLoop host) {
+        NioEventLoop loop = new NioEventLoop(this, spinNs);
         GuestLoop guest = new GuestLoop(loop, (NioEventLoop) host);
         startThread(createThread(name, guest::run), guest::wakeUp);
         return loop;

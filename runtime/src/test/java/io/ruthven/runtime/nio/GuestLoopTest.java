@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.runtime.EventLoop;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -18,7 +20,7 @@ class GuestLoopTest {
     private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
     private final NioPlatform platform = new NioPlatform(null, fatalError::complete);
     private final NioEventLoop host = (NioEventLoop) platform.startEventLoop("host", MILLISECONDS.toNanos(SPIN_MS));
-    private final EventLoop guest = platform.startGuestEventLoop("guest", host);
+    private final EventLoop guest = platform.startGuestEventLoop("guest", 0, host);
     private final AtomicInteger runningTaskCount = new AtomicInteger();
 
     @AfterEach
@@ -37,10 +39,37 @@ class GuestLoopTest {
     }
 
     @Test
+    void guestOfAGuestSharesTheFirstHostsThreadUntilThatStopsPolling() {
+        EventLoop nested = platform.startGuestEventLoop("nested", 0, guest);
+        do {
+            host.execute(() -> {});
+            guest.execute(() -> {});
+        } while (!getThreadName(nested).equals("host"));
+
+        CompletableFuture<String> threadName = new CompletableFuture<>();
+        nested.execute(() -> completeWhenBlocking((NioEventLoop) guest, nested, threadName));
+        assertThat(threadName.join()).isEqualTo("nested");
+    }
+
+    @Test
+    void guestThatMayPollTakesItsOwnThreadUnderSustainedLoad() {
+        NioEventLoop busyHost = (NioEventLoop) platform.startEventLoop("busy-host", Long.MAX_VALUE);
+        while (!busyHost.isPolling()) {
+            assertThat(getThreadName(busyHost)).isEqualTo("busy-host");
+        }
+        EventLoop polling = platform.startGuestEventLoop("polling", Long.MAX_VALUE, busyHost);
+
+        List<String> threadNames =
+                Stream.generate(() -> getThreadName(polling)).limit(40).toList();
+
+        assertThat(threadNames).startsWith("polling", "busy-host").endsWith("polling", "polling");
+    }
+
+    @Test
     void runsTimersAfterTheHostStopsPolling() {
         runTasksUntilThread("host", 0);
         CompletableFuture<String> threadName = new CompletableFuture<>();
-        guest.execute(() -> completeWhenHostBlocks(threadName));
+        guest.execute(() -> completeWhenBlocking(host, guest, threadName));
         assertThat(threadName.join()).isEqualTo("guest");
     }
 
@@ -56,9 +85,14 @@ class GuestLoopTest {
         ownThread.join();
     }
 
-    private void completeWhenHostBlocks(CompletableFuture<String> threadName) {
+    private static String getThreadName(EventLoop loop) {
+        return CompletableFuture.supplyAsync(() -> Thread.currentThread().getName(), loop)
+                .join();
+    }
+
+    private static void completeWhenBlocking(NioEventLoop host, EventLoop guest, CompletableFuture<String> threadName) {
         if (host.isPolling()) {
-            guest.schedule(MILLISECONDS.toNanos(10), () -> completeWhenHostBlocks(threadName));
+            guest.schedule(MILLISECONDS.toNanos(10), () -> completeWhenBlocking(host, guest, threadName));
         } else {
             threadName.complete(Thread.currentThread().getName());
         }
