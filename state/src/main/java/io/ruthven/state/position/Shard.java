@@ -20,6 +20,12 @@ final class Shard {
     /** The sequencer adds this many deltas in less than 100 microseconds. */
     static final int MAX_INLINE_DELTA_COUNT = 256;
 
+    /**
+     * A delta that copies its page takes this many times as long. Batches shrink to match while a snapshot is open,
+     * because a worker that wakes on the core of a polling thread delays that thread for the whole batch.
+     */
+    private static final int PAGE_COPY_COST = 4;
+
     /** An action that must see exactly the first {@code deltaCount} deltas. */
     private record Marker(long deltaCount, Consumer<PositionTable> action) {}
 
@@ -40,6 +46,7 @@ final class Shard {
 
     private volatile long publishedCount;
     private volatile long consumedCount;
+    private volatile boolean hasOpenSnapshot;
 
     /** {@code onBatchFull} must call {@link #publishBatch}, and see to it that {@link #scheduleWorker} is called. */
     Shard(PositionSettings settings, Executor workers, Runnable onBatchFull) {
@@ -117,7 +124,7 @@ final class Shard {
     /** Publishes the deltas added so far, and ensures that the ring has capacity for another batch. */
     void publishBatch() {
         publishedCount = producedCount;
-        batchEnd = producedCount + batchSize;
+        batchEnd = producedCount + (hasOpenSnapshot ? Math.max(1, batchSize / PAGE_COPY_COST) : batchSize);
         if (batchEnd - consumedCount > capacity) {
             drainQueue(batchEnd - capacity);
         }
@@ -156,6 +163,7 @@ final class Shard {
                 marker.action.accept(table);
             }
             applyDeltas(endCount);
+            hasOpenSnapshot = table.getPool().hasPins();
         } finally {
             consumerLock.unlock();
         }
