@@ -1,6 +1,7 @@
 package io.ruthven.protocol.cut;
 
 import io.ruthven.protocol.Sha256;
+import io.ruthven.protocol.Slabs;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Map;
@@ -14,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class PartPool {
     /** Holds a whole cut of 40 million rows. A pool never exceeds what was once in use. */
     public static final long DEFAULT_MAX_FREE_BYTES = 512 << 20;
-
-    /** Keeps a slab and its array header just within 4 MiB, a whole number of heap regions. */
-    private static final int SLAB_BYTES = (4 << 20) - 64;
 
     private static final int MIN_POOLED_BYTES = 16 << 10;
 
@@ -32,7 +30,7 @@ public final class PartPool {
     private int openOffset;
 
     public PartPool(long maxFreeBytes) {
-        maxFreeSlabCount = maxFreeBytes / SLAB_BYTES;
+        maxFreeSlabCount = maxFreeBytes / Slabs.BYTES;
     }
 
     /** Copies and hashes a range of {@code source}. */
@@ -42,7 +40,7 @@ public final class PartPool {
         }
         Allocation allocation = tryAllocate(length);
         while (allocation == null) {
-            addSlab(new byte[SLAB_BYTES]); // Zeroed outside the lock.
+            addSlab(Slabs.allocateSlab()); // Zeroed outside the lock.
             allocation = tryAllocate(length);
         }
         System.arraycopy(source, offset, allocation.slab, allocation.offset, length);

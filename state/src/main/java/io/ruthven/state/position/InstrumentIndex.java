@@ -1,5 +1,6 @@
 package io.ruthven.state.position;
 
+import io.ruthven.protocol.Slabs;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -8,8 +9,7 @@ import java.util.stream.IntStream;
  * An open-addressing map holds the head of one linked list per instrument. Not thread-safe.
  */
 final class InstrumentIndex {
-    /** Keeps a block and its array header just within a heap region of 4 MiB, which the collector never copies. */
-    private static final int BLOCK_LENGTH = ((4 << 20) - 64) / Long.BYTES;
+    private static final int BLOCK_LENGTH = Slabs.BYTES / Long.BYTES;
 
     /** Instrument ID in the high half and the index of its newest node in the low half; 0 is an empty slot. */
     private long[] heads = new long[8];

@@ -1,5 +1,6 @@
 package io.ruthven.state.position;
 
+import io.ruthven.protocol.Slabs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,8 +12,7 @@ import java.util.List;
  * least the epoch in which the page was allocated.
  */
 final class PagePool {
-    /** Keeps a slab and its array header just within 4 MiB, a whole number of heap regions. */
-    private static final int MAX_PAGES_PER_SLAB = ((4 << 20) - 64) / Page.BYTES;
+    private static final int MAX_PAGES_PER_SLAB = Slabs.BYTES / Page.BYTES;
 
     /** Slabs grow by a factor of 4 from one page, so this many hold 85 pages. */
     private static final int SMALL_SLAB_COUNT = 4;
@@ -121,7 +121,7 @@ final class PagePool {
         int slabIndex = slabs.length;
         int pageCount = slabIndex == 0 ? 1 : Math.min(MAX_PAGES_PER_SLAB, 4 * slabs[slabIndex - 1].length / Page.BYTES);
         slabs = Arrays.copyOf(slabs, slabIndex + 1);
-        slabs[slabIndex] = new byte[pageCount * Page.BYTES];
+        slabs[slabIndex] = pageCount == MAX_PAGES_PER_SLAB ? Slabs.allocateSlab() : new byte[pageCount * Page.BYTES];
         for (int index = pageCount - 1; index >= 0; index--) {
             freePages.push(Page.getId(slabIndex, index));
         }
