@@ -12,7 +12,10 @@ final class BlockBuilder {
     private static final int MAX_RECORD_HEADER_BYTES = 10 + Integer.BYTES + 1 + 2;
 
     /** The header of nearly every fill: one byte each for the tag and the two lengths, and no date. */
-    static final int SHORT_HEADER_BYTES = 3;
+    static final int SHORT_HEADER_BYTES = RecordBatch.GAP_BYTES;
+
+    /** The tag of a record that has the next position and the same date. */
+    private static final int NEXT_POSITION_TAG = 3;
 
     private static final int MAX_ONE_BYTE_VARINT = 0x7F;
 
@@ -54,31 +57,54 @@ final class BlockBuilder {
     }
 
     /** Appends a record's bytes and a zero tag after them, which ends the block unless another record overwrites it. */
-    void writeBody(byte[] head, int headOffset, int headLength, byte[] tail, int tailOffset, int tailLength) {
+    void writeBody(byte[] head, int headOffset, int headLength, byte[] tail, int tailLength) {
         int start = offset;
         offset = start + headLength + tailLength;
         System.arraycopy(head, headOffset, buffer, start, headLength);
-        System.arraycopy(tail, tailOffset, buffer, start + headLength, tailLength);
+        System.arraycopy(tail, 0, buffer, start + headLength, tailLength);
         buffer[offset] = 0;
     }
 
-    /** Writes the records from {@code start} on while they fit and have one date. Returns the next index. */
-    int writeRecords(RecordBatch records, int start, int end) {
-        int tradeDate = records.getTradeDate(start);
-        byte[] heads = records.getHeads();
-        byte[] tails = records.getTails();
-        for (int index = start; index < end; index++) {
-            int headLength = records.getHeadLength(index);
-            int tailOffset = records.getTailOffset(index);
-            int tailLength = records.getTailOffset(index + 1) - tailOffset;
-            if (records.getTradeDate(index) != tradeDate || !hasCapacity(headLength + tailLength)) {
-                return index;
-            }
-            int keyLength = records.getKeyLength(index);
-            writeHeader(records.getPosition(index), tradeDate, keyLength, headLength - keyLength + tailLength);
-            writeBody(heads, records.getHeadOffset(index), headLength, tails, tailOffset, tailLength);
+    /** Writes the record at {@code start}, and the following ones that fit and have its date. Returns the next index. */
+    int writeRecords(RecordBatch records, int start, int end, long firstPosition, long timestamp) {
+        int sourceOffset = records.getKeyOffset(start);
+        int keyLength = records.getKeyLength(start);
+        writeHeader(
+                firstPosition,
+                records.getTradeDate(start),
+                keyLength,
+                records.getEndOffset(start) - sourceOffset - keyLength);
+        int shift = offset - sourceOffset;
+        int maxEndOffset = blockOffset + PAYLOAD_BYTES - MAX_RECORD_HEADER_BYTES + SHORT_HEADER_BYTES - shift;
+        int next = start + 1;
+        while (next < end
+                && records.getEndOffset(next) <= maxEndOffset
+                && records.getTradeDate(next) == lastTradeDate) {
+            next++;
         }
-        return end;
+        System.arraycopy(
+                records.getBuffer(), sourceOffset, buffer, offset, records.getEndOffset(next - 1) - sourceOffset);
+        completeRecords(records, start, next, shift, timestamp);
+        lastPosition += next - start - 1;
+        return next;
+    }
+
+    /** Stores the timestamps of copied records, whose offsets grew by {@code shift}, and the headers between them. */
+    private void completeRecords(RecordBatch records, int start, int end, int shift, long timestamp) {
+        byte[] target = buffer;
+        int endOffset = records.getEndOffset(start) + shift;
+        for (int index = start + 1; index < end; index++) {
+            int keyLength = records.getKeyLength(index);
+            int nextEndOffset = records.getEndOffset(index) + shift;
+            Bytes.putLong(target, endOffset - Long.BYTES, timestamp);
+            target[endOffset] = NEXT_POSITION_TAG;
+            target[endOffset + 1] = (byte) keyLength;
+            target[endOffset + 2] = (byte) (nextEndOffset - endOffset - SHORT_HEADER_BYTES - keyLength);
+            endOffset = nextEndOffset;
+        }
+        Bytes.putLong(target, endOffset - Long.BYTES, timestamp);
+        target[endOffset] = 0;
+        offset = endOffset;
     }
 
     private void writeLongHeader(long position, int tradeDate, int keyLength, int valueLength) {

@@ -170,7 +170,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
         FillHistory.validateRecord(position, log.getMinNextPosition(), keyLength, valueLength);
         BlockBuilder builder = log.beginRecord(position, keyLength + valueLength);
         builder.writeHeader(position, tradeDate, keyLength, valueLength);
-        builder.writeBody(head, headOffset, headLength, tail, 0, tailLength);
+        builder.writeBody(head, headOffset, headLength, tail, tailLength);
         long block = log.publishRecords();
         if (keyLength > 0) {
             index.insert(hash, block, tradeDate);
@@ -178,13 +178,13 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     }
 
     @Override
-    public void appendBatch(RecordBatch records, int start, int end) {
+    public void appendBatch(RecordBatch records, int start, int end, long firstPosition, long timestamp) {
         requireLoadedIndex();
-        FillHistory.validateRecord(records.getPosition(start), log.getMinNextPosition(), 0, 0);
+        FillHistory.validateRecord(firstPosition, log.getMinNextPosition(), 0, 0);
         int next = start;
         while (next < end) {
             int first = next;
-            next = log.appendToOneBlock(records, first, end);
+            next = log.appendToOneBlock(records, first, end, firstPosition + first - start, timestamp);
             index.insertAll(records.getHashes(), first, next, log.publishRecords(), records.getTradeDate(first));
         }
     }

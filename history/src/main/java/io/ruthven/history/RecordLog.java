@@ -74,13 +74,10 @@ final class RecordLog {
     }
 
     /** Appends the record at {@code start} and the following ones of its date and block. Returns the next index. */
-    int appendToOneBlock(RecordBatch records, int start, int end) {
-        int next = builder.writeRecords(records, start, end);
-        if (next == start) {
-            endBlock();
-            next = builder.writeRecords(records, start, end);
-        }
-        minNextPosition = records.getPosition(next - 1);
+    int appendToOneBlock(RecordBatch records, int start, int end, long firstPosition, long timestamp) {
+        int next = beginRecord(firstPosition, records.getEndOffset(start) - records.getKeyOffset(start))
+                .writeRecords(records, start, end, firstPosition, timestamp);
+        minNextPosition = firstPosition + next - start - 1;
         return next;
     }
 

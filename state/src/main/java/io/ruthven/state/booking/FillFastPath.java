@@ -1,8 +1,8 @@
 package io.ruthven.state.booking;
 
-import io.ruthven.protocol.number.Decimals;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.Closure;
+import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.collection.KeyIndexer;
 
 /**
@@ -13,16 +13,6 @@ import io.ruthven.state.collection.KeyIndexer;
  * their cache misses overlap. A step that checks returns the index of the first fill that fails, or else {@code end}.
  */
 final class FillFastPath {
-    /** No valid amount has this value, and it propagates through further multiplications by nonzero factors. */
-    private static final long OVERFLOW = Long.MIN_VALUE;
-
-    // A reservation is the effect of one fill on its row, for which the bounds have been raised.
-    private static final int INSTRUMENT_INDEX = 0;
-    private static final int QUANTITY = 1;
-    private static final int CASH_HIGH = 2;
-    private static final int CASH_LOW = 3;
-    private static final int RESERVATION_LENGTH = 4;
-
     private final BookingContext context;
     private final Catalogs catalogs;
     private final HistoryRecorder recorder;
@@ -30,10 +20,9 @@ final class FillFastPath {
     private final InstrumentTable instruments;
     private final SourceCounters counters;
     private final PendingFilter pendingFilter;
-    private final FillRecords records = new FillRecords();
 
-    /** Those of the latest {@link #reserveFills}, in order. */
-    private final long[] reservations = new long[RESERVATION_LENGTH * FillRecords.MAX_COUNT];
+    /** For the fills whose run has no effects. */
+    private final FillEffects ownEffects = new FillEffects(new FillList());
 
     /** Keeps the compiler from removing prefetching loads. */
     @SuppressWarnings("UnusedVariable")
@@ -51,20 +40,22 @@ final class FillFastPath {
 
     /** The run was written by another core, and the keys and instruments are scattered over memory. */
     void prefetchRun(PreparedRun run) {
-        prefetchSink = run.prefetchContents() + instruments.prefetchInstruments(run.fills);
+        prefetchSink = run.prefetchContents() + instruments.prefetchBounds(run.fills);
         context.prefetchKeys(run);
     }
 
     /** Implements {@link Ledger#applySpan}. */
     int applySpan(PreparedRun run, int commandIndex) {
         int start = run.getFirstFill(commandIndex);
-        int end = start + context.countUnbookedFills(run, commandIndex);
-        end = checkDatesAndAmendments(run.fills, start, end);
-        end = reserveFills(run.fills, start, end);
-        if (start < end) {
-            commitFills(run, start, end, catalogs.getLog().getPosition() + 1, 1);
-            catalogs.getLog().advancePosition(end - start);
+        int end = checkDatesAndAmendments(run.fills, start, start + context.countUnbookedFills(run, commandIndex));
+        if (start == end) {
+            return 0;
         }
+        FillEffects effects = getOrComputeEffects(run, start, end);
+        end = raiseBounds(effects, start, Math.min(end, effects.getEnd()));
+        LogState log = catalogs.getLog();
+        commitFills(run.fills, effects, start, end, log.getPosition() + 1);
+        log.advancePosition(end - start);
         return end - start;
     }
 
@@ -73,20 +64,27 @@ final class FillFastPath {
         int end = run.getFirstFill(commandIndex + 1);
         if (start == end
                 || checkIdentities(run, start, end) < end
-                || checkDatesAndAmendments(run.fills, start, end) < end
-                || reserveFills(run.fills, start, end) < end) {
+                || checkDatesAndAmendments(run.fills, start, end) < end) {
             return false;
         }
-        commitFills(run, start, end, catalogs.getLog().getPosition(), 0);
+        FillEffects effects = getOrComputeEffects(run, start, end);
+        if (effects.getEnd() < end || raiseBounds(effects, start, end) < end) {
+            return false;
+        }
+        for (int index = start; index < end; index++) {
+            commitFills(run.fills, effects, index, index + 1, catalogs.getLog().getPosition());
+        }
         return true;
     }
 
     /** Repeats the effect of the recorded fill at {@code index} on its row and on the statistics. */
     boolean tryReplayFill(FillList fills, int index, long position, long timestampMicros) {
-        if (!tryReserve(fills, index, 0)) {
+        computeAmounts(fills, index, index + 1);
+        if (raiseBounds(ownEffects, index, ownEffects.getEnd()) == index) {
             return false;
         }
-        addToRow(fills, index, 0, position, timestampMicros);
+        addToRows(fills, ownEffects, index, index + 1);
+        counters.countFills(fills, index, index + 1, position, timestampMicros);
         return true;
     }
 
@@ -110,80 +108,54 @@ final class FillFastPath {
         return index;
     }
 
-    private int reserveFills(FillList fills, int start, int end) {
+    /** The result ends before {@code end} if the effect of a fill cannot be computed here. */
+    private FillEffects getOrComputeEffects(PreparedRun run, int start, int end) {
+        if (end <= run.effectCount) {
+            return run.effects;
+        }
+        computeAmounts(run.fills, start, end);
+        ownEffects.encodeRecords(run.getBuffer(), instruments);
+        return ownEffects;
+    }
+
+    private void computeAmounts(FillList fills, int start, int end) {
+        ownEffects.reset(fills, start);
+        for (int index = start; index < end; index++) {
+            int instrument = fills.getInstrumentIndex(index);
+            if (instrument == KeyIndexer.NO_INDEX) {
+                instrument = book.findInstrumentIndex(fills.getAccountId(index), fills.getInstrumentId(index));
+            }
+            if (instrument == KeyIndexer.NO_INDEX || !ownEffects.tryAddAmounts(instruments, instrument)) {
+                return;
+            }
+        }
+    }
+
+    private int raiseBounds(FillEffects effects, int start, int end) {
         int index = start;
-        while (index < end && tryReserve(fills, index, (index - start) * RESERVATION_LENGTH)) {
+        while (index < end
+                && book.tryRaiseBounds(
+                        effects.getInstrumentIndex(index), effects.getQuantity(index), effects.getCashHigh(index))) {
             index++;
         }
         return index;
     }
 
-    /** Computes cash as one 64 x 64-bit product, (quantity x price) x (multiplier x missing price decimals). */
-    private boolean tryReserve(FillList fills, int index, int reservationOffset) {
-        int instrument = fills.getInstrumentIndex(index);
-        if (instrument == KeyIndexer.NO_INDEX) {
-            instrument = book.findInstrumentIndex(fills.getAccountId(index), fills.getInstrumentId(index));
-            if (instrument == KeyIndexer.NO_INDEX) {
-                return false;
+    private void commitFills(FillList fills, FillEffects effects, int start, int end, long firstPosition) {
+        addToRows(fills, effects, start, end);
+        counters.countFills(fills, start, end, firstPosition, catalogs.getLog().getTimestampMicros());
+        recorder.recordFills(effects, start, end, firstPosition);
+    }
+
+    private void addToRows(FillList fills, FillEffects effects, int start, int end) {
+        for (int index = start; index < end; index++) {
+            // A run has effects only for instruments with rows.
+            if (effects == ownEffects) {
+                instruments.markHasRows(effects.getInstrumentIndex(index));
             }
+            book.addFill(
+                    fills, index, effects.getQuantity(index), effects.getCashHigh(index), effects.getCashLow(index));
         }
-        int quantityExponent = instruments.getQuantityScale(instrument) - fills.getQuantityScale(index);
-        int priceExponent = instruments.getPriceScale(instrument) - fills.getPriceScale(index);
-        if ((quantityExponent | priceExponent) < 0) {
-            return false;
-        }
-        long quantity = multiplyChecked(fills.getUnscaledQuantity(index), Decimals.getPowerOfTen(quantityExponent));
-        long notional = multiplyChecked(quantity, fills.getUnscaledPrice(index));
-        long factor =
-                multiplyChecked(-instruments.getUnscaledMultiplier(instrument), Decimals.getPowerOfTen(priceExponent));
-        if (quantity == 0 || quantity == OVERFLOW || notional == OVERFLOW || factor == OVERFLOW) {
-            return false;
-        }
-        long cashHigh = Math.multiplyHigh(notional, factor);
-        reservations[reservationOffset + INSTRUMENT_INDEX] = instrument;
-        reservations[reservationOffset + QUANTITY] = quantity;
-        reservations[reservationOffset + CASH_HIGH] = cashHigh;
-        reservations[reservationOffset + CASH_LOW] = notional * factor;
-        return book.tryRaiseBounds(instrument, quantity, cashHigh);
-    }
-
-    /** {@code positionStep} is 1 in a span and 0 in a group. */
-    private void commitFills(PreparedRun run, int start, int end, long firstPosition, int positionStep) {
-        long timestampMicros = catalogs.getLog().getTimestampMicros();
-        records.reset(run, start, firstPosition, positionStep);
-        for (int index = start; index < end; index++) {
-            int reservationOffset = (index - start) * RESERVATION_LENGTH;
-            int instrument = (int) reservations[reservationOffset + INSTRUMENT_INDEX];
-            records.addRecord(
-                    instruments.getUnscaledMultiplier(instrument),
-                    instruments.getMultiplierScale(instrument),
-                    timestampMicros);
-        }
-        addToRows(run.fills, start, end, timestampMicros);
-        recorder.recordFills(records, start, end);
-    }
-
-    private void addToRows(FillList fills, int start, int end, long timestampMicros) {
-        for (int index = start; index < end; index++) {
-            addToRow(fills, index, (index - start) * RESERVATION_LENGTH, records.getPosition(index), timestampMicros);
-        }
-    }
-
-    private void addToRow(FillList fills, int index, int reservationOffset, long position, long timestampMicros) {
-        instruments.markHasRows((int) reservations[reservationOffset + INSTRUMENT_INDEX]);
-        book.addFill(
-                fills,
-                index,
-                reservations[reservationOffset + QUANTITY],
-                reservations[reservationOffset + CASH_HIGH],
-                reservations[reservationOffset + CASH_LOW]);
-        counters.countBooking(
-                fills.getEpochDay(index),
-                fills.getSource(index),
-                fills.getUnscaledQuantity(index),
-                fills.getQuantityScale(index),
-                position,
-                timestampMicros);
     }
 
     private static boolean repeatsHash(FillList fills, int firstIndex, int index) {
@@ -193,10 +165,5 @@ final class FillFastPath {
             }
         }
         return false;
-    }
-
-    private static long multiplyChecked(long left, long right) {
-        long product = left * right;
-        return Math.multiplyHigh(left, right) == product >> 63 ? product : OVERFLOW;
     }
 }

@@ -110,6 +110,10 @@ final class FillList {
         return (int) getField(index, HINTS) & 0xFFFF;
     }
 
+    boolean hasSameDateAndSource(int index, int otherIndex) {
+        return (int) getField(index, HINTS) == (int) getField(otherIndex, HINTS);
+    }
+
     /** Returns the array of key hashes, which the caller may fill. */
     long[] getHashes() {
         return hashes;

@@ -6,13 +6,18 @@ import java.util.function.Supplier;
 
 /**
  * The second stage of the pipeline. It hashes each fill's key, compares it with all but the newest keys, and looks up
- * the account and the instrument. One thread uses an instance at a time, while the sequencer goes on applying.
+ * the account and the instrument. For a long run it also computes the {@link FillEffects}. One thread uses an instance at
+ * a time, while the sequencer goes on applying.
  *
- * <p>No finding becomes wrong later: an account or instrument is never removed, and the run records which keys remain
- * to be checked. Whatever was not found, the sequencer looks up again. Results therefore do not depend on timing.
+ * <p>No finding becomes wrong later: an account or instrument is never removed, the units of an instrument with rows
+ * never change, and the run records which keys remain to be checked. Whatever was not found, the sequencer looks up
+ * again. Results therefore do not depend on timing.
  */
 public final class FillResolver {
     private static final int SLOT_BITS = 14;
+
+    /** The sequencer computes fewer effects faster than it fetches them from another core. */
+    private static final int MIN_EFFECT_COUNT = 8;
 
     private final FillHistory history;
     private final KeyFilter oldKeys;
@@ -43,7 +48,27 @@ public final class FillResolver {
             run.uncheckedKeys = history.getNewKeyFilter();
             resolveFills(run.getBuffer(), run.fills, ledger.getBook());
             markPossibleRepeats(run);
+            run.effectCount = computeEffects(run, ledger.getBook().getInstruments());
         }
+    }
+
+    /** Returns the number of leading fills whose effects are now in the run. */
+    private int computeEffects(PreparedRun run, InstrumentTable instruments) {
+        int count = Math.min(run.fills.getCount(), PreparedRun.MAX_COMMAND_COUNT);
+        if (count < MIN_EFFECT_COUNT) {
+            return 0;
+        }
+        prefetchSink = instruments.prefetchUnits(run.fills);
+        FillEffects effects = run.effects;
+        effects.reset(run.fills, 0);
+        for (int index = 0; index < count; index++) {
+            int instrument = run.fills.getInstrumentIndex(index);
+            if (!instruments.hasRows(instrument) || !effects.tryAddAmounts(instruments, instrument)) {
+                break;
+            }
+        }
+        effects.encodeRecords(run.getBuffer(), instruments);
+        return effects.getEnd();
     }
 
     /** Ensures that the keys of a span are distinct, and that none is among the old keys. */

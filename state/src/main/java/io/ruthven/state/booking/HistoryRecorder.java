@@ -63,11 +63,11 @@ public final class HistoryRecorder {
     }
 
     /** Records the applied fills from {@code start} to {@code end} exclusive. Allocates nothing. */
-    void recordFills(FillRecords fills, int start, int end) {
+    void recordFills(FillEffects fills, int start, int end, long firstPosition) {
         for (int index = start; index < end; index++) {
             maxEpochDay = Math.max(maxEpochDay, fills.getTradeDate(index));
         }
-        history.appendBatch(fills, start, end);
+        history.appendBatch(fills, start, end, firstPosition, log.getTimestampMicros());
     }
 
     void recordFill(Fill fill, BigDecimal multiplier) {

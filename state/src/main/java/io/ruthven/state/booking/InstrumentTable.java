@@ -4,23 +4,34 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.InstrumentUnits;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.state.collection.KeyIndexer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.util.Arrays;
 
-/** All that a fill needs of its instrument, in 32 bytes: the units, and the bounds of {@link PositionBook}. */
+/**
+ * All that a fill needs of its instrument: the units, and the bounds of {@link PositionBook}. The units of an instrument
+ * that {@link #hasRows} never change, so any thread may read them. Each fill changes the bounds, which therefore share
+ * no cache line with the units.
+ */
 final class InstrumentTable {
+    private static final VarHandle FIELD = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final int PAGE_BITS = 8;
+
+    /** A page holds two words of units for each instrument, and then two words of bounds for each. */
+    private static final int HALF_PAGE_LENGTH = 2 << PAGE_BITS;
+
     /** One byte each for the scales of quantity, price and multiplier, and {@link #HAS_ROWS}. */
     private static final int SCALES = 0;
 
     private static final int MULTIPLIER = 1;
-    private static final int QUANTITY_BOUND = 2;
-    private static final int CASH_BOUND = 3;
-    private static final int FIELD_COUNT = 4;
+    private static final int PADDING_LENGTH = 8;
+    private static final int QUANTITY_BOUND = HALF_PAGE_LENGTH + PADDING_LENGTH;
+    private static final int CASH_BOUND = QUANTITY_BOUND + 1;
     private static final long HAS_ROWS = 1 << 24;
-    private static final int PAGE_BITS = 8;
 
     private final KeyIndexer ids;
-    private long[][] pages = {};
+    private volatile long[][] pages = {};
 
     InstrumentTable(long hashSeed) {
         ids = new KeyIndexer(hashSeed);
@@ -34,8 +45,9 @@ final class InstrumentTable {
     void defineInstrument(Instrument instrument) {
         int index = ids.addKey(instrument.id());
         if (index >>> PAGE_BITS == pages.length) {
-            pages = Arrays.copyOf(pages, pages.length + 1);
-            pages[pages.length - 1] = new long[FIELD_COUNT << PAGE_BITS];
+            long[][] extended = Arrays.copyOf(pages, pages.length + 1);
+            extended[pages.length] = new long[2 * (HALF_PAGE_LENGTH + PADDING_LENGTH)];
+            pages = extended;
         }
         BigDecimal multiplier = instrument.multiplier();
         long scales = instrument.quantityScale() | (instrument.priceScale() << 8) | (multiplier.scale() << 16);
@@ -50,17 +62,14 @@ final class InstrumentTable {
                 getQuantityScale(index));
     }
 
-    /** Loads the instruments of resolved {@code fills} with overlapping misses. The caller must use the result. */
-    long prefetchInstruments(FillList fills) {
-        long sum = 0;
-        for (int fill = 0; fill < fills.getCount(); fill++) {
-            int index = fills.getInstrumentIndex(fill);
-            if (index != KeyIndexer.NO_INDEX) {
-                // The fields may span two cache lines.
-                sum += getField(index, SCALES) + getField(index, CASH_BOUND);
-            }
-        }
-        return sum;
+    /** Loads the units for resolved {@code fills} with overlapping misses. The caller must use the result. Thread-safe. */
+    long prefetchUnits(FillList fills) {
+        return prefetchField(fills, SCALES);
+    }
+
+    /** Like {@link #prefetchUnits}. */
+    long prefetchBounds(FillList fills) {
+        return prefetchField(fills, QUANTITY_BOUND);
     }
 
     int getQuantityScale(int index) {
@@ -79,12 +88,17 @@ final class InstrumentTable {
         return getField(index, MULTIPLIER);
     }
 
+    /** Accepts {@link KeyIndexer#NO_INDEX}. Another thread than the sequencer may get false for a new instrument. */
     boolean hasRows(int index) {
-        return (getField(index, SCALES) & HAS_ROWS) != 0;
+        long[][] current = pages;
+        return index >>> PAGE_BITS < current.length
+                && ((long) FIELD.getAcquire(current[index >>> PAGE_BITS], getOffset(index) + SCALES) & HAS_ROWS) != 0;
     }
 
     void markHasRows(int index) {
-        setField(index, SCALES, getField(index, SCALES) | HAS_ROWS);
+        if (!hasRows(index)) {
+            FIELD.setRelease(pages[index >>> PAGE_BITS], getOffset(index) + SCALES, getField(index, SCALES) | HAS_ROWS);
+        }
     }
 
     long getQuantityBound(int index) {
@@ -101,6 +115,32 @@ final class InstrumentTable {
         setField(index, CASH_BOUND, cashBound);
     }
 
+    /** Adds the non-negative arguments to the bounds, unless either would overflow. */
+    boolean tryRaiseBounds(int index, long quantityMagnitude, long cashMagnitude) {
+        long[] page = pages[index >>> PAGE_BITS];
+        int offset = getOffset(index);
+        long quantityBound = page[offset + QUANTITY_BOUND] + quantityMagnitude;
+        long cashBound = page[offset + CASH_BOUND] + cashMagnitude;
+        if ((quantityBound | cashBound) < 0) {
+            return false;
+        }
+        page[offset + QUANTITY_BOUND] = quantityBound;
+        page[offset + CASH_BOUND] = cashBound;
+        return true;
+    }
+
+    private long prefetchField(FillList fills, int field) {
+        long[][] current = pages;
+        long sum = 0;
+        for (int fill = 0; fill < fills.getCount(); fill++) {
+            int index = fills.getInstrumentIndex(fill);
+            if (index >>> PAGE_BITS < current.length) {
+                sum += current[index >>> PAGE_BITS][getOffset(index) + field];
+            }
+        }
+        return sum;
+    }
+
     private long getField(int index, int field) {
         return pages[index >>> PAGE_BITS][getOffset(index) + field];
     }
@@ -110,6 +150,6 @@ final class InstrumentTable {
     }
 
     private static int getOffset(int index) {
-        return (index & ((1 << PAGE_BITS) - 1)) * FIELD_COUNT;
+        return (index & ((1 << PAGE_BITS) - 1)) * 2;
     }
 }

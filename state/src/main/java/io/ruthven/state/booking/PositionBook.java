@@ -99,13 +99,7 @@ final class PositionBook {
 
     /** Adds the amounts to the bounds of an instrument, unless these would then no longer exclude overflow. */
     boolean tryRaiseBounds(int instrumentIndex, long quantity, long cashHigh) {
-        long quantityBound = instruments.getQuantityBound(instrumentIndex) + getMagnitude(quantity);
-        long cashBound = instruments.getCashBound(instrumentIndex) + getMagnitude(cashHigh);
-        if ((quantityBound | cashBound) < 0) {
-            return false;
-        }
-        instruments.setBounds(instrumentIndex, quantityBound, cashBound);
-        return true;
+        return instruments.tryRaiseBounds(instrumentIndex, getMagnitude(quantity), getMagnitude(cashHigh));
     }
 
     /** Adds amounts that {@link #tryRaiseBounds} has accepted to the row of the fill at {@code index}. */

@@ -39,6 +39,11 @@ public final class PreparedRun {
 
     final FillList fills = new FillList();
 
+    /** Those of the first {@link #effectCount} fills. The sequencer computes the others. */
+    final FillEffects effects = new FillEffects(fills);
+
+    int effectCount;
+
     /** The ledger for which the hashes and hints of {@link #fills} are valid, or null before they are set. */
     @Nullable
     Ledger resolvedLedger;
@@ -71,6 +76,7 @@ public final class PreparedRun {
         highSpecialBits = 0;
         isWhollyPlain = true;
         fills.clear();
+        effectCount = 0;
         details = null;
         resolvedLedger = null;
         uncheckedKeys = null;
@@ -204,9 +210,12 @@ public final class PreparedRun {
         return buffer;
     }
 
-    /** Loads the commands and their fills, which another core wrote. The caller must use the result. */
+    /** Loads what apply reads and another core wrote. The caller must use the result. */
     long prefetchContents() {
-        return Prefetch.loadRange(buffer, getOffset(0), getOffset(commandCount)) + fills.prefetchFields();
+        return fills.prefetchFields()
+                + (effectCount > 0
+                        ? effects.prefetchContents()
+                        : Prefetch.loadRange(buffer, getOffset(0), getOffset(commandCount)));
     }
 
     /** Returns the number of fills in the commands before {@code index}, which may be the command count. */

@@ -59,7 +59,8 @@ public final class RecordedRun {
 
     /** Repeats the effects of plain fills on {@code ledger}, and passes each other record to {@code fallback}. */
     public void replayRecords(Ledger ledger, Consumer<HistoryRecord> fallback) {
-        prefetchSink = ledger.getBook().getInstruments().prefetchInstruments(fills);
+        InstrumentTable instruments = ledger.getBook().getInstruments();
+        prefetchSink = instruments.prefetchUnits(fills) + instruments.prefetchBounds(fills);
         int fillIndex = 0;
         for (int index = 0; index < recordCount; index++) {
             if (!isFill[index]

@@ -2,7 +2,6 @@ package io.ruthven.state.booking;
 
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Fill;
-import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.state.collection.KeyIndexer;
@@ -43,6 +42,21 @@ final class SourceCounters {
             this.firstPosition = firstPosition;
         }
 
+        void addQuantity(long unscaledQuantity, int scale) {
+            long quantity = Math.abs(unscaledQuantity);
+            if (quantitySums[scale] + quantity < 0) {
+                carriedQuantity = carriedQuantity.add(BigDecimal.valueOf(quantitySums[scale], scale));
+                quantitySums[scale] = 0;
+            }
+            quantitySums[scale] += quantity;
+        }
+
+        void addBookings(int count, long position, long timestampMicros) {
+            fillCount += count;
+            lastPosition = position;
+            lastTimestampMicros = timestampMicros;
+        }
+
         SourceStatistics toStatistics() {
             BigDecimal total = carriedQuantity;
             for (int scale = 0; scale < quantitySums.length; scale++) {
@@ -67,31 +81,26 @@ final class SourceCounters {
         initialStatistics.forEach(this::restoreCounter);
     }
 
-    /** Counts one booking. The quantity is 0 for a booking other than a fill. */
-    void countBooking(int epochDay, int source, long unscaledQuantity, int scale, long position, long timestampMicros) {
-        Counter counter = getCounter(epochDay, source, position);
-        counter.fillCount++;
-        counter.lastPosition = position;
-        counter.lastTimestampMicros = timestampMicros;
-        long quantity = Math.abs(unscaledQuantity);
-        if (counter.quantitySums[scale] + quantity < 0) {
-            counter.carriedQuantity =
-                    counter.carriedQuantity.add(BigDecimal.valueOf(counter.quantitySums[scale], scale));
-            counter.quantitySums[scale] = 0;
+    /** Counts the fills from {@code start} to {@code end} exclusive, which have consecutive positions. */
+    void countFills(FillList fills, int start, int end, long firstPosition, long timestampMicros) {
+        int index = start;
+        while (index < end) {
+            int first = index;
+            Counter counter =
+                    getCounter(fills.getEpochDay(first), fills.getSource(first), firstPosition + first - start);
+            do {
+                counter.addQuantity(fills.getUnscaledQuantity(index), fills.getQuantityScale(index));
+                index++;
+            } while (index < end && fills.hasSameDateAndSource(index, first));
+            counter.addBookings(index - first, firstPosition + index - start - 1, timestampMicros);
         }
-        counter.quantitySums[scale] += quantity;
     }
 
     void countBooking(Booking booking, long position, long timestampMicros) {
         BigDecimal quantity = booking instanceof Fill fill ? fill.execution().quantity() : BigDecimal.ZERO;
-        FillId id = booking.id();
-        countBooking(
-                id.getEpochDay(),
-                id.source(),
-                Decimals.getUnscaledLong(quantity),
-                quantity.scale(),
-                position,
-                timestampMicros);
+        Counter counter = getCounter(booking.id().getEpochDay(), booking.id().source(), position);
+        counter.addQuantity(Decimals.getUnscaledLong(quantity), quantity.scale());
+        counter.addBookings(1, position, timestampMicros);
     }
 
     /** Returns the statistics ordered by trade date, then source. */

@@ -72,8 +72,8 @@ public interface FillHistory extends KeyFilter {
             byte[] tail,
             int tailLength);
 
-    /** Does {@link #append} for the records from {@code start} to {@code end} exclusive. */
-    void appendBatch(RecordBatch records, int start, int end);
+    /** Appends the records from {@code start} to {@code end} exclusive, at consecutive positions. */
+    void appendBatch(RecordBatch records, int start, int end, long firstPosition, long timestamp);
 
     /** Ends the open segment, which may be empty, at {@code position}. The future completes once it is durable. */
     CompletableFuture<Void> seal(long position);

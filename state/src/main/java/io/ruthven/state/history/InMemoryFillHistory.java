@@ -1,8 +1,8 @@
 package io.ruthven.state.history;
 
+import io.ruthven.protocol.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -110,18 +110,17 @@ public final class InMemoryFillHistory implements FillHistory {
     }
 
     @Override
-    public void appendBatch(RecordBatch records, int start, int end) {
+    public void appendBatch(RecordBatch records, int start, int end, long firstPosition, long timestamp) {
+        byte[] tail = new ByteWriter().writeLong(timestamp).toByteArray();
         for (int index = start; index < end; index++) {
-            byte[] tail = Arrays.copyOfRange(
-                    records.getTails(), records.getTailOffset(index), records.getTailOffset(index + 1));
             append(
-                    records.getPosition(index),
+                    firstPosition + index - start,
                     records.getTradeDate(index),
                     records.getHashes()[index],
-                    records.getHeads(),
-                    records.getHeadOffset(index),
+                    records.getBuffer(),
+                    records.getKeyOffset(index),
                     records.getKeyLength(index),
-                    records.getHeadLength(index),
+                    records.getEndOffset(index) - records.getKeyOffset(index) - tail.length,
                     tail,
                     tail.length);
         }

@@ -1,26 +1,22 @@
 package io.ruthven.state.history;
 
 /**
- * The arguments of several calls of {@link FillHistory#append}, by index. Every record has a key and is within the size
- * limits, and positions never decrease.
+ * Records with keys, consecutive in one buffer, so that a history can copy many at once. A value has 8 to 127 bytes, of
+ * which the last 8 are left for a timestamp. An unused gap precedes each record.
  */
 public interface RecordBatch {
-    long getPosition(int index);
+    int GAP_BYTES = 3;
+
+    byte[] getBuffer();
+
+    int getKeyOffset(int index);
+
+    int getKeyLength(int index);
+
+    /** Returns the offset after the value, which follows the key. */
+    int getEndOffset(int index);
 
     int getTradeDate(int index);
 
     long[] getHashes();
-
-    byte[] getHeads();
-
-    int getHeadOffset(int index);
-
-    int getKeyLength(int index);
-
-    int getHeadLength(int index);
-
-    byte[] getTails();
-
-    /** The tails are consecutive, so that of {@code index} ends at the offset for {@code index + 1}. */
-    int getTailOffset(int index);
 }

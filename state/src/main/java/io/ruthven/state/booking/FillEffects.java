@@ -1,0 +1,151 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.number.Decimals;
+import io.ruthven.state.collection.Prefetch;
+import io.ruthven.state.history.RecordBatch;
+import java.util.Arrays;
+
+/**
+ * What consecutive fills of a {@link FillList} do if they apply: the amounts for their rows, and their history records.
+ * Both depend only on the fill and its instrument's units, so any thread may compute them. Reusable.
+ */
+final class FillEffects implements RecordBatch {
+    /** No valid amount has this value, and it propagates through further multiplications by nonzero factors. */
+    private static final long OVERFLOW = Long.MIN_VALUE;
+
+    private static final int QUANTITY = 0;
+    private static final int CASH_HIGH = 1;
+    private static final int CASH_LOW = 2;
+    private static final int INSTRUMENT_AND_RECORD_END = 3;
+    private static final int FIELD_COUNT = 4;
+
+    private final ByteWriter records = new ByteWriter(0);
+    private long[] fields = {};
+    private FillList fills;
+    private int start;
+    private int end;
+
+    FillEffects(FillList fills) {
+        this.fills = fills;
+    }
+
+    /** Empties this instance, whose first fill will be that at index {@code newStart} of {@code newFills}. */
+    void reset(FillList newFills, int newStart) {
+        fills = newFills;
+        start = newStart;
+        end = newStart;
+        records.clear();
+    }
+
+    /** Returns the index of the next fill to add. */
+    int getEnd() {
+        return end;
+    }
+
+    /**
+     * Adds the amounts of the next fill, unless they are zero, inexact or too large for this method. Cash is one 64 x
+     * 64-bit product, (quantity x price) x (multiplier x missing price decimals).
+     */
+    boolean tryAddAmounts(InstrumentTable instruments, int instrument) {
+        int quantityExponent = instruments.getQuantityScale(instrument) - fills.getQuantityScale(end);
+        int priceExponent = instruments.getPriceScale(instrument) - fills.getPriceScale(end);
+        if ((quantityExponent | priceExponent) < 0) {
+            return false;
+        }
+        long quantity = multiplyChecked(fills.getUnscaledQuantity(end), Decimals.getPowerOfTen(quantityExponent));
+        long notional = multiplyChecked(quantity, fills.getUnscaledPrice(end));
+        long factor =
+                multiplyChecked(-instruments.getUnscaledMultiplier(instrument), Decimals.getPowerOfTen(priceExponent));
+        if (quantity == 0 || quantity == OVERFLOW || notional == OVERFLOW || factor == OVERFLOW) {
+            return false;
+        }
+        int offset = (end++ - start) * FIELD_COUNT;
+        if (offset == fields.length) {
+            fields = Arrays.copyOf(fields, Math.max(2 * offset, FIELD_COUNT));
+        }
+        fields[offset + QUANTITY] = quantity;
+        fields[offset + CASH_HIGH] = Math.multiplyHigh(notional, factor);
+        fields[offset + CASH_LOW] = notional * factor;
+        fields[offset + INSTRUMENT_AND_RECORD_END] = (long) instrument << Integer.SIZE;
+        return true;
+    }
+
+    /** Encodes the records once all amounts are added. {@code bodies} is the buffer from which the fills were parsed. */
+    void encodeRecords(byte[] bodies, InstrumentTable instruments) {
+        for (int index = start; index < end; index++) {
+            int instrument = getInstrumentIndex(index);
+            records.reserve(GAP_BYTES);
+            records.setLength(records.getLength() + GAP_BYTES);
+            records.writeRaw(bodies, fills.getKeyOffset(index), fills.getBodyLength(index));
+            HistoryEntry.writeFillTrailer(
+                    records,
+                    instruments.getUnscaledMultiplier(instrument),
+                    instruments.getMultiplierScale(instrument),
+                    0);
+            fields[(index - start) * FIELD_COUNT + INSTRUMENT_AND_RECORD_END] |= records.getLength();
+        }
+    }
+
+    /** The caller must use the result. */
+    long prefetchContents() {
+        return Prefetch.loadRange(fields, 0, (end - start) * FIELD_COUNT)
+                + Prefetch.loadRange(records.getArray(), 0, records.getLength());
+    }
+
+    int getInstrumentIndex(int index) {
+        return (int) (getField(index, INSTRUMENT_AND_RECORD_END) >>> Integer.SIZE);
+    }
+
+    long getQuantity(int index) {
+        return getField(index, QUANTITY);
+    }
+
+    long getCashHigh(int index) {
+        return getField(index, CASH_HIGH);
+    }
+
+    long getCashLow(int index) {
+        return getField(index, CASH_LOW);
+    }
+
+    @Override
+    public byte[] getBuffer() {
+        return records.getArray();
+    }
+
+    @Override
+    public int getKeyOffset(int index) {
+        return GAP_BYTES + (index == start ? 0 : getEndOffset(index - 1));
+    }
+
+    @Override
+    public int getEndOffset(int index) {
+        return (int) getField(index, INSTRUMENT_AND_RECORD_END);
+    }
+
+    @Override
+    public int getKeyLength(int index) {
+        return fills.getKeyLength(index);
+    }
+
+    @Override
+    public int getTradeDate(int index) {
+        return fills.getEpochDay(index);
+    }
+
+    @Override
+    public long[] getHashes() {
+        return fills.getHashes();
+    }
+
+    private long getField(int index, int field) {
+        return fields[(index - start) * FIELD_COUNT + field];
+    }
+
+    private static long multiplyChecked(long left, long right) {
+        long product = left * right;
+        return Math.multiplyHigh(left, right) == product >> 63 ? product : OVERFLOW;
+    }
+}
