@@ -3,6 +3,7 @@ package io.ruthven.server.process;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.protocol.wire.ReplicaStatus;
+import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.HeapPretouch;
 import io.ruthven.server.Replica;
@@ -45,8 +46,11 @@ public final class ReplicaProcess {
         platform = config.openPlatform(this::onFatalError);
         if (settings.pretouchBytes() > 0) {
             HeapPretouch.touchYoungGeneration();
-            platform.startWorkerPool("pretouch", 1)
-                    .execute(() -> HeapPretouch.touchOldGeneration(settings.pretouchBytes()));
+            EventLoop pretouchLoop = platform.startEventLoop("pretouch", 0);
+            pretouchLoop.execute(() -> {
+                HeapPretouch.touchOldGeneration(settings.pretouchBytes());
+                HeapHeadroom.startPopulating(pretouchLoop);
+            });
         }
         try {
             replica = new Replica(

@@ -1,0 +1,113 @@
+package io.ruthven.server.process;
+
+import com.sun.jna.Function;
+import com.sun.jna.Native;
+import com.sun.jna.NativeLibrary;
+import io.ruthven.runtime.EventLoop;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the memory resident that the old generation grows into next; G1 fills it from the start of the heap. A page fault
+ * would otherwise happen in a collection or under the allocation lock, where it stops every thread for up to 10 ms. A fault
+ * inside {@code madvise} stops only the caller. See journal/large-books.md.
+ */
+final class HeapHeadroom {
+    static final long HEADROOM_BYTES = 128 << 20;
+    static final long HUGE_PAGE_BYTES = 2 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HeapHeadroom.class);
+    private static final long INTERVAL_NS = 100_000_000;
+
+    /** Since Linux 5.14. It never changes the contents of memory. */
+    private static final int MADV_POPULATE_WRITE = 23;
+
+    private static final Pattern ANONYMOUS_MAPPING =
+            Pattern.compile("^(\\p{XDigit}+)-(\\p{XDigit}+) rw-p \\S+ 00:00 0 ", Pattern.MULTILINE);
+
+    record Mapping(long address, long length) {}
+
+    @FunctionalInterface
+    interface PagePopulator {
+        void populateHugePage(long address) throws IOException;
+    }
+
+    private final Mapping heap;
+    private final LongSupplier oldGenerationBytes;
+    private final PagePopulator populator;
+    private long residentBytes;
+
+    HeapHeadroom(Mapping heap, LongSupplier oldGenerationBytes, PagePopulator populator) {
+        this.heap = heap;
+        this.oldGenerationBytes = oldGenerationBytes;
+        this.populator = populator;
+    }
+
+    /** Runs on {@code loop}, which it blocks during page faults. A failure costs only latency, so it is just logged. */
+    static void startPopulating(EventLoop loop) {
+        try {
+            createForThisProcess().populatePeriodically(loop);
+        } catch (IOException | LinkageError e) {
+            logFailure(e);
+        }
+    }
+
+    private static HeapHeadroom createForThisProcess() throws IOException {
+        MemoryPoolMXBean oldGeneration = ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().equals("G1 Old Gen"))
+                .findAny()
+                .orElseThrow(() -> new IOException("the collector is not G1"));
+        Mapping heap = findHeapMapping(Files.readString(Path.of("/proc/self/maps")));
+        Function madvise = NativeLibrary.getProcess().getFunction("madvise");
+        return new HeapHeadroom(heap, () -> oldGeneration.getUsage().getUsed(), address -> {
+            if (madvise.invokeInt(new Object[] {address, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE}) != 0) {
+                throw new IOException("madvise failed with errno " + Native.getLastError());
+            }
+        });
+    }
+
+    /** Returns the largest writable anonymous mapping in the text of {@code /proc/self/maps}. */
+    static Mapping findHeapMapping(String maps) throws IOException {
+        return ANONYMOUS_MAPPING
+                .matcher(maps)
+                .results()
+                .map(range -> {
+                    long address = Long.parseUnsignedLong(range.group(1), 16);
+                    return new Mapping(address, Long.parseUnsignedLong(range.group(2), 16) - address);
+                })
+                .max(Comparator.comparingLong(Mapping::length))
+                .orElseThrow(() -> new IOException("/proc/self/maps lists no anonymous mapping"));
+    }
+
+    /** Returns false if the whole headroom is already resident. */
+    boolean populateNextPage() throws IOException {
+        long usedBytes = oldGenerationBytes.getAsLong() / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+        residentBytes = Math.max(residentBytes, usedBytes);
+        if (residentBytes + HUGE_PAGE_BYTES > Math.min(usedBytes + HEADROOM_BYTES, heap.length)) {
+            return false;
+        }
+        populator.populateHugePage(heap.address + residentBytes);
+        residentBytes += HUGE_PAGE_BYTES;
+        return true;
+    }
+
+    private void populatePeriodically(EventLoop loop) {
+        try {
+            loop.schedule(populateNextPage() ? 0 : INTERVAL_NS, () -> populatePeriodically(loop));
+        } catch (IOException e) {
+            logFailure(e);
+        }
+    }
+
+    private static void logFailure(Throwable failure) {
+        LOG.info("The heap beyond server.pretouch_mb is not touched in advance: {}", failure.toString());
+    }
+}
