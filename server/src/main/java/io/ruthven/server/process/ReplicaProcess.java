@@ -13,7 +13,6 @@ import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.warmup.WarmUp;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DiskDirectory;
-import io.ruthven.storage.log.LogExecutors;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +35,7 @@ public final class ReplicaProcess {
     private final Platform platform;
     private final Replica replica;
     private volatile @Nullable Thread warmUpThread;
+    private volatile boolean isClosing;
 
     private ReplicaProcess(Path configFile, int replicaId, Path dataDirectory, ReplicaListener listener) {
         config = ClusterConfig.loadForReplica(configFile, replicaId);
@@ -59,8 +59,9 @@ public final class ReplicaProcess {
             closeResources();
             throw e;
         }
-        if (settings.threads().pinsLogWriter()) {
-            new LogWriterAffinity(Path.of("/")).pinThread(LogExecutors.WRITER_THREAD_NAME, dataDirectory);
+        if (settings.threads().tunesDiskCpu()) {
+            platform.startWorkerPool("disk-cpu", 1)
+                    .execute(() -> DiskCpuTuner.tuneDisk(dataDirectory, replica::getActivity, () -> !isClosing));
         }
         HeapMonitor monitor = new HeapMonitor(platform.startEventLoop("heap-monitor", 0), replica::setMemoryLow);
         monitor.loop().execute(monitor::samplePeriodically);
@@ -126,6 +127,7 @@ public final class ReplicaProcess {
     }
 
     private void closeResources() {
+        isClosing = true;
         Thread thread = warmUpThread;
         if (thread != null) {
             thread.interrupt();

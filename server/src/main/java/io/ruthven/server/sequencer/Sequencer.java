@@ -212,8 +212,12 @@ public final class Sequencer {
         barriers.handleTimeouts(clock.getMonotonicNs());
         duties.proposeIfDue();
         resources.transferLeadershipIfLimited();
-        activity =
-                new ReplicaActivity(raft.isServing(), raft.isLeader(), raft.isConnectedToAllPeers(), submissionCount);
+        activity = new ReplicaActivity(
+                raft.isServing(),
+                raft.isLeader(),
+                raft.isConnectedToAllPeers(),
+                submissionCount,
+                raft.getCommitIndex());
         environment.loop.schedule(environment.settings.raft().getTickIntervalNs(), this::tickPeriodically);
     }
 

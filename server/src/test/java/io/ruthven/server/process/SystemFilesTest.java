@@ -10,7 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class LogWriterAffinityTest {
+class SystemFilesTest {
     private static final long PARTITION = (254 << 8) | 1;
 
     @TempDir
@@ -49,7 +49,7 @@ class LogWriterAffinityTest {
     }
 
     private OptionalInt findCpu(long deviceNumber) throws IOException {
-        return new LogWriterAffinity(root).findInterruptCpu(deviceNumber);
+        return new SystemFiles(root).findInterruptCpu(deviceNumber);
     }
 
     private void addInterrupt(int number, String name, String cpuList) throws IOException {

@@ -9,33 +9,21 @@ import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Moves the log writer to the CPU that receives the interrupts of a virtio disk with one queue. Each write and each flush
- * then wakes one virtual CPU instead of two. A disk with a queue per CPU needs no such help. See journal/fill-latency.md.
+ * What Linux reports about this process and its disk.
  *
  * @param root the parent of {@code proc} and {@code sys}
  */
-record LogWriterAffinity(Path root) {
-    private static final Logger LOG = LoggerFactory.getLogger(LogWriterAffinity.class);
+record SystemFiles(Path root) {
     private static final Pattern ALLOWED_CPUS = Pattern.compile("Cpus_allowed_list:(.*)");
     private static final Pattern CPU_RANGE = Pattern.compile("(\\d+)(?:-(\\d+))?");
 
-    /** Pins the thread if the disk is of that kind. A failure costs only latency, so it is logged and ignored. */
-    void pinThread(String threadName, Path dataDirectory) {
-        try {
-            long deviceNumber = (Long) Files.getAttribute(dataDirectory, "unix:dev");
-            OptionalInt cpu = findInterruptCpu(deviceNumber);
-            for (Path task : cpu.isPresent() ? listDirectory(root.resolve("proc/self/task")) : List.<Path>of()) {
-                if (hasName(task, threadName)) {
-                    runTaskset(threadName, task.getFileName().toString(), cpu.getAsInt());
-                }
-            }
-        } catch (IOException | UnsupportedOperationException e) {
-            LOG.info("Thread {} is not pinned: {}", threadName, e.toString());
-        }
+    List<Integer> findThreadIds(String threadName) throws IOException {
+        return listDirectory(root.resolve("proc/self/task")).stream()
+                .filter(task -> hasName(task, threadName))
+                .map(task -> Integer.valueOf(task.getFileName().toString()))
+                .toList();
     }
 
     /** Returns the CPU that completes the requests of the device, if there is one and this process may use it. */
@@ -91,18 +79,5 @@ record LogWriterAffinity(Path root) {
         } catch (IOException threadHasEnded) {
             return false;
         }
-    }
-
-    /** JDK 17 has no API for affinity, and util-linux spares the replica a native library. */
-    private static void runTaskset(String threadName, String threadId, int cpu) throws IOException {
-        Process process = new ProcessBuilder("taskset", "-pc", Integer.toString(cpu), threadId)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .redirectErrorStream(true)
-                .start();
-        int exitCode = process.onExit().join().exitValue();
-        if (exitCode != 0) {
-            throw new IOException("taskset exited with code " + exitCode);
-        }
-        LOG.info("Thread {} runs on CPU {}, which receives the disk's interrupts", threadName, cpu);
     }
 }

@@ -1,0 +1,75 @@
+package io.ruthven.server.process;
+
+import io.ruthven.server.sequencer.ReplicaActivity;
+import io.ruthven.storage.log.LogExecutors;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.OptionalInt;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shortens the log's syncs on a virtio disk with one queue, where each write and each flush otherwise wakes two halted
+ * virtual CPUs. The log writer moves to the CPU that receives the disk's interrupts, and a follower under load keeps
+ * that CPU from halting. A leader does not, because its sync overlaps the round trip. See journal/fill-latency.md.
+ *
+ * <p>A failure costs only latency, so it is logged and ignored.
+ */
+final class DiskCpuTuner {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskCpuTuner.class);
+    private static final long SAMPLE_INTERVAL_NS = 100_000_000;
+    private static final long MIN_ENTRIES_PER_SAMPLE = 50;
+
+    private final NativeThreads threads;
+    private final int cpu;
+    private NativeThreads.@Nullable Spinner spinner;
+    private long sampledCommitIndex;
+
+    DiskCpuTuner(NativeThreads threads, int cpu) {
+        this.threads = threads;
+        this.cpu = cpu;
+    }
+
+    /** Runs until {@code isRunning} is false, or returns at once if the disk is of another kind. */
+    static void tuneDisk(Path dataDirectory, Supplier<ReplicaActivity> activity, BooleanSupplier isRunning) {
+        SystemFiles system = new SystemFiles(Path.of("/"));
+        try {
+            OptionalInt cpu = system.findInterruptCpu((Long) Files.getAttribute(dataDirectory, "unix:dev"));
+            if (cpu.isEmpty()) {
+                return;
+            }
+            NativeThreads threads = new NativeThreads();
+            for (int threadId : system.findThreadIds(LogExecutors.WRITER_THREAD_NAME)) {
+                threads.pinThread(threadId, cpu.getAsInt());
+            }
+            LOG.info("The log writer runs on CPU {}, which receives the disk's interrupts", cpu.getAsInt());
+            DiskCpuTuner tuner = new DiskCpuTuner(threads, cpu.getAsInt());
+            while (isRunning.getAsBoolean()) {
+                tuner.recordSample(activity.get());
+                LockSupport.parkNanos(SAMPLE_INTERVAL_NS);
+            }
+            tuner.setSpinning(false);
+        } catch (IOException | UnsupportedOperationException | LinkageError e) {
+            LOG.info("The CPU of the disk is not tuned: {}", e.toString());
+        }
+    }
+
+    void recordSample(ReplicaActivity activity) throws IOException {
+        setSpinning(!activity.isLeader() && activity.commitIndex() - sampledCommitIndex >= MIN_ENTRIES_PER_SAMPLE);
+        sampledCommitIndex = activity.commitIndex();
+    }
+
+    private void setSpinning(boolean shouldSpin) throws IOException {
+        if (shouldSpin && spinner == null) {
+            spinner = threads.startSpinner(cpu);
+        } else if (!shouldSpin && spinner != null) {
+            spinner.stop();
+            spinner = null;
+        }
+    }
+}

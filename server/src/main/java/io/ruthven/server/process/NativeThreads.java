@@ -1,0 +1,72 @@
+package io.ruthven.server.process;
+
+import com.sun.jna.Memory;
+import com.sun.jna.Native;
+import com.sun.jna.NativeLibrary;
+import com.sun.jna.Pointer;
+import com.sun.jna.ptr.PointerByReference;
+import java.io.IOException;
+
+/** The scheduling calls of Linux that the JDK lacks. The constructor throws {@link LinkageError} if JNA cannot load. */
+final class NativeThreads {
+    private static final int SCHED_IDLE = 5;
+    private static final int PTHREAD_PROCESS_PRIVATE = 0;
+
+    private final NativeLibrary process = NativeLibrary.getProcess();
+
+    /** A thread that spins whenever its CPU has nothing else to run. The thread that started it must stop it. */
+    final class Spinner {
+        private final Memory lock = new Memory(Long.BYTES);
+        private final Pointer thread;
+
+        /**
+         * The thread's whole body is a wait for a spin lock. It must not be a Java thread: at idle priority, it could take
+         * a second to reach a safepoint, at which all others wait.
+         */
+        private Spinner() throws IOException {
+            callFunction("pthread_spin_init", lock, PTHREAD_PROCESS_PRIVATE);
+            callFunction("pthread_spin_lock", lock);
+            PointerByReference created = new PointerByReference();
+            callFunction("pthread_create", created, new Pointer(0), process.getFunction("pthread_spin_lock"), lock);
+            thread = created.getValue();
+        }
+
+        void stop() throws IOException {
+            callFunction("pthread_spin_unlock", lock);
+            callFunction("pthread_join", thread, new Pointer(0));
+            lock.close();
+        }
+    }
+
+    void pinThread(int threadId, int cpu) throws IOException {
+        long[] mask = createCpuMask(cpu);
+        callFunction("sched_setaffinity", threadId, (long) mask.length * Long.BYTES, mask);
+    }
+
+    Spinner startSpinner(int cpu) throws IOException {
+        Spinner spinner = new Spinner();
+        long[] mask = createCpuMask(cpu);
+        try {
+            callFunction("pthread_setschedparam", spinner.thread, SCHED_IDLE, new int[16]);
+            callFunction("pthread_setaffinity_np", spinner.thread, (long) mask.length * Long.BYTES, mask);
+        } catch (IOException e) {
+            spinner.stop();
+            throw e;
+        }
+        return spinner;
+    }
+
+    private static long[] createCpuMask(int cpu) {
+        long[] mask = new long[cpu / Long.SIZE + 1];
+        mask[cpu / Long.SIZE] = 1L << (cpu % Long.SIZE);
+        return mask;
+    }
+
+    /** A system call returns -1 and sets {@code errno}; a {@code pthread} function returns the error number. */
+    private void callFunction(String name, Object... arguments) throws IOException {
+        int result = process.getFunction(name).invokeInt(arguments);
+        if (result != 0) {
+            throw new IOException(name + " failed with errno " + (result < 0 ? Native.getLastError() : result));
+        }
+    }
+}
