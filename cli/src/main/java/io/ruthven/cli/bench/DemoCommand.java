@@ -54,18 +54,19 @@ public final class DemoCommand extends FiguresCommand {
                 runtime.availableProcessors() >= FULL_SIZE_MIN_CORES && runtime.maxMemory() >= FULL_SIZE_MIN_HEAP_BYTES
                         ? 1
                         : 10;
+        int gatewayCount = 30;
         return new JobSettings(
                 ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE),
                 new Book.Size(2_000_000 / divisor, 40_000 / divisor, 12_000 / divisor),
                 /* partitionIndex= */ 0,
-                /* gatewayCount= */ 30,
+                gatewayCount,
                 /* fillsPerSecond= */ 250_000 / divisor,
                 IdFormat.UUID,
                 /* warmUp= */ Duration.ofSeconds(8),
                 /* duration= */ Duration.ofSeconds(18),
                 /* cutInterval= */ Duration.ofSeconds(3),
                 /* sendInterval= */ Duration.ZERO,
-                JobSettings.choosePollingLoopCount(/* isHighRate= */ false),
+                JobSettings.choosePollingLoopCount(gatewayCount, /* isHighRate= */ false),
                 ClientSettings.DEFAULT.timeout());
     }
 }

@@ -119,7 +119,8 @@ public final class JobOptions {
                     measured,
                     cutInterval,
                     requireNonNullElse(sendInterval, defaultSendInterval),
-                    requireNonNullElse(pollingLoopCount, JobSettings.choosePollingLoopCount(isHighRate())),
+                    requireNonNullElse(
+                            pollingLoopCount, JobSettings.choosePollingLoopCount(gatewayCount, isHighRate())),
                     timeout);
         } catch (IllegalArgumentException e) {
             throw new UsageException(e);

@@ -41,9 +41,10 @@ public record JobSettings(
         checkRange("polling loops", pollingLoopCount, 0, 64);
     }
 
-    /** Returns a number of polling loops that leaves most cores to the replicas. */
-    public static int choosePollingLoopCount(boolean isHighRate) {
-        return Math.min(isHighRate ? 5 : 3, Runtime.getRuntime().availableProcessors() / 6);
+    /** Returns a number of polling loops that leaves most cores to the replicas. From 100 gateways on, nearly each fill takes a write and a read of its own, which would saturate three loops. */
+    public static int choosePollingLoopCount(int gatewayCount, boolean isHighRate) {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        return gatewayCount >= 100 ? Math.min(8, coreCount / 4) : Math.min(isHighRate ? 5 : 3, coreCount / 6);
     }
 
     private static void checkRange(String name, long value, long min, long max) {
