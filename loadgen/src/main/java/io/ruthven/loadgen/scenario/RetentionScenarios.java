@@ -24,6 +24,9 @@ public final class RetentionScenarios {
     /** Each takes seconds to rebuild, so fetching all would take longer than the rest of the run. */
     private static final int OLD_CUT_SAMPLE_SIZE = 20;
 
+    /** After this many fills the caches, the memtables and the log of a replica have reached their fixed sizes. */
+    private static final long FILLS_UNTIL_STEADY_STATE = 24_000_000;
+
     private static final Duration SETTLING_TIME = Duration.ofSeconds(2);
 
     private record MemoryUse(long idCount, long residentBytes, long pageCacheBytes) {
@@ -35,11 +38,12 @@ public final class RetentionScenarios {
         }
 
         Figures describeGrowthSince(MemoryUse earlier) {
-            double addedIdCount = (double) (idCount - earlier.idCount);
+            long addedIdCount = idCount - earlier.idCount;
             return new Figures()
                     .put("resident", (double) residentBytes / idCount)
-                    .put("resident_growth", (residentBytes - earlier.residentBytes) / addedIdCount)
-                    .put("page_cache_growth", (pageCacheBytes - earlier.pageCacheBytes) / addedIdCount);
+                    .put("resident_growth", (double) (residentBytes - earlier.residentBytes) / addedIdCount)
+                    .put("page_cache_growth", (double) (pageCacheBytes - earlier.pageCacheBytes) / addedIdCount)
+                    .put("growth_since_ids", earlier.idCount);
         }
     }
 
@@ -55,12 +59,14 @@ public final class RetentionScenarios {
         job.requireDiskSpace(fillCount);
         Baseline firstMinute = Baseline.measureAfterWarmUp(job);
         job.stopGateways();
-        MemoryUse memoryBefore = MemoryUse.measure(job, target);
+        List<MemoryUse> memorySamples = new ArrayList<>(List.of(MemoryUse.measure(job, target)));
 
         job.reportProgress("Sending %,d fills at full speed, with %d cuts".formatted(fillCount, CUTS_PER_DAY));
         long startNs = System.nanoTime();
-        List<RiskClient.Sample> cuts = sendFillsWithCuts(job, fillCount, startNs + timeLimit.toNanos());
-        long addedIdCount = job.getGenerator().getVerifier().getFillCount() - memoryBefore.idCount();
+        List<RiskClient.Sample> cuts = sendFillsWithCuts(
+                job, fillCount, startNs + timeLimit.toNanos(), () -> memorySamples.add(MemoryUse.measure(job, target)));
+        long addedIdCount = job.getGenerator().getVerifier().getFillCount()
+                - memorySamples.get(0).idCount();
         long fillsPerSecond = Math.round(addedIdCount / Interval.since(startNs).getSeconds());
 
         job.getGateways().startOpenLoop(job.getSettings().fillsPerSecond());
@@ -71,7 +77,7 @@ public final class RetentionScenarios {
         Figures resourceUse = new Figures()
                 .put("retained_ids", memoryAfter.idCount())
                 .put("retained_cuts", job.getRiskClient().getSamples().size())
-                .put("memory_bytes_per_id", memoryAfter.describeGrowthSince(memoryBefore))
+                .put("memory_bytes_per_id", memoryAfter.describeGrowthSince(findSteadyState(memorySamples)))
                 .put("disk_bytes_per_id", (double) diskBytes / memoryAfter.idCount())
                 .put("disk_mb", describeDiskUse(target));
 
@@ -91,7 +97,8 @@ public final class RetentionScenarios {
                 .putAll(RecoveryScenarios.measureIdleRestart(job, target));
     }
 
-    private static List<RiskClient.Sample> sendFillsWithCuts(MainJob job, long fillCount, long deadlineNs) {
+    private static List<RiskClient.Sample> sendFillsWithCuts(
+            MainJob job, long fillCount, long deadlineNs, Runnable afterEachCut) {
         GatewayGroup gateways = job.getGateways();
         long initialCount = gateways.getAcknowledgedCount();
         gateways.startClosedLoop(fillCount, MainJob.FULL_SPEED_IN_FLIGHT);
@@ -105,9 +112,19 @@ public final class RetentionScenarios {
                             gateways::getAcknowledgedCount);
             cuts.add(job.getRiskClient().takeCut());
             job.getGenerator().drainObservations();
+            afterEachCut.run();
         }
         job.stopGateways();
         return cuts;
+    }
+
+    /** Returns the first sample after which only the IDs make memory grow, or the first of all in a short run. */
+    private static MemoryUse findSteadyState(List<MemoryUse> samples) {
+        long lastIdCount = samples.get(samples.size() - 1).idCount();
+        return samples.stream()
+                .filter(sample -> sample.idCount() >= FILLS_UNTIL_STEADY_STATE && sample.idCount() <= lastIdCount / 2)
+                .findFirst()
+                .orElse(samples.get(0));
     }
 
     private static Interval downloadOldCut(RuthvenTarget target, RiskClient.Sample cut) {
