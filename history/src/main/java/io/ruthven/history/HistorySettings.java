@@ -12,7 +12,7 @@ import io.ruthven.runtime.HeapRegions;
  * @param bufferBytes the allocation unit of that cache and of the index; a multiple of 4096
  * @param memtableSlotCount a power of two; a memtable takes 8 bytes per slot and is merged when it is half full
  * @param maxBlockPointerCount the largest index whose entries point to history blocks. In a larger one they point to
- *     runs in the index files, which saves 2 bytes per entry and costs a second disk read per key found
+ *     runs in the index files, which saves 2 bytes per entry and costs two more disk reads per key found
  */
 public record HistorySettings(long cacheBytes, int bufferBytes, int memtableSlotCount, long maxBlockPointerCount) {
     /** A buffer and its array header together fit 8 MiB of garbage collector regions. */
@@ -44,9 +44,9 @@ public record HistorySettings(long cacheBytes, int bufferBytes, int memtableSlot
         return new HistorySettings(byteCount, bufferBytes, memtableSlotCount, maxBlockPointerCount);
     }
 
-    /** Returns the size of each range of {@link DiskFillHistory#openParallelCursors}: 2 MiB by default. */
+    /** Returns the size of each range of {@link DiskFillHistory#openParallelCursors}: 512 KiB by default. */
     int getBlocksPerCursor() {
-        return bufferBytes / BLOCK_BYTES / 4 + 1;
+        return bufferBytes / BLOCK_BYTES / 16 + 1;
     }
 
     IndexSettings toIndexSettings() {

@@ -8,6 +8,8 @@ import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.storage.file.IoPacer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a range of log positions, as successive ranges of blocks, while the owner continues to append. */
@@ -18,6 +20,7 @@ final class RecordCursor implements HistoryCursor {
     private final long firstPosition;
     private final long lastPosition;
     private final long logEndBlock;
+    private final Queue<byte[]> spareBuffers = new ConcurrentLinkedQueue<>();
 
     private @Nullable HistoryCursor currentRange = () -> null;
     private long nextRangeBlock;
@@ -111,12 +114,17 @@ final class RecordCursor implements HistoryCursor {
         return blockCount;
     }
 
+    private byte[] takeBuffer(int minLength) {
+        byte[] spare = spareBuffers.poll();
+        return spare != null && spare.length >= minLength ? spare : new byte[minLength];
+    }
+
     private HistoryDeletedException describeDeletion(long position) {
         return new HistoryDeletedException(
                 position, segments.findByPosition(position).startPosition() + 1);
     }
 
-    /** Reads consecutive blocks of one segment. It shares no mutable state with other cursors. */
+    /** Reads consecutive blocks of one segment. Different threads may use different ranges. */
     private final class RangeCursor implements HistoryCursor {
         private final BlockParser parser = new BlockParser();
         private final long endBlock;
@@ -153,10 +161,12 @@ final class RecordCursor implements HistoryCursor {
             if (parsedBlockCount == bufferedBlockCount) {
                 int blockCount = (int) Math.min(RecordLog.BLOCKS_PER_STEP, endBlock - nextBlock);
                 if (blockCount == 0) {
+                    spareBuffers.add(buffer);
+                    buffer = new byte[0];
                     return false;
                 }
                 if (buffer.length == 0) {
-                    buffer = new byte[blockCount * BLOCK_BYTES];
+                    buffer = takeBuffer(blockCount * BLOCK_BYTES);
                 }
                 bufferedBlockCount = readBlocks(nextBlock, blockCount, buffer, reachedPosition);
                 parsedBlockCount = 0;

@@ -9,9 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.InMemoryFillHistory;
+import io.ruthven.storage.file.CorruptFileException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import net.jqwik.api.ForAll;
@@ -30,6 +33,7 @@ class ReferenceModelTest {
         private final HistoryFixture fixture;
         private final FillHistory model = new InMemoryFillHistory();
         private final List<CompletableFuture<?>> futures = new ArrayList<>();
+        private final Set<String> flippedFileNames = new HashSet<>();
         private final KeyGenerator keys;
         private final int maxValueLength;
         private long position = 1;
@@ -94,11 +98,29 @@ class ReferenceModelTest {
             for (String name : fixture.directory.listFiles("index")) {
                 switch (random.nextInt(6)) {
                     case 0 -> fixture.directory.deleteFile(name);
-                    case 1 -> fixture.directory.flipRandomBit(name);
+                    case 1 -> {
+                        fixture.directory.flipRandomBit(name);
+                        flippedFileNames.add(name);
+                    }
                     default -> {}
                 }
             }
-            fixture.restart(firstOpenDate);
+            do {
+                fixture.restart(firstOpenDate);
+            } while (!tryCompareAllKeys());
+        }
+
+        /** A load skips the block fields of a run with one pointer, so a lookup may be the first to report a bit flip. */
+        private boolean tryCompareAllKeys() {
+            try {
+                keys.getIssuedKeys().forEach(this::compareLookup);
+                return true;
+            } catch (CorruptFileException e) {
+                assertThat(flippedFileNames.remove(e.getFileName())).isTrue();
+                assertThat(fixture.corruptFileNames.remove(e.getFileName())).isTrue();
+                fixture.directory.deleteFile(e.getFileName());
+                return false;
+            }
         }
 
         private void appendRecord() {

@@ -16,6 +16,8 @@ final class Chunk {
 
     private static final int FILTER_BITS = 40;
 
+    static final int MAX_BYTES = 1 << (Long.SIZE - FILTER_BITS);
+
     private final byte[] data;
 
     /** Equals {@code data.length}. Array headers at region boundaries share one cache set, so reading one is a miss. */
@@ -28,7 +30,7 @@ final class Chunk {
     private int bucketCount;
 
     Chunk(byte[] data, Layout layout, PointerMap pointerMap, long firstBucket) {
-        if (data.length > 1 << (Long.SIZE - FILTER_BITS)) {
+        if (data.length > MAX_BYTES) {
             throw new IllegalArgumentException("chunk length " + data.length + " exceeds the range of a bucket offset");
         }
         this.data = data;

@@ -6,6 +6,7 @@ package io.ruthven.history.index;
  */
 final class Entries {
     static final int BLOCK_BITS = Long.SIZE - Layout.FINGERPRINT_BITS;
+    static final int BLOCK_FIELD_BYTES = BLOCK_BITS / Byte.SIZE;
     static final int MAX_BLOCK_COUNT = (1 << BLOCK_BITS) - 1;
 
     private Entries() {}

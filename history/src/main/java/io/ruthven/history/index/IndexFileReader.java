@@ -1,28 +1,23 @@
 package io.ruthven.history.index;
 
-import static io.ruthven.history.index.IndexFileWriter.WORDS_PER_BLOCK;
-import static io.ruthven.history.index.IndexFileWriter.countBlocks;
 import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
-import static io.ruthven.storage.sealed.Blocks.PAYLOAD_BYTES;
 
 import io.ruthven.protocol.ByteReader;
-import io.ruthven.protocol.Bytes;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.sealed.BlockReader;
 import io.ruthven.storage.sealed.SealedFile;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Reads what an {@link IndexFileWriter} wrote, on one thread. It keeps no file open between reads. */
 final class IndexFileReader {
-    private static final int DATES_PER_BLOCK = PAYLOAD_BYTES / Integer.BYTES;
-
     /** Everything that a file holds about a run, except its entries. */
     record FileRun(String fileName, Run run, CounterRanges ranges) {}
 
     private final DataDirectory directory;
-    private byte[] buffer = {};
+    private byte[] buffer = new byte[BLOCK_BYTES];
 
     IndexFileReader(DataDirectory directory) {
         this.directory = directory;
@@ -34,25 +29,25 @@ final class IndexFileReader {
         SealedFile.open(directory, name).close();
         List<FileRun> runs = new ArrayList<>();
         long headerBlock = 0;
-        ByteReader header = new ByteReader(readBlocks(name, headerBlock, 1));
+        ByteReader header = readHeader(name, headerBlock);
         int tag = header.readUnsignedByte();
         for (; tag == IndexFileWriter.RUN_HEADER; tag = header.readUnsignedByte()) {
             long firstBlock = segment.firstBlock() + header.readLong();
             int blockCount = header.readInt();
-            int entryCount = header.readInt();
-            int rangeWordCount = CounterRanges.WORDS_PER_RANGE * header.readInt();
-            int fenceCount = countBlocks(entryCount, Long.BYTES);
-            long fencesBlock = headerBlock + 1 + fenceCount;
-            long rangesBlock = fencesBlock + countBlocks(fenceCount, Long.BYTES);
-            long datesBlock = rangesBlock + countBlocks(rangeWordCount, Long.BYTES);
+            Column fingerprints = new Column(headerBlock + 1, header.readInt(), header.readUnsignedByte());
+            Column fences =
+                    StoredRun.locateBlockFields(fingerprints).locateNext(fingerprints.getBlockCount(), Long.BYTES);
+            Column ranges = fences.locateNext(CounterRanges.WORDS_PER_RANGE * header.readInt(), Long.BYTES);
+            Column dates = ranges.locateNext(blockCount, Integer.BYTES);
             if (header.readInt() >= firstOpenDate) {
-                long[] fences = readWords(name, fencesBlock, fenceCount);
-                StoredRun stored = new StoredRun(firstBlock, headerBlock + 1, entryCount, fences);
-                CounterRanges ranges = new CounterRanges(readWords(name, rangesBlock, rangeWordCount), rangeWordCount);
-                runs.add(new FileRun(name, new Run(stored, readDates(name, datesBlock, blockCount)), ranges));
+                StoredRun stored = new StoredRun(firstBlock, fingerprints, readWords(name, fences));
+                runs.add(new FileRun(
+                        name,
+                        new Run(stored, readDates(name, dates)),
+                        new CounterRanges(readWords(name, ranges), ranges.valueCount())));
             }
-            headerBlock = datesBlock + countBlocks(blockCount, Integer.BYTES);
-            header = new ByteReader(readBlocks(name, headerBlock, 1));
+            headerBlock = dates.getEndFileBlock();
+            header = readHeader(name, headerBlock);
         }
         if (tag != IndexFileWriter.TRAILER) {
             throw new CorruptFileException(name, "has the unknown tag " + tag + " in block " + headerBlock);
@@ -63,41 +58,39 @@ final class IndexFileReader {
         return runs;
     }
 
-    /** Copies {@code wordCount} words, from the start of {@code fileBlock} on, into {@code target}. */
-    void readWords(String name, long fileBlock, int wordCount, long[] target, int targetIndex) {
-        int blockCount = countBlocks(wordCount, Long.BYTES);
-        byte[] blocks = readBlocks(name, fileBlock, blockCount);
-        for (int block = 0; block < blockCount; block++) {
-            int first = block * WORDS_PER_BLOCK;
-            int count = Math.min(WORDS_PER_BLOCK, wordCount - first);
-            for (int i = 0; i < count; i++) {
-                target[targetIndex + first + i] = Bytes.getLong(blocks, block * BLOCK_BYTES + i * Long.BYTES);
+    /** Returns a source that opens the file for each read, because a load reads thousands of columns at once. */
+    static ColumnReader.BlockSource createBlockSource(DataDirectory directory, String name) {
+        return (firstFileBlock, blockCount, target, offset) -> {
+            try (BlockReader reader = new BlockReader(directory, name)) {
+                reader.readBlocks(firstFileBlock, blockCount, target, offset);
             }
-        }
+        };
     }
 
-    private long[] readWords(String name, long fileBlock, int wordCount) {
-        long[] words = new long[wordCount];
-        readWords(name, fileBlock, wordCount, words, 0);
+    private ByteReader readHeader(String name, long fileBlock) {
+        createBlockSource(directory, name).readBlocks(fileBlock, 1, buffer, 0);
+        return new ByteReader(buffer);
+    }
+
+    private long[] readWords(String name, Column column) {
+        ColumnReader reader = openColumn(name, column);
+        long[] words = new long[column.valueCount()];
+        Arrays.setAll(words, index -> reader.readValue());
         return words;
     }
 
-    private int[] readDates(String name, long fileBlock, int dateCount) {
-        byte[] blocks = readBlocks(name, fileBlock, countBlocks(dateCount, Integer.BYTES));
-        int[] dates = new int[dateCount];
-        for (int i = 0; i < dateCount; i++) {
-            dates[i] = Bytes.getInt(blocks, i / DATES_PER_BLOCK * BLOCK_BYTES + i % DATES_PER_BLOCK * Integer.BYTES);
-        }
+    private int[] readDates(String name, Column column) {
+        ColumnReader reader = openColumn(name, column);
+        int[] dates = new int[column.valueCount()];
+        Arrays.setAll(dates, index -> (int) reader.readValue());
         return dates;
     }
 
-    private byte[] readBlocks(String name, long fileBlock, int blockCount) {
-        if (buffer.length < blockCount * BLOCK_BYTES) {
-            buffer = new byte[blockCount * BLOCK_BYTES];
+    private ColumnReader openColumn(String name, Column column) {
+        if (buffer.length < column.getBlockCount() * BLOCK_BYTES) {
+            buffer = new byte[column.getBlockCount() * BLOCK_BYTES];
         }
-        try (BlockReader reader = new BlockReader(directory, name)) {
-            reader.readBlocks(fileBlock, blockCount, buffer, 0);
-        }
-        return buffer;
+        ColumnReader.Buffer blocks = new ColumnReader.Buffer(buffer, 0, column.getBlockCount());
+        return new ColumnReader(createBlockSource(directory, name), column, 0, column.valueCount(), blocks);
     }
 }

@@ -13,10 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** Writes the runs of one history segment, in the format of docs/history.md. It creates its file on first use. */
 public final class IndexFileWriter implements AutoCloseable {
     /** A file with any other tags is rebuilt, so a new layout needs only new tags. */
-    static final int RUN_HEADER = 3;
+    static final int RUN_HEADER = 5;
 
-    static final int TRAILER = 4;
-    static final int WORDS_PER_BLOCK = PAYLOAD_BYTES / Long.BYTES;
+    static final int TRAILER = 6;
 
     private final DataDirectory directory;
     private final String scratchName;
@@ -49,17 +48,20 @@ public final class IndexFileWriter implements AutoCloseable {
     Run writeRun(Memtable memtable) {
         int[] maxDates = memtable.copyMaxDates();
         CounterRanges ranges = memtable.getRanges();
+        int fingerprintBytes = chooseFingerprintBytes(memtable.getSlots());
         ByteWriter block = new ByteWriter(PAYLOAD_BYTES);
         appendBlock(block.writeByte(RUN_HEADER)
                 .writeLong(memtable.getFirstBlock() - segmentFirstBlock)
                 .writeInt(maxDates.length)
                 .writeInt(memtable.getEntryCount())
+                .writeByte(fingerprintBytes)
                 .writeInt(ranges.getCount())
                 .writeInt(Arrays.stream(maxDates).max().orElseThrow()));
-        long entriesBlock = getFile().getBlockCount();
-        long[] fences = writeWords(memtable.getSlots(), memtable.getEntryCount());
-        writeWords(fences, fences.length);
-        writeWords(ranges.getWords(), CounterRanges.WORDS_PER_RANGE * ranges.getCount());
+        Column fingerprints = locateColumn(memtable.getEntryCount(), fingerprintBytes);
+        long[] fences = writeColumn(fingerprints, memtable.getSlots(), Entries.BLOCK_BITS);
+        writeColumn(locateColumn(memtable.getEntryCount(), Entries.BLOCK_FIELD_BYTES), memtable.getSlots(), 0);
+        writeColumn(locateColumn(fences.length, Long.BYTES), fences, 0);
+        writeColumn(locateColumn(CounterRanges.WORDS_PER_RANGE * ranges.getCount(), Long.BYTES), ranges.getWords(), 0);
         for (int date : maxDates) {
             if (block.writeInt(date).getLength() == PAYLOAD_BYTES) {
                 appendBlock(block);
@@ -67,30 +69,46 @@ public final class IndexFileWriter implements AutoCloseable {
         }
         appendBlock(block);
         getFile().flush();
-        return new Run(
-                new StoredRun(memtable.getFirstBlock(), entriesBlock, memtable.getEntryCount(), fences), maxDates);
+        return new Run(new StoredRun(memtable.getFirstBlock(), fingerprints, fences), maxDates);
     }
 
-    /** Returns the number of file blocks that hold {@code elementCount} integers of {@code elementBytes} each. */
-    static int countBlocks(int elementCount, int elementBytes) {
-        int elementsPerBlock = PAYLOAD_BYTES / elementBytes;
-        return (elementCount + elementsPerBlock - 1) / elementsPerBlock;
+    /** Returns the size of the largest difference of two consecutive fingerprints, which is 4 for a full memtable. */
+    private static int chooseFingerprintBytes(long[] slots) {
+        long previous = 0;
+        long differenceBits = 1;
+        for (long slot : slots) {
+            long difference = Entries.getFingerprint(slot) - previous;
+            // The difference of an empty slot is negative, and becomes 0.
+            difference &= ~(difference >> 63);
+            differenceBits |= difference;
+            previous += difference;
+        }
+        return Long.BYTES - Long.numberOfLeadingZeros(differenceBits) / Byte.SIZE;
     }
 
-    /** Writes the first {@code wordCount} words that are not 0, and returns the first word of each block. */
-    private long[] writeWords(long[] words, int wordCount) {
-        long[] firstWords = new long[countBlocks(wordCount, Long.BYTES)];
-        byte[] payload = new byte[PAYLOAD_BYTES];
+    private Column locateColumn(int valueCount, int valueBytes) {
+        return new Column(getFile().getBlockCount(), valueCount, valueBytes);
+    }
+
+    /** Writes the bits from {@code shift} on of the words that are not 0, and returns the first word of each block. */
+    private long[] writeColumn(Column column, long[] words, int shift) {
+        long[] firstWords = new long[column.getBlockCount()];
+        byte[] payload = new byte[PAYLOAD_BYTES + Long.BYTES];
+        int valueBytes = column.valueBytes();
+        int valuesPerBlock = column.getValuesPerBlock();
         int wordIndex = 0;
         for (int block = 0; block < firstWords.length; block++) {
-            int payloadLength = Math.min(WORDS_PER_BLOCK, wordCount - block * WORDS_PER_BLOCK) * Long.BYTES;
+            while (words[wordIndex] == 0) {
+                wordIndex++;
+            }
+            firstWords[block] = words[wordIndex];
+            int payloadLength = Math.min(valuesPerBlock, column.valueCount() - block * valuesPerBlock) * valueBytes;
             for (int length = 0; length < payloadLength; ) {
                 // Half of a memtable's slots are empty at random, so a branch would often be mispredicted.
                 long word = words[wordIndex++];
-                Bytes.putLong(payload, length, word);
-                length += (int) ((word | -word) >>> 63) * Long.BYTES;
+                Bytes.putLong(payload, length, word >>> shift);
+                length += (int) ((word | -word) >> 63) & valueBytes;
             }
-            firstWords[block] = Bytes.getLong(payload, 0);
             getFile().appendBlock(payload, 0, payloadLength);
         }
         return firstWords;

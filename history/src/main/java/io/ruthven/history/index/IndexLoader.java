@@ -15,6 +15,9 @@ public final class IndexLoader {
     /** The rebuild of a file needs a memtable of about 32 MiB. */
     private static final int MAX_PARALLEL_SEGMENTS = 8;
 
+    /** A partition starts with this many chunks of the normal size, which bounds the unused share of its last one. */
+    private static final int SMALL_CHUNK_COUNT = 6;
+
     private final DataDirectory directory;
     private final IndexSettings settings;
     private final List<IndexedSegment> segments;
@@ -66,7 +69,10 @@ public final class IndexLoader {
         if (builder.isDone()) {
             return CompletableFuture.completedFuture(chunks);
         }
-        Runnable step = () -> chunks.add(builder.buildChunk(settings::allocateChunk));
+        // The first page fault of each array is serialized, so a large table loads faster into fewer arrays.
+        int minBytes = chunks.size() < SMALL_CHUNK_COUNT ? 0 : settings.getLargeChunkBytes();
+        Runnable step =
+                () -> chunks.add(builder.buildChunk(length -> settings.allocateChunk(Math.max(length, minBytes))));
         return CompletableFuture.runAsync(step, pool).thenCompose(unused -> buildChunks(builder, chunks));
     }
 

@@ -101,7 +101,7 @@ final class Merger {
 
     private RunCursor openCursor(Input input) {
         long[] slots = input.memtable().getSlots();
-        return new RunCursor(pointerMap.translateBlocks(input.run()), slots, 0, slots.length, () -> 0);
+        return new RunCursor(pointerMap.translateBlocks(input.run()), slots, slots.length, () -> 0);
     }
 
     private byte[] allocateArray(int minLength) {

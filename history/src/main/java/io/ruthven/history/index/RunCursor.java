@@ -6,24 +6,21 @@ import java.util.function.IntSupplier;
 final class RunCursor {
     private final int[] pointersByBlock;
     private final long[] entries;
-    private final int startIndex;
     private final IntSupplier refiller;
     private int index;
     private int endIndex;
 
     /**
-     * Starts with the {@code count} entries at {@code startIndex}. After those, {@code refiller} stores further ones at
-     * that index and returns their count, which is 0 at the end.
+     * Starts with the first {@code count} entries. After those, {@code refiller} stores further ones at
+     * index 0 and returns their count, which is 0 at the end.
      *
      * @param pointersByBlock from {@link PointerMap#translateBlocks}
      */
-    RunCursor(int[] pointersByBlock, long[] entries, int startIndex, int count, IntSupplier refiller) {
+    RunCursor(int[] pointersByBlock, long[] entries, int count, IntSupplier refiller) {
         this.pointersByBlock = pointersByBlock;
         this.entries = entries;
-        this.startIndex = startIndex;
         this.refiller = refiller;
-        this.index = startIndex;
-        this.endIndex = startIndex + count;
+        this.endIndex = count;
     }
 
     /** Consumes the entries up to the end of {@code slice}, and skips those before its start. */
@@ -43,8 +40,8 @@ final class RunCursor {
                     slice.addEntry(fingerprint, pointersByBlock[Math.min(Entries.getBlockIndex(entry), maxBlockIndex)]);
                 }
             }
-            index = startIndex;
-            endIndex = startIndex + refiller.getAsInt();
-        } while (endIndex > startIndex);
+            index = 0;
+            endIndex = refiller.getAsInt();
+        } while (endIndex > 0);
     }
 }

@@ -1,12 +1,17 @@
 package io.ruthven.history.index;
 
-import static io.ruthven.history.index.IndexFileWriter.WORDS_PER_BLOCK;
+import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
 
+import io.ruthven.history.index.ColumnReader.BlockSource;
 import io.ruthven.history.index.IndexFileReader.FileRun;
+import io.ruthven.history.index.StoredRun.EntryRange;
 import io.ruthven.storage.file.DataDirectory;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.IntSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the packed table from index files, as independent partitions of the fingerprint range. Thread-safe. */
 final class TableLoader {
@@ -25,11 +30,13 @@ final class TableLoader {
     private final Layout layout;
     private final List<int[]> pointersByRun;
 
-    TableLoader(DataDirectory directory, IndexSettings settings, List<FileRun> runs, int firstOpenDate) {
+    TableLoader(DataDirectory directory, IndexSettings settings, List<FileRun> fileRuns, int firstOpenDate) {
+        this.runs = fileRuns.stream()
+                .filter(run -> run.run().stored().getEntryCount() > 0)
+                .toList();
         List<Run> newRuns = runs.stream().map(FileRun::run).toList();
         this.directory = directory;
         this.chunkBytes = settings.chunkBytes();
-        this.runs = runs;
         this.pointerMap = PointerMap.EMPTY.addRuns(newRuns, firstOpenDate, settings.maxBlockPointerCount());
         this.layout = pointerMap.chooseLayout();
         this.pointersByRun = newRuns.stream().map(pointerMap::translateBlocks).toList();
@@ -49,51 +56,70 @@ final class TableLoader {
     }
 
     private List<RunCursor> openCursors(long firstFingerprint, long endFingerprint) {
-        int blocksPerRead = Math.max(1, Math.min(MAX_BLOCKS_PER_READ, MAX_BUFFER_BLOCKS / runs.size()));
-        int maxEntryCount = runs.stream()
-                .mapToInt(run -> run.run().stored().getEntryCount())
+        int columnCount = runs.size()
+                + (int) IntStream.range(0, runs.size())
+                        .filter(this::needsBlockFields)
+                        .count();
+        int maxBlockCount = runs.stream()
+                .mapToInt(run -> run.run().stored().getFingerprints().getBlockCount())
                 .max()
                 .orElseThrow();
-        int wordsPerRead = Math.min(blocksPerRead * WORDS_PER_BLOCK, maxEntryCount);
+        int blocksPerRead =
+                Math.max(1, Math.min(Math.min(MAX_BLOCKS_PER_READ, maxBlockCount), MAX_BUFFER_BLOCKS / columnCount));
         // One large array, because a garbage collection would copy small ones.
-        ReadBuffer buffer =
-                new ReadBuffer(new IndexFileReader(directory), new long[runs.size() * wordsPerRead], wordsPerRead);
+        byte[] array = new byte[columnCount * blocksPerRead * BLOCK_BYTES];
+        Iterator<ColumnReader.Buffer> buffers = IntStream.range(0, columnCount)
+                .mapToObj(index -> new ColumnReader.Buffer(array, index * blocksPerRead * BLOCK_BYTES, blocksPerRead))
+                .iterator();
         List<RunCursor> cursors = new ArrayList<>();
         for (int i = 0; i < runs.size(); i++) {
-            Refiller refiller = new Refiller(runs.get(i), firstFingerprint, endFingerprint, buffer, i * wordsPerRead);
-            cursors.add(new RunCursor(pointersByRun.get(i), buffer.words(), i * wordsPerRead, 0, refiller));
+            StoredRun stored = runs.get(i).run().stored();
+            EntryRange range = stored.findEntries(firstFingerprint, endFingerprint);
+            BlockSource file =
+                    IndexFileReader.createBlockSource(directory, runs.get(i).fileName());
+            Function<Column, ColumnReader> opener =
+                    column -> new ColumnReader(file, column, range.firstIndex(), range.endIndex(), buffers.next());
+            EntryDecoder decoder = new EntryDecoder(
+                    range,
+                    opener.apply(stored.getFingerprints()),
+                    needsBlockFields(i) ? opener.apply(stored.getBlockFields()) : null);
+            cursors.add(new RunCursor(pointersByRun.get(i), decoder.entries, 0, decoder::decodeEntries));
         }
         return cursors;
     }
 
-    private record ReadBuffer(IndexFileReader reader, long[] words, int wordsPerRead) {}
+    /** Returns false if one pointer stands for several blocks, which saves a third of the bytes to read. */
+    private boolean needsBlockFields(int runIndex) {
+        return pointersByRun.get(runIndex).length == runs.get(runIndex).run().maxDates().length;
+    }
 
-    /** Reads the file blocks of one run that overlap a range of fingerprints. */
-    private static final class Refiller implements IntSupplier {
-        private final FileRun run;
-        private final ReadBuffer buffer;
-        private final int bufferIndex;
-        private final int endEntryIndex;
-        private int entryIndex;
+    /** Joins the columns of a run into {@link Entries}. Without block fields, each entry names the first block. */
+    private static final class EntryDecoder {
+        /** The arrays of all runs together should fit the L2 cache. */
+        final long[] entries = new long[128];
 
-        Refiller(FileRun run, long firstFingerprint, long endFingerprint, ReadBuffer buffer, int bufferIndex) {
-            StoredRun stored = run.run().stored();
-            this.run = run;
-            this.buffer = buffer;
-            this.bufferIndex = bufferIndex;
-            entryIndex = stored.findFence(firstFingerprint) * WORDS_PER_BLOCK;
-            endEntryIndex = Math.min(stored.getEntryCount(), (stored.findFence(endFingerprint) + 1) * WORDS_PER_BLOCK);
+        private final ColumnReader fingerprints;
+        private final @Nullable ColumnReader blockFields;
+        private long lastFingerprint;
+        private int remainingCount;
+
+        EntryDecoder(EntryRange range, ColumnReader fingerprints, @Nullable ColumnReader blockFields) {
+            this.fingerprints = fingerprints;
+            this.blockFields = blockFields;
+            this.lastFingerprint = range.firstFingerprint();
+            this.remainingCount = range.endIndex() - range.firstIndex();
         }
 
-        @Override
-        public int getAsInt() {
-            int entryCount = Math.min(endEntryIndex - entryIndex, buffer.wordsPerRead());
-            if (entryCount > 0) {
-                long fileBlock = run.run().stored().getFirstFileBlock() + entryIndex / WORDS_PER_BLOCK;
-                buffer.reader().readWords(run.fileName(), fileBlock, entryCount, buffer.words(), bufferIndex);
-                entryIndex += entryCount;
+        /** Returns the number of entries that it has stored in {@link #entries}. */
+        int decodeEntries() {
+            int count = Math.min(remainingCount, entries.length);
+            for (int i = 0; i < count; i++) {
+                lastFingerprint = fingerprints.readAscendingValue(lastFingerprint);
+                entries[i] =
+                        (lastFingerprint << Entries.BLOCK_BITS) | (blockFields == null ? 1 : blockFields.readValue());
             }
-            return entryCount;
+            remainingCount -= count;
+            return count;
         }
     }
 }

@@ -15,8 +15,6 @@ final class IndexFixture {
     final SeededScheduler scheduler = new SeededScheduler(1);
     final FingerprintIndex index;
     private final MemoryDirectory directory = new MemoryDirectory(1);
-    private final Candidates candidates = new Candidates();
-    private final byte[] buffer = new byte[BLOCK_BYTES];
 
     IndexFixture(IndexSettings settings) {
         IndexFileWriter file = new IndexFileWriter(directory, FILE_NAME, IoPacer.UNPACED, 0);
@@ -30,10 +28,16 @@ final class IndexFixture {
 
     /** Returns the blocks that memory and the index file name for {@code hash}. */
     long[] findBlocks(long hash) {
+        return findBlocks(index, hash, directory, FILE_NAME);
+    }
+
+    static long[] findBlocks(FingerprintIndex index, long hash, MemoryDirectory directory, String fileName) {
+        Candidates candidates = new Candidates();
         index.findCandidates(hash, candidates);
         for (StoredRun run : candidates.getRuns()) {
-            try (BlockReader reader = new BlockReader(directory, FILE_NAME)) {
-                Arrays.stream(run.findBlocks(hash, reader, buffer)).forEach(candidates::addBlock);
+            try (BlockReader reader = new BlockReader(directory, fileName)) {
+                Arrays.stream(run.findBlocks(hash, reader, new byte[BLOCK_BYTES]))
+                        .forEach(candidates::addBlock);
             }
         }
         return candidates.copyBlocks();

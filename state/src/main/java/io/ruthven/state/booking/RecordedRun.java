@@ -4,6 +4,7 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.FillView;
 import io.ruthven.protocol.history.RecordKind;
+import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
 import java.util.function.Consumer;
@@ -13,13 +14,15 @@ public final class RecordedRun {
     /** The lookups of this many fills are prefetched together. */
     private static final int MAX_RECORD_COUNT = 128;
 
+    private static final int MAX_BYTES = 10 << 10;
+
     private final FillList fills = new FillList();
     private final long[] positions = new long[MAX_RECORD_COUNT];
     private final long[] fillTimestampsMicros = new long[MAX_RECORD_COUNT];
     private final boolean[] isFill = new boolean[MAX_RECORD_COUNT];
 
     // Only a record that the fast path declines is read from these.
-    private final ByteWriter recordBytes = new ByteWriter();
+    private final ByteWriter recordBytes = new ByteWriter(MAX_BYTES);
     private final int[] recordOffsets = new int[MAX_RECORD_COUNT + 1];
     private final int[] keyLengths = new int[MAX_RECORD_COUNT];
     private final int[] tradeDates = new int[MAX_RECORD_COUNT];
@@ -36,7 +39,7 @@ public final class RecordedRun {
     public boolean readRecords(HistoryCursor cursor) {
         fills.clear();
         recordBytes.clear();
-        for (recordCount = 0; recordCount < MAX_RECORD_COUNT; recordCount++) {
+        for (recordCount = 0; hasCapacity(); recordCount++) {
             HistoryRecord record = cursor.readNext();
             if (record == null) {
                 return false;
@@ -68,6 +71,10 @@ public final class RecordedRun {
                 fallback.accept(getRecord(index));
             }
         }
+    }
+
+    private boolean hasCapacity() {
+        return recordCount < MAX_RECORD_COUNT && recordBytes.getLength() + FillHistory.MAX_RECORD_BYTES <= MAX_BYTES;
     }
 
     private void copyRecord(HistoryRecord record, int index) {
