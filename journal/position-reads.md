@@ -40,3 +40,26 @@ be decoded, to be encoded and to be sent. Three changes followed, and were timed
 At a6e6bd7, 3 s on a machine with a busy host, rows had a p50 / p99 of 0.31 / 1.28 ms and accounts 0.33 / 3.39. Both still
 miss 1 ms. One young collection of 7.0 ms on a follower and one of 3.9 ms in the generator cover 0.4% of that run and a cut
 1%; the fills' own p99 was 4.8 ms.
+
+## Without wake-ups
+
+At b47f8ca the p99 was 0.8 to 1.2 ms for rows and 1.9 to 3.1 ms for accounts. We suspected threads that wait for a time slice
+behind a polling thread. A scheduler trace of 3 s, taken after the first change below, showed none on the path of a read. The
+waits above 0.4 ms were for an *idle* virtual CPU to resume: 36 of session loops, of up to 2.7 ms, and 23 of shard workers. So
+accounts were slower because they are read rarely, which let their session loop sleep, and not because they are large.
+
+| Variant, one run each | Rows p50 / p99, ms | Accounts p50 / p99, ms |
+| --- | --- | --- |
+| The sequencer answers small reads itself | 0.09 / 0.79 | 0.19 / 1.80 |
+| The same again | 0.23 / 1.35 | 0.22 / 2.72 |
+| With `session_threads=1`, so that the sequencer polls every connection | 0.11 / 0.96 | 0.14 / 0.84 |
+| Default settings, every lightly loaded session loop is a guest; contended host, `fdatasync` p99 4.3 ms | 0.16 / 4.35 | 0.54 / 6.24 |
+| The same on a quiet host, and with other threads kept off the disk's CPU | 0.09 / 0.67 | 0.15 / 0.63 |
+
+- To answer a read, the sequencer first applies the shard's queue. Under heavy reading it thus does the shards' work, about a
+  tenth of a follower's polling thread by estimate. Merging queued changes into the answer would have avoided that, but needs a
+  second implementation of adding a change to a row.
+- Moving a reader's connection to the first loop was rejected, because the check for revoked certificates belongs to the loop.
+  A longer spin would have cost each follower a core.
+- The second run had a busy leader, 3.2 cores, which suggests that the readers were on it. One timeout could indeed move a client
+  there for the rest of the term. It now returns to a follower after 2 s.
