@@ -33,3 +33,17 @@ The last cause is inferred: no stack of that stall was taken.
 
 Only the last was built. The headroom is a fixed 128 MB, which adds 0.13 bytes per ID at a billion IDs. Growth that is faster
 than one thread's page faults, such as the first cut of a large book, still overtakes it.
+
+## Deleting the previous checkpoint
+
+For half a second after each checkpoint the buckets were at 3 to 5 ms, while three replicas discarded 230 MB each on one disk.
+A script that synced 4 KiB beside three such deletions gave:
+
+| Step | Duration | Sync p99, ms | Time beyond 1 ms per sync, in total |
+| --- | --- | --- | --- |
+| 4 MiB | 0.5 s | 1.9, 1.7 | 61, 46 ms |
+| 1 MiB | 0.9 s | 0.9, 0.9 | 4, 5 ms |
+| 512 KiB | 1.3 s | 0.6 | 6 ms |
+
+The step stays at 4 MiB. The smaller one would save 0.15% of the time between checkpoints, but on a busy disk it deleted only
+60 MB/s, which is less than a replica writes at its highest rate.

@@ -132,3 +132,9 @@ passed at b47f8ca**, in 404 s on 28 threads.
 | `CUT_FETCHED_AGAIN` | 3,186,471 |
 | `CUT_EXPIRED` | 856,507 |
 | `REQUEST_FAILED_VISIBLY` | 1,362,895 |
+
+## A late report of repaired corruption
+
+At b3c6f3d, seed 711130 marked an intact disk as damaged. A failed read of a corrupt history segment was reported 6 ms after the
+repair had replaced that segment, so the replica downloaded it again. No answer was wrong. `FileCatalog` now verifies a file that
+it has repaired before it accepts another report about it.

@@ -6,6 +6,7 @@ import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.sealed.SealedFile;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -32,10 +33,14 @@ final class FileCatalog {
     private final RandomGenerator random;
     private final Executor deleter;
     private final IoPacer deletionPacer;
+    private final IoPacer verificationPacer;
     private final NavigableSet<String> corruptNames = new TreeSet<>();
 
     /** Files that failed a read after their sealing. They count as corrupt once a checkpoint in use requires them. */
     private final Set<String> unlistedCorruptNames = new TreeSet<>();
+
+    /** A failed read of one of these may concern the corrupt copy that a repair has since replaced. */
+    private final Set<String> formerlyCorruptNames = new TreeSet<>();
 
     private volatile FileListing listing = new FileListing(false, CheckpointHeader.EMPTY, new TreeMap<>());
 
@@ -44,6 +49,7 @@ final class FileCatalog {
         random = environment.platform().getRandom();
         deleter = environment.platform().startWorkerPool("store-deleter", 1);
         deletionPacer = environment.createPacer(environment.settings().writePercent());
+        verificationPacer = environment.createPacer(environment.settings().transferPercent());
     }
 
     /** Returns the current checkpoint and its intact files. Thread-safe; the result is never modified. */
@@ -99,9 +105,20 @@ final class FileCatalog {
     void recordFailedRead(String name) {
         if (listing.files().containsKey(name)
                 && listing.checkpoint().listAllFiles().contains(name)) {
-            markCorrupt(describeFailedRead(name));
+            if (!formerlyCorruptNames.contains(name) || !isIntact(name)) {
+                markCorrupt(describeFailedRead(name));
+            }
         } else if (SealedFileNames.parseNumber(name) > listing.checkpoint().position()) {
             unlistedCorruptNames.add(name);
+        }
+    }
+
+    private boolean isIntact(String name) {
+        try (SealedFile file = SealedFile.open(directory, name)) {
+            file.verifyContents(verificationPacer);
+            return true;
+        } catch (CorruptFileException | UncheckedIOException e) {
+            return false;
         }
     }
 
@@ -119,6 +136,7 @@ final class FileCatalog {
         LOG.error("The disk is damaged: {}", cause.getMessage());
         String name = cause.getFileName();
         unlistedCorruptNames.remove(name);
+        formerlyCorruptNames.add(name);
         if (CheckpointHeader.isIndexFile(name)) {
             deleteFile(name);
         } else {

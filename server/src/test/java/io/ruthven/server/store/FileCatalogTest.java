@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.storage.file.CorruptFileException;
+import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.sealed.SealedFileNames;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,5 +38,20 @@ class FileCatalogTest {
         catalog.markReplaced(segmentName);
         assertThat(catalog.listCorruptFiles()).isEmpty();
         assertThat(catalog.getListing().files()).containsKey(segmentName);
+    }
+
+    @Test
+    void failedReadAfterTheRepairCountsOnlyIfTheNewCopyIsCorruptToo() {
+        catalog.retainCheckpoint(checkpoint);
+        catalog.markReplaced(segmentName);
+
+        catalog.recordFailedRead(segmentName);
+        assertThat(catalog.listCorruptFiles()).isEmpty();
+
+        try (DataFile file = environment.directory().openFile(segmentName)) {
+            file.write(0, new byte[DataFile.BLOCK_BYTES], 0, DataFile.BLOCK_BYTES);
+        }
+        catalog.recordFailedRead(segmentName);
+        assertThat(catalog.listCorruptFiles()).containsExactly(segmentName);
     }
 }
