@@ -58,7 +58,7 @@ final class GuestLoop {
 
     private void offerToHostIfDue() {
         long offerNs = System.nanoTime();
-        if (offerNs - nextOfferNs < 0 || !host.isPolling() || loop.hasSustainedLoad()) {
+        if (offerNs - nextOfferNs < 0 || !host.isPolling() || hasLoadForOwnThread()) {
             return;
         }
         sweepStartNs = offerNs;
@@ -99,7 +99,12 @@ final class GuestLoop {
     }
 
     boolean needsOwnThread() {
-        return isBehind() || loop.hasSustainedLoad();
+        return isBehind() || hasLoadForOwnThread();
+    }
+
+    /** Parsing heavy input takes a large share of a thread, although each sweep is short. */
+    private boolean hasLoadForOwnThread() {
+        return loop.hasSustainedLoad() || loop.hasHeavyInput();
     }
 
     private boolean isBehind() {

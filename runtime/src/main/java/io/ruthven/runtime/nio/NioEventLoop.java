@@ -35,6 +35,7 @@ final class NioEventLoop implements EventLoop {
 
     private final NioPlatform platform;
     private final SpinPolicy spinPolicy;
+    private final InputMeter inputMeter = new InputMeter(System.nanoTime());
     private final Selector selector;
     private final ArrayDeque<SelectionKey> readyKeys = new ArrayDeque<>();
     private final Consumer<SelectionKey> keyCollector = readyKeys::add;
@@ -45,7 +46,7 @@ final class NioEventLoop implements EventLoop {
     private final List<Agent> agents = new ArrayList<>();
     private final ArrayDeque<NioConnection> connectionsToFlush = new ArrayDeque<>();
     private long timerCount;
-    private long iterationNs;
+    private long iterationNs = System.nanoTime();
     private boolean hasWork;
     private volatile boolean isPolling;
     private @Nullable GuestLoop guest;
@@ -111,6 +112,14 @@ final class NioEventLoop implements EventLoop {
 
     void scheduleFlush(NioConnection connection) {
         connectionsToFlush.add(connection);
+    }
+
+    void recordInput(int byteCount) {
+        inputMeter.recordBytes(byteCount, iterationNs);
+    }
+
+    boolean hasHeavyInput() {
+        return inputMeter.isHeavy(iterationNs);
     }
 
     void wakeUp() {
