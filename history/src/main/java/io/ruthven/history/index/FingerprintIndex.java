@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The owner's view of the index: counter ranges, an active memtable, frozen memtables that await their merge, and the
@@ -30,6 +31,7 @@ public final class FingerprintIndex {
     private Memtable active;
     private volatile FrozenEntries frozen = new FrozenEntries(new Memtable[0], PackedTable.EMPTY);
     private volatile KeyFilter newKeyFilter = new NewKeyFilter();
+    private @Nullable KeyFilter previousKeyFilter;
     private boolean merging;
     private boolean spareRequested;
     private volatile boolean mergeUrgent;
@@ -136,6 +138,7 @@ public final class FingerprintIndex {
         frozen = frozen.withMemtable(memtable);
         spareRequested = false;
         active = spares.isEmpty() ? new Memtable(memtableSlotCount) : spares.remove();
+        previousKeyFilter = newKeyFilter;
         newKeyFilter = new NewKeyFilter();
         startMergeIfNeeded();
     }
@@ -239,19 +242,29 @@ public final class FingerprintIndex {
         });
     }
 
-    /** Probes the counter ranges and one memtable while that is active, and the whole index afterwards. */
+    /** Probes the counter ranges and its memtable. After that has frozen it probes the next too, or else everything. */
     private final class NewKeyFilter implements KeyFilter {
         private final Candidates candidates = new Candidates();
 
         @Override
         public void prefetch(long[] hashes, int count) {
-            prefetchSink = active.prefetch(hashes, count);
+            if (this == newKeyFilter) {
+                prefetchSink = active.prefetch(hashes, count);
+            } else if (isNewestFrozen()) {
+                prefetchSink = active.prefetch(hashes, count)
+                        + frozen.getNewestMemtable().prefetch(hashes, count);
+            } else {
+                FingerprintIndex.this.prefetch(hashes, count);
+            }
         }
 
         @Override
         public boolean mayContain(long hash) {
             if (this == newKeyFilter) {
                 findNewCandidates(hash, candidates);
+            } else if (isNewestFrozen()) {
+                findNewCandidates(hash, candidates);
+                frozen.getNewestMemtable().findCandidates(hash, candidates);
             } else {
                 findCandidates(hash, candidates);
             }
@@ -265,6 +278,11 @@ public final class FingerprintIndex {
                 index = this == newKeyFilter ? skipAbsentNewKeys(hashes, index + 1, end) : index + 1;
             }
             return index;
+        }
+
+        /** Memtables are merged oldest first, so the one that froze last remains while any does. */
+        private boolean isNewestFrozen() {
+            return this == previousKeyFilter && frozen.getMemtableCount() > 0;
         }
     }
 }

@@ -35,6 +35,10 @@ final class FrozenEntries {
         return List.of(memtables);
     }
 
+    Memtable getNewestMemtable() {
+        return memtables[memtables.length - 1];
+    }
+
     int getMemtableCount() {
         return memtables.length;
     }

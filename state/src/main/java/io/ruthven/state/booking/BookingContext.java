@@ -9,6 +9,7 @@ import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.collection.KeyIndexer;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.KeyFilter;
+import java.util.Objects;
 
 /** The state that bookings read and change. */
 record BookingContext(
@@ -63,8 +64,7 @@ record BookingContext(
         return Delta.of(change, requireInstrument(change.instrumentId()), booking);
     }
 
-    private KeyFilter getUncheckedKeys(PreparedRun run) {
-        KeyFilter newKeys = history.getNewKeyFilter();
-        return run.uncheckedKeys == newKeys ? newKeys : history;
+    private static KeyFilter getUncheckedKeys(PreparedRun run) {
+        return Objects.requireNonNull(run.uncheckedKeys);
     }
 }
