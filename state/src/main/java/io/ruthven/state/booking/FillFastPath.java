@@ -38,9 +38,9 @@ final class FillFastPath {
         pendingFilter = context.pendingFilter();
     }
 
-    /** The run was written by another core, and the keys and instruments are scattered over memory. */
+    /** The run was written by another core, and the keys are scattered over memory. */
     void prefetchRun(PreparedRun run) {
-        prefetchSink = run.prefetchContents() + instruments.prefetchBounds(run.fills);
+        prefetchSink = run.prefetchContents();
         context.prefetchKeys(run);
     }
 

@@ -11,30 +11,41 @@ import java.util.Arrays;
 
 /**
  * All that a fill needs of its instrument: the units, and the bounds of {@link PositionBook}. The units of an instrument
- * that {@link #hasRows} never change, so any thread may read them. Each fill changes the bounds, which therefore share
- * no cache line with the units.
+ * that {@link #hasRows} never change, so any thread may read them.
+ *
+ * <p>Every bound includes an <em>allowance</em> from the start, which all instruments share. Small amounts are subtracted
+ * from it instead of being added to their instrument's bounds, which saves a cache miss for each fill.
  */
 final class InstrumentTable {
     private static final VarHandle FIELD = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int PAGE_BITS = 8;
 
-    /** A page holds two words of units for each instrument, and then two words of bounds for each. */
-    private static final int HALF_PAGE_LENGTH = 2 << PAGE_BITS;
+    static final long INITIAL_ALLOWANCE = 1L << 61;
+
+    /** Leaves allowance for at least two million fills, and for billions of usual size. */
+    private static final long MAX_SHARED_MAGNITUDE = 1L << 40;
 
     /** One byte each for the scales of quantity, price and multiplier, and {@link #HAS_ROWS}. */
     private static final int SCALES = 0;
 
     private static final int MULTIPLIER = 1;
-    private static final int PADDING_LENGTH = 8;
-    private static final int QUANTITY_BOUND = HALF_PAGE_LENGTH + PADDING_LENGTH;
+
+    /** A page holds two words of units for each instrument, and then two words of bounds for each. */
+    private static final int QUANTITY_BOUND = 2 << PAGE_BITS;
+
     private static final int CASH_BOUND = QUANTITY_BOUND + 1;
     private static final long HAS_ROWS = 1 << 24;
+    private static final int ALLOWANCE_INDEX = 8;
 
     private final KeyIndexer ids;
     private volatile long[][] pages = {};
 
+    /** The other elements keep the remaining allowance out of the cache lines that other threads read. */
+    private final long[] paddedAllowance = new long[2 * ALLOWANCE_INDEX];
+
     InstrumentTable(long hashSeed) {
         ids = new KeyIndexer(hashSeed);
+        paddedAllowance[ALLOWANCE_INDEX] = INITIAL_ALLOWANCE;
     }
 
     /** Returns the map from instrument IDs to the {@code index} parameter of the other methods. */
@@ -46,7 +57,8 @@ final class InstrumentTable {
         int index = ids.addKey(instrument.id());
         if (index >>> PAGE_BITS == pages.length) {
             long[][] extended = Arrays.copyOf(pages, pages.length + 1);
-            extended[pages.length] = new long[2 * (HALF_PAGE_LENGTH + PADDING_LENGTH)];
+            extended[pages.length] = new long[2 * QUANTITY_BOUND];
+            Arrays.fill(extended[pages.length], QUANTITY_BOUND, 2 * QUANTITY_BOUND, INITIAL_ALLOWANCE);
             pages = extended;
         }
         BigDecimal multiplier = instrument.multiplier();
@@ -64,12 +76,15 @@ final class InstrumentTable {
 
     /** Loads the units for resolved {@code fills} with overlapping misses. The caller must use the result. Thread-safe. */
     long prefetchUnits(FillList fills) {
-        return prefetchField(fills, SCALES);
-    }
-
-    /** Like {@link #prefetchUnits}. */
-    long prefetchBounds(FillList fills) {
-        return prefetchField(fills, QUANTITY_BOUND);
+        long[][] current = pages;
+        long sum = 0;
+        for (int fill = 0; fill < fills.getCount(); fill++) {
+            int index = fills.getInstrumentIndex(fill);
+            if (index >>> PAGE_BITS < current.length) {
+                sum += current[index >>> PAGE_BITS][getOffset(index) + SCALES];
+            }
+        }
+        return sum;
     }
 
     int getQuantityScale(int index) {
@@ -111,12 +126,21 @@ final class InstrumentTable {
     }
 
     void setBounds(int index, long quantityBound, long cashBound) {
+        if (Math.max(quantityBound, cashBound) == Long.MAX_VALUE) {
+            // A saturated bound no longer includes the allowance.
+            paddedAllowance[ALLOWANCE_INDEX] = 0;
+        }
         setField(index, QUANTITY_BOUND, quantityBound);
         setField(index, CASH_BOUND, cashBound);
     }
 
-    /** Adds the non-negative arguments to the bounds, unless either would overflow. */
+    /** Makes the bounds cover two more positive magnitudes, unless either bound would overflow. */
     boolean tryRaiseBounds(int index, long quantityMagnitude, long cashMagnitude) {
+        long magnitude = Math.max(quantityMagnitude, cashMagnitude);
+        if (magnitude <= MAX_SHARED_MAGNITUDE && magnitude <= paddedAllowance[ALLOWANCE_INDEX]) {
+            paddedAllowance[ALLOWANCE_INDEX] -= magnitude;
+            return true;
+        }
         long[] page = pages[index >>> PAGE_BITS];
         int offset = getOffset(index);
         long quantityBound = page[offset + QUANTITY_BOUND] + quantityMagnitude;
@@ -127,18 +151,6 @@ final class InstrumentTable {
         page[offset + QUANTITY_BOUND] = quantityBound;
         page[offset + CASH_BOUND] = cashBound;
         return true;
-    }
-
-    private long prefetchField(FillList fills, int field) {
-        long[][] current = pages;
-        long sum = 0;
-        for (int fill = 0; fill < fills.getCount(); fill++) {
-            int index = fills.getInstrumentIndex(fill);
-            if (index >>> PAGE_BITS < current.length) {
-                sum += current[index >>> PAGE_BITS][getOffset(index) + field];
-            }
-        }
-        return sum;
     }
 
     private long getField(int index, int field) {

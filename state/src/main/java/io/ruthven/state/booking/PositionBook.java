@@ -65,8 +65,8 @@ final class PositionBook {
                 instruments.markHasRows(index);
                 instruments.setBounds(
                         index,
-                        Math.max(instruments.getQuantityBound(index), getMagnitude(rows.getQuantity(row))),
-                        Math.max(instruments.getCashBound(index), getMagnitude(rows.getCashHigh(row))));
+                        Math.max(instruments.getQuantityBound(index), computeInitialBound(rows.getQuantity(row))),
+                        Math.max(instruments.getCashBound(index), computeInitialBound(rows.getCashHigh(row))));
             }
         });
     }
@@ -179,6 +179,10 @@ final class PositionBook {
                 index,
                 addSaturated(instruments.getQuantityBound(index), quantityMagnitude),
                 addSaturated(instruments.getCashBound(index), cashMagnitude));
+    }
+
+    private static long computeInitialBound(long word) {
+        return addSaturated(InstrumentTable.INITIAL_ALLOWANCE, getMagnitude(word));
     }
 
     private static long addSaturated(long bound, long magnitude) {

@@ -62,8 +62,7 @@ public final class RecordedRun {
 
     /** Repeats the effects of plain fills on {@code ledger}, and passes each other record to {@code fallback}. */
     public void replayRecords(Ledger ledger, Consumer<HistoryRecord> fallback) {
-        InstrumentTable instruments = ledger.getBook().getInstruments();
-        prefetchSink = instruments.prefetchUnits(fills) + instruments.prefetchBounds(fills);
+        prefetchSink = ledger.getBook().getInstruments().prefetchUnits(fills);
         int fillIndex = 0;
         for (int index = 0; index < recordCount; index++) {
             if (!isFill[index]
