@@ -1,5 +1,7 @@
 package io.ruthven.consensus;
 
+import static io.ruthven.consensus.RaftHost.HEADER_BYTES;
+
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import java.util.ArrayDeque;
@@ -157,9 +159,9 @@ final class Messenger {
         if (slot == voters.getOwnSlot()) {
             localMessages.add(envelope);
         } else {
-            writer.clear();
+            writer.setLength(HEADER_BYTES);
             EnvelopeCodec.encode(envelope, writer);
-            host.send(voters.getId(slot), writer.getArray(), 0, writer.getLength());
+            host.send(voters.getId(slot), writer.getArray(), HEADER_BYTES, writer.getLength() - HEADER_BYTES);
         }
     }
 }

@@ -2,6 +2,9 @@ package io.ruthven.consensus;
 
 /** What a {@link RaftNode} needs from its replica. These methods may call only the node's getters. */
 public interface RaftHost {
+    /** This many bytes before the {@code offset} of {@link #send} are free for a header of the host. */
+    int HEADER_BYTES = 1;
+
     /** Sends one frame to a peer's {@link RaftNode#onMessage}, or drops it. {@code frame} is reused after the call. */
     void send(int peerId, byte[] frame, int offset, int length);
 

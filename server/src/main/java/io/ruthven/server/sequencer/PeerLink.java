@@ -2,6 +2,7 @@ package io.ruthven.server.sequencer;
 
 import io.ruthven.client.transport.DialHandler;
 import io.ruthven.client.transport.Dialer;
+import io.ruthven.consensus.RaftHost;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
@@ -94,9 +95,9 @@ final class PeerLink implements DialHandler {
     }
 
     void sendRaftFrame(byte[] buffer, int offset, int length) {
-        frame.clear();
-        frame.writeByte(RAFT_FRAME).writeRaw(buffer, offset, length);
-        sendFrame();
+        int typeOffset = offset - RaftHost.HEADER_BYTES;
+        buffer[typeOffset] = RAFT_FRAME;
+        sendFrame(buffer, typeOffset, RaftHost.HEADER_BYTES + length);
     }
 
     void flush() {
@@ -168,12 +169,12 @@ final class PeerLink implements DialHandler {
         frame.clear();
         frame.writeByte(BEACON_FRAME).writeUuid(raft.getIncarnation()).writeEnum(ownPressure.get());
         frame.writeBoolean(raft.isServing());
-        sendFrame();
+        sendFrame(frame.getArray(), 0, frame.getLength());
     }
 
-    private void sendFrame() {
+    private void sendFrame(byte[] buffer, int offset, int length) {
         if (connection != null && isAuthenticated && connection.getUnsentBytes() < MAX_UNSENT_BYTES) {
-            connection.send(frame.getArray(), 0, frame.getLength());
+            connection.send(buffer, offset, length);
         }
     }
 }
