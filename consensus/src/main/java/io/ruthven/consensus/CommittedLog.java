@@ -1,11 +1,12 @@
 package io.ruthven.consensus;
 
 import io.ruthven.protocol.ByteReader;
-import java.util.Collections;
-import java.util.Iterator;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The committed prefix of the log, which the host consumes as one checkpoint followed by entries. */
@@ -17,7 +18,7 @@ final class CommittedLog {
     private final Incarnation self;
     private final Map<Integer, Incarnation> latestJoins = new TreeMap<>();
 
-    private Iterator<LogEntry> readBatch = Collections.emptyIterator();
+    private final Queue<LogEntry> readBatch = new ArrayDeque<>();
     private long commitIndex;
     private long appliedIndex;
     private long appliedTerm;
@@ -80,24 +81,23 @@ final class CommittedLog {
     }
 
     @Nullable
-    LogEntry pollEntry() {
+    LogEntry pollEntry(Predicate<LogEntry> isReady) {
         if (!loaded) {
             return null;
         }
-        LogEntry entry = appliedIndex < commitIndex ? readNextEntry() : null;
+        LogEntry entry = appliedIndex < commitIndex ? readNextEntry(isReady) : null;
         current |= appliedIndex == commitIndex && getCommittedJoinIndex() > 0;
         return entry;
     }
 
-    private @Nullable LogEntry readNextEntry() {
-        if (!readBatch.hasNext()) {
-            readBatch = log.getEntries(appliedIndex + 1, commitIndex, READ_BATCH_BYTES)
-                    .iterator();
-            if (!readBatch.hasNext()) {
-                return null;
-            }
+    private @Nullable LogEntry readNextEntry(Predicate<LogEntry> isReady) {
+        if (readBatch.isEmpty()) {
+            readBatch.addAll(log.getEntries(appliedIndex + 1, commitIndex, READ_BATCH_BYTES));
         }
-        LogEntry entry = readBatch.next();
+        if (readBatch.isEmpty() || !isReady.test(readBatch.element())) {
+            return null;
+        }
+        LogEntry entry = readBatch.remove();
         appliedIndex = entry.index();
         appliedTerm = entry.term();
         if (entry.type() == EntryType.JOIN) {
@@ -157,7 +157,7 @@ final class CommittedLog {
 
     void resumeAfter(CheckpointMetadata checkpoint) {
         loaded = true;
-        readBatch = Collections.emptyIterator();
+        readBatch.clear();
         appliedIndex = checkpoint.index();
         appliedTerm = checkpoint.term();
         advanceCommitIndex(appliedIndex);

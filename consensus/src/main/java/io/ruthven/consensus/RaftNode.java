@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -112,12 +113,12 @@ public final class RaftNode {
         context.trySendToLeader(new Proposal(payload));
     }
 
-    /** Returns the next committed entry, which then counts as applied, or null if there is none in memory. */
-    public @Nullable LogEntry pollCommittedEntry() {
+    /** Returns the next committed entry if it is in memory and {@code isReady}, or else null. It then counts as applied. */
+    public @Nullable LogEntry pollCommittedEntry(Predicate<LogEntry> isReady) {
         if (context.getRole() instanceof Leader leader) {
             leader.recordOwnDurableIndex();
         }
-        return context.committed.pollEntry();
+        return context.committed.pollEntry(isReady);
     }
 
     /**

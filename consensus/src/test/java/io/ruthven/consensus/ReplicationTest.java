@@ -167,7 +167,7 @@ class ReplicationTest extends ThreeVoterFixture {
 
         while (a.node.getAppliedIndex() < index) {
             assertThat(a.node.isServing()).isFalse();
-            a.node.pollCommittedEntry();
+            a.node.pollCommittedEntry(next -> true);
         }
         assertThat(a.node.isServing()).isTrue();
     }

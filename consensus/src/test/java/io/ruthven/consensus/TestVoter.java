@@ -76,7 +76,9 @@ final class TestVoter implements RaftHost {
     }
 
     private void applyCommittedEntries() {
-        for (LogEntry entry = node.pollCommittedEntry(); entry != null; entry = node.pollCommittedEntry()) {
+        for (LogEntry entry = node.pollCommittedEntry(next -> true);
+                entry != null;
+                entry = node.pollCommittedEntry(next -> true)) {
             cluster.invariants.checkAppliedEntry(this, entry);
         }
     }

@@ -2,10 +2,8 @@ package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.EntryType;
 import io.ruthven.consensus.LogEntry;
-import io.ruthven.consensus.RaftLog;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.state.StateMachine;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,7 +14,6 @@ final class ActionPlanner {
     private final EntryPreparer.Environment environment;
     private final StateMachine state;
     private long examinedIndex;
-    private long examinedTerm;
     private CompletableFuture<?> planning = CompletableFuture.allOf();
 
     ActionPlanner(EntryPreparer.Environment environment, StateMachine state) {
@@ -24,22 +21,16 @@ final class ActionPlanner {
         this.state = state;
     }
 
-    /** Returns whether the entry after the last applied one, at {@code index}, may be applied once it is committed. */
-    boolean checkEntry(long index) {
-        RaftLog log = environment.log();
-        if (!planning.isDone()
-                || index > log.getLastIndex()
-                || (index == examinedIndex && log.getTermAt(index) == examinedTerm)) {
-            return planning.isDone();
+    /** Returns whether the next committed entry may be applied. */
+    boolean checkEntry(LogEntry entry) {
+        if (entry.index() != examinedIndex) {
+            examineEntry(entry);
         }
-        List<LogEntry> entries = log.getEntries(index, index, 0);
-        entries.forEach(this::examineEntry);
-        return !entries.isEmpty() && planning.isDone();
+        return planning.isDone();
     }
 
     private void examineEntry(LogEntry entry) {
         examinedIndex = entry.index();
-        examinedTerm = entry.term();
         CorporateAction action =
                 entry.type() == EntryType.COMMAND ? EntryPayload.findLeadingAction(entry.payload()) : null;
         if (action != null) {

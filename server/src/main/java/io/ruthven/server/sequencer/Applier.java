@@ -12,6 +12,7 @@ import io.ruthven.state.history.FillHistory;
 import io.ruthven.storage.file.CorruptFileException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,12 +22,16 @@ final class Applier {
     private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
 
     /** Bounds one poll to about 0.2 ms, so that a follower with a backlog still acknowledges entries promptly. */
-    private static final int MAX_BYTES_PER_POLL = 32 << 10;
+    private static final int MAX_FOLLOWER_BYTES_PER_POLL = 32 << 10;
+
+    /** Exceeds what {@link Admission} takes in one poll, so that after a pause the oldest commands are answered first. */
+    private static final int MAX_LEADER_BYTES_PER_POLL = 128 << 10;
 
     private final RaftNode raft;
     private final Proposals proposals;
     private final ReplicaListener listener;
     private final EntryPreparer.Environment preparation;
+    private final Predicate<LogEntry> entryCheck;
     private @Nullable LoadedState loaded;
     private @Nullable EntryPreparer preparer;
     private long appliedTerm;
@@ -37,6 +42,7 @@ final class Applier {
         this.proposals = proposals;
         this.listener = listener;
         this.preparation = preparation;
+        entryCheck = entry -> getPreparer().checkEntry(entry);
     }
 
     void discardState() {
@@ -85,8 +91,9 @@ final class Applier {
     /** Returns whether it applied any entry. */
     boolean applyCommittedEntries() {
         long startIndex = raft.getAppliedIndex();
+        int maxBytes = proposals.hasOutstandingEntries() ? MAX_LEADER_BYTES_PER_POLL : MAX_FOLLOWER_BYTES_PER_POLL;
         int byteCount = 0;
-        while (loaded != null && !loaded.history().isBacklogged() && byteCount < MAX_BYTES_PER_POLL) {
+        while (loaded != null && !loaded.history().isBacklogged() && byteCount < maxBytes) {
             LogEntry entry = pollPreparedEntry();
             if (entry == null) {
                 break;
@@ -107,7 +114,7 @@ final class Applier {
         if (!proposals.hasOutstandingEntries()) {
             getPreparer().prepareEntries(raft.getAppliedIndex(), raft.getCommitIndex());
         }
-        return getPreparer().checkEntry(raft.getAppliedIndex() + 1) ? raft.pollCommittedEntry() : null;
+        return raft.pollCommittedEntry(entryCheck);
     }
 
     private void applyEntry(LogEntry entry) {

@@ -64,10 +64,10 @@ final class EntryPreparer {
         }
     }
 
-    /** Returns false while workers are busy with the next entry to apply, which is at {@code index}. */
-    boolean checkEntry(long index) {
-        return actionPlanner.checkEntry(index)
-                && (!isInBatch(index) || startedBatches.element().isPrepared());
+    /** Returns false while workers are busy with {@code entry}, which is the next to apply. */
+    boolean checkEntry(LogEntry entry) {
+        return actionPlanner.checkEntry(entry)
+                && (!isInBatch(entry.index()) || startedBatches.element().isPrepared());
     }
 
     /** Applies the commands of the next entry, which has passed {@link #checkEntry}. It may have any type. */

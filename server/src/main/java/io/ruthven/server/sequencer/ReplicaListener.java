@@ -16,7 +16,7 @@ public interface ReplicaListener {
 
     default void onStatusChanged(RaftStatus status, String description) {}
 
-    /** Reports one result for a client of this leader. */
+    /** Reports {@code count} results for a client of this leader. */
     default void onResults(Status status, int count) {}
 
     /** {@code latencyNs} runs from the arrival at this leader until the last result is decided. */

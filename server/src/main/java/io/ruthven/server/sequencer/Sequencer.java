@@ -102,7 +102,7 @@ public final class Sequencer {
                 new EntryPreparer.Environment(
                         environment.log,
                         environment.loop,
-                        platform.startWorkerPool("prepare", 2),
+                        platform.startWorkerPool("prepare", 3),
                         settings.sequencer().prepareBatchBytes()));
         barriers = new ReadBarriers(raft, applier, clock);
         admission = new Admission(raft, applier, barriers, proposals, this::checkResources);
