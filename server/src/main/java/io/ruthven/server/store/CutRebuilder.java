@@ -91,7 +91,13 @@ final class CutRebuilder {
         PositionStore reused = Objects.requireNonNullElseGet(positions, positionsFactory);
         positions = reused;
         reused.removeAllRows();
-        return checkpointFiles.readState(position, new InMemoryFillHistory(), reused, () -> {});
+        try {
+            return checkpointFiles.readState(position, new InMemoryFillHistory(), reused, () -> {});
+        } catch (CorruptFileException e) {
+            // A report from a later task could follow the repair of the file. The history reports its own files.
+            corruptionListener.accept(e.getFileName());
+            throw e;
+        }
     }
 
     private void scheduleReleaseOfPositions() {
@@ -114,9 +120,7 @@ final class CutRebuilder {
             request.result.complete(cut.join());
         } catch (CompletionException e) {
             Throwable cause = e.getCause();
-            if (cause instanceof CorruptFileException corruption) {
-                corruptionListener.accept(corruption.getFileName());
-            } else if (!(cause instanceof HistoryDeletedException)) {
+            if (!(cause instanceof CorruptFileException || cause instanceof HistoryDeletedException)) {
                 throw e;
             }
             request.result.completeExceptionally(
