@@ -3,7 +3,7 @@ package io.ruthven.history;
 import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
 
 import io.ruthven.history.index.IndexSettings;
-import io.ruthven.runtime.HeapRegions;
+import io.ruthven.protocol.Slabs;
 
 /**
  * The memory sizes of a {@link DiskFillHistory}. None of them affects a result or the bytes of a history segment.
@@ -50,6 +50,6 @@ public record HistorySettings(long cacheBytes, int bufferBytes, int memtableSlot
     }
 
     IndexSettings toIndexSettings() {
-        return new IndexSettings(memtableSlotCount, HeapRegions.roundUpArrayLength(bufferBytes), maxBlockPointerCount);
+        return new IndexSettings(memtableSlotCount, Slabs.roundUpLength(bufferBytes), maxBlockPointerCount);
     }
 }

@@ -2,10 +2,18 @@ package io.ruthven.protocol;
 
 /** Arrays that fill one heap region of {@code bin/jvm/server.options}, so that the collector never copies them. */
 public final class Slabs {
+    private static final int REGION_BYTES = 4 << 20;
+
     /** The region, less the array header. A shorter array would make the collector write a filler behind it. */
-    public static final int BYTES = (4 << 20) - 16;
+    public static final int BYTES = REGION_BYTES - 16;
 
     private Slabs() {}
+
+    /** Extends {@code byteCount} to the end of its last region, if an array of that length gets regions of its own. */
+    public static int roundUpLength(int byteCount) {
+        int filledLength = (byteCount - 1) / REGION_BYTES * REGION_BYTES + BYTES;
+        return byteCount <= REGION_BYTES / 2 ? byteCount : Math.max(byteCount, filledLength);
+    }
 
     /**
      * G1 writes the array header under a lock that every allocating thread soon needs, and in untouched memory that write

@@ -1,11 +1,11 @@
 package io.ruthven.history.index;
 
-import io.ruthven.runtime.HeapRegions;
+import io.ruthven.protocol.Slabs;
 
 /** The sizes of {@link io.ruthven.history.HistorySettings} that concern the index. */
 public record IndexSettings(int memtableSlotCount, int chunkBytes, long maxBlockPointerCount) {
     int getLargeChunkBytes() {
-        return Math.min(HeapRegions.roundUpArrayLength(2 * chunkBytes), Chunk.MAX_BYTES);
+        return Math.min(Slabs.roundUpLength(2 * chunkBytes), Chunk.MAX_BYTES);
     }
 
     /** Only a slice with very many equal fingerprints needs more than {@code chunkBytes}. */

@@ -1,6 +1,5 @@
 package io.ruthven.runtime.nio;
 
-import io.ruthven.runtime.HeapRegions;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
@@ -13,8 +12,13 @@ import java.util.Arrays;
  */
 @SuppressWarnings("ReachabilityFenceUsage") // The fences keep arrays alive; they guard no clean-up.
 public final class HeapPretouch {
-    /** Threads touch all but the first page of an array in parallel. Larger arrays would delay a safepoint for longer. */
-    private static final int LARGE_ARRAY_BYTES = HeapRegions.getArrayLength(8);
+    private static final int ARRAY_HEADER_BYTES = 16;
+
+    /**
+     * The collector touches the first page of a large array under a global lock; threads touch the others
+     * in parallel. Still larger arrays would delay a safepoint for longer.
+     */
+    private static final int LARGE_ARRAY_BYTES = (32 << 20) - ARRAY_HEADER_BYTES;
 
     private static final int SMALL_ARRAY_BYTES = 64 << 10;
     private static final int SURVIVOR_BYTES = 64 << 20;
