@@ -20,6 +20,11 @@
       <artifactId>ruthven-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
+      <optional>true</optional>
+    </dependency>
   </dependencies>
 
   <build>

@@ -48,12 +48,12 @@ final class MutualTlsConfigurator extends HttpsConfigurator {
 
         @Override
         protected SSLEngine engineCreateSSLEngine() {
-            return credentials.createServerEngine();
+            return credentials.loadContext().createSSLEngine();
         }
 
         @Override
         protected SSLEngine engineCreateSSLEngine(String host, int port) {
-            return credentials.createServerEngine();
+            return credentials.loadContext().createSSLEngine();
         }
 
         @Override

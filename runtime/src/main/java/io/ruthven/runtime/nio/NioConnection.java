@@ -201,6 +201,7 @@ final class NioConnection implements Connection {
     private void registerChannel(SocketChannel channel) {
         if (isClosed) {
             loop.getPlatform().closeChannel(channel);
+            releaseTransport();
             return;
         }
         try {
@@ -247,7 +248,7 @@ final class NioConnection implements Connection {
     }
 
     private void startHandshakeTask(Transport current) {
-        Runnable task = current.pollHandshakeTask();
+        Runnable task = isClosed ? null : current.pollHandshakeTask();
         if (task == null) {
             return;
         }
@@ -257,6 +258,9 @@ final class NioConnection implements Connection {
             task.run();
             executeOnOwner(() -> {
                 transport = current;
+                if (isClosed) {
+                    releaseTransport();
+                }
                 updateInterest();
                 readFrames();
             });
@@ -345,6 +349,14 @@ final class NioConnection implements Connection {
         handler = null;
         if (key != null) {
             loop.getPlatform().closeChannel(key.channel());
+        }
+        releaseTransport();
+    }
+
+    private void releaseTransport() {
+        if (transport != null) {
+            transport.releaseEngine();
+            transport = null;
         }
     }
 

@@ -1,38 +1,50 @@
 package io.ruthven.runtime.nio;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** Mutual TLS 1.3. It sends no close_notify, because frames make truncation evident. */
 final class TlsTransport implements Transport {
     private static final String[] PROTOCOLS = {"TLSv1.3"};
-    private static final String[] CIPHER_SUITES = {"TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384"};
-    private static final int WRITE_BATCH_BYTES = 128 << 10;
 
     private final TcpTransport tcp;
     private final SSLEngine engine;
+    private final boolean usesDirectBuffers;
+    private final Runnable releaseAction;
+
+    /** An incomplete record, or the records that wait for a handshake task. */
     private final ByteQueue encryptedInput = new ByteQueue();
+
+    /** Handshake records, and the records that the socket did not accept. */
     private final ByteQueue encryptedOutput = new ByteQueue();
-    private final ByteQueue noPlaintext = new ByteQueue();
-    private final int maxRecordBytes;
+
     private HandshakeStatus status;
 
-    TlsTransport(TcpTransport tcp, SSLEngine engine, boolean isClient) throws SSLException {
+    TlsTransport(TcpTransport tcp, TlsEngine tls, boolean isClient) throws SSLException {
         this.tcp = tcp;
-        this.engine = engine;
+        engine = tls.sslEngine();
+        usesDirectBuffers = tls.usesDirectBuffers();
+        releaseAction = tls.releaseAction();
         engine.setUseClientMode(isClient);
-        engine.setNeedClientAuth(true);
         engine.setEnabledProtocols(PROTOCOLS);
-        engine.setEnabledCipherSuites(CIPHER_SUITES);
+        if (isClient) {
+            SSLParameters parameters = new SSLParameters();
+            parameters.setEndpointIdentificationAlgorithm("HTTPS");
+            engine.setSSLParameters(parameters);
+        } else {
+            engine.setNeedClientAuth(true);
+        }
         engine.beginHandshake();
-        maxRecordBytes = engine.getSession().getPacketBufferSize();
         status = engine.getHandshakeStatus();
     }
 
@@ -43,35 +55,41 @@ final class TlsTransport implements Transport {
 
     @Override
     public boolean read(ByteQueue input) throws IOException {
-        boolean isOpen = tcp.read(encryptedInput);
-        try {
-            status = engine.getHandshakeStatus();
-            boolean hasProgress = true;
-            while (hasProgress && status != HandshakeStatus.NEED_TASK) {
-                hasProgress = status == HandshakeStatus.NEED_WRAP ? wrapRecord(noPlaintext) : unwrapRecord(input);
-            }
-        } catch (SSLException e) {
-            sendAlert(e);
-            throw e;
+        TlsBuffers buffers = TlsBuffers.getForCurrentThread(usesDirectBuffers);
+        ByteBuffer records = buffers.records().clear();
+        if (!encryptedInput.isEmpty()) {
+            records.put(encryptedInput.peek(Integer.MAX_VALUE));
+            encryptedInput.consume(records.position());
         }
+        boolean isOpen = getChannel().read(records) >= 0;
+        try {
+            unwrapRecords(records.flip(), buffers.plaintext(), input);
+        } catch (SSLException e) {
+            sendAlert(e, buffers.plaintext());
+            throw describeFailure(e);
+        }
+        appendBytes(records, encryptedInput);
         // Records that wait for a handshake task precede the end of the stream, which the next read reports again.
         return status == HandshakeStatus.NEED_TASK || (isOpen && !engine.isInboundDone());
     }
 
     @Override
     public boolean write(ByteQueue output) throws IOException {
-        boolean hasProgress = true;
-        while (hasProgress) {
-            while (hasProgress && encryptedOutput.getSize() < WRITE_BATCH_BYTES) {
-                boolean hasRecord = status == HandshakeStatus.NEED_WRAP
-                        || (status == HandshakeStatus.NOT_HANDSHAKING && !output.isEmpty());
-                hasProgress = hasRecord && wrapRecord(output);
-            }
-            if (!tcp.write(encryptedOutput)) {
-                return false;
-            }
+        TlsBuffers buffers = TlsBuffers.getForCurrentThread(usesDirectBuffers);
+        boolean hasProgress = wrapHandshakeRecords(buffers.plaintext());
+        if (!tcp.write(encryptedOutput)) {
+            return false;
         }
-        return true;
+        while (canWrap(output) && encryptedOutput.isEmpty()) {
+            ByteBuffer records = buffers.records().clear();
+            while (canWrap(output) && records.remaining() >= TlsBuffers.MAX_RECORD_BYTES) {
+                wrapDataRecord(output, buffers.plaintext(), records);
+            }
+            getChannel().write(records.flip());
+            appendBytes(records, encryptedOutput);
+        }
+        // If the engine has a record of its own to send, such as a key update, the next call resumes.
+        return encryptedOutput.isEmpty() && !(hasProgress && status == HandshakeStatus.NEED_WRAP);
     }
 
     @Override
@@ -95,46 +113,93 @@ final class TlsTransport implements Transport {
 
     @Override
     public void shrinkBuffers() {
-        tcp.shrinkBuffers();
         encryptedInput.shrink();
         encryptedOutput.shrink();
     }
 
-    private boolean wrapRecord(ByteQueue plaintext) throws SSLException {
-        SSLEngineResult result = engine.wrap(plaintext.peek(maxRecordBytes), encryptedOutput.reserve(maxRecordBytes));
-        return applyResult(result, plaintext, encryptedOutput);
+    @Override
+    public void releaseEngine() {
+        releaseAction.run();
     }
 
-    private boolean unwrapRecord(ByteQueue plaintext) throws SSLException {
-        if (encryptedInput.isEmpty()) {
-            return false;
+    private void unwrapRecords(ByteBuffer records, ByteBuffer plaintext, ByteQueue input) throws SSLException {
+        if (status == HandshakeStatus.NEED_TASK) {
+            status = engine.getHandshakeStatus();
         }
-        SSLEngineResult result =
-                engine.unwrap(encryptedInput.peek(Integer.MAX_VALUE), plaintext.reserve(maxRecordBytes));
-        return applyResult(result, encryptedInput, plaintext);
+        boolean hasProgress = true;
+        while (hasProgress && status != HandshakeStatus.NEED_TASK) {
+            if (status == HandshakeStatus.NEED_WRAP) {
+                hasProgress = wrapHandshakeRecords(plaintext);
+            } else if (records.hasRemaining() || status == HandshakeStatus.NEED_UNWRAP) {
+                // After a task, BoringSSL resumes the handshake only when it is called, with or without a record.
+                hasProgress = applyResult(engine.unwrap(records, plaintext.clear()));
+                appendBytes(plaintext.flip(), input);
+            } else {
+                hasProgress = false;
+            }
+        }
     }
 
-    /** Returns true if the operation moved any byte. */
-    private boolean applyResult(SSLEngineResult result, ByteQueue source, ByteQueue target) throws SSLException {
-        if (result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW) {
-            throw new SSLException("TLS record exceeds the limit of " + maxRecordBytes + " bytes");
+    private boolean canWrap(ByteQueue output) {
+        return status == HandshakeStatus.NOT_HANDSHAKING && !output.isEmpty();
+    }
+
+    private void wrapDataRecord(ByteQueue output, ByteBuffer plaintext, ByteBuffer records) throws SSLException {
+        plaintext.clear().put(output.peek(TlsBuffers.MAX_PLAINTEXT_BYTES));
+        SSLEngineResult result = engine.wrap(plaintext.flip(), records);
+        output.consume(result.bytesConsumed());
+        if (!applyResult(result)) {
+            throw new SSLException("the TLS engine accepts no data: its status is " + result.getStatus());
         }
-        source.consume(result.bytesConsumed());
-        target.commit(result.bytesProduced());
+    }
+
+    /** Queues the engine's own records. Returns false if it asks to wrap but produces nothing, as a closed one may. */
+    private boolean wrapHandshakeRecords(ByteBuffer scratch) throws SSLException {
+        boolean hasProgress = true;
+        while (hasProgress && status == HandshakeStatus.NEED_WRAP) {
+            hasProgress = applyResult(engine.wrap(ByteBuffer.allocate(0), scratch.clear()));
+            appendBytes(scratch.flip(), encryptedOutput);
+        }
+        return hasProgress;
+    }
+
+    /** Returns true if the operation moved a byte or changed the handshake status. */
+    private boolean applyResult(SSLEngineResult result) throws SSLException {
+        boolean hasMovedBytes = result.bytesConsumed() + result.bytesProduced() > 0;
+        if (result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW && !hasMovedBytes) {
+            throw new SSLException("TLS record exceeds the limit of " + TlsBuffers.MAX_RECORD_BYTES + " bytes");
+        }
+        HandshakeStatus previous = status;
         status = result.getHandshakeStatus();
         if (status == HandshakeStatus.FINISHED) {
             status = engine.getHandshakeStatus();
         }
-        return result.bytesConsumed() + result.bytesProduced() > 0;
+        return hasMovedBytes || status != previous;
     }
 
     /** Tells the peer why the handshake failed. */
-    private void sendAlert(SSLException failure) {
+    private void sendAlert(SSLException failure, ByteBuffer scratch) {
         try {
-            wrapRecord(noPlaintext);
+            status = HandshakeStatus.NEED_WRAP;
+            wrapHandshakeRecords(scratch);
             tcp.write(encryptedOutput);
         } catch (IOException e) {
             failure.addSuppressed(new IOException("cannot send the TLS alert", e));
+        }
+    }
+
+    /** BoringSSL's engine states only in the exception's cause why it rejected a certificate. */
+    private static SSLException describeFailure(SSLException failure) {
+        return failure.getCause() instanceof CertificateException cause
+                ? new SSLException(cause.getMessage(), failure)
+                : failure;
+    }
+
+    private static void appendBytes(ByteBuffer source, ByteQueue target) {
+        int byteCount = source.remaining();
+        if (byteCount > 0) {
+            target.reserve(byteCount).put(source);
+            target.commit(byteCount);
         }
     }
 }

@@ -30,4 +30,7 @@ sealed interface Transport permits TcpTransport, TlsTransport {
     }
 
     void shrinkBuffers();
+
+    /** Frees the native memory of the TLS engine. It must be the last call, and no handshake task may be running. */
+    default void releaseEngine() {}
 }
