@@ -28,6 +28,8 @@ final class Messenger {
 
         /** What the peer's last message showed about it, for operators. */
         String condition = "silent";
+
+        String disconnectionCause = "down";
     }
 
     private record HeldMessage(int slot, Envelope envelope) {}
@@ -65,6 +67,11 @@ final class Messenger {
 
     void onDisconnected(int slot) {
         peers[slot].connected = false;
+        peers[slot].disconnectionCause = "down";
+    }
+
+    void onClusterMismatch(int slot) {
+        peers[slot].disconnectionCause = "a member of another cluster, according to its last handshake";
     }
 
     boolean isConnected(int slot) {
@@ -135,7 +142,8 @@ final class Messenger {
         for (int slot = 0; slot < peers.length; slot++) {
             if (slot != voters.getOwnSlot()) {
                 Peer peer = peers[slot];
-                description.add("replica " + voters.getId(slot) + " is " + (peer.connected ? peer.condition : "down"));
+                description.add("replica " + voters.getId(slot) + " is "
+                        + (peer.connected ? peer.condition : peer.disconnectionCause));
             }
         }
         return description.toString();

@@ -79,6 +79,11 @@ public final class RaftNode {
         context.getRole().onPeerDisconnected(slot);
     }
 
+    /** Reports a handshake that failed on {@link #getFinalClusterId}. It affects only the status. */
+    public void onClusterMismatch(int peerId) {
+        context.messenger.onClusterMismatch(voters.getSlot(peerId));
+    }
+
     /**
      * Handles a frame from a peer's {@link RaftHost#send}. Frames may be lost, repeated, delayed or reordered.
      *
@@ -236,6 +241,11 @@ public final class RaftNode {
 
     public @Nullable UUID getClusterId() {
         return context.persistent.getClusterId();
+    }
+
+    /** Returns null while this voter may still adopt a peer's cluster ID: on an empty disk, and in term 0. */
+    public @Nullable UUID getFinalClusterId() {
+        return getTerm() > 0 ? getClusterId() : null;
     }
 
     public RaftStatus getStatus() {

@@ -9,6 +9,7 @@ import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.security.Acceptor;
+import io.ruthven.server.security.ClusterMembership;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalRegistry;
 import io.ruthven.server.sequencer.ReplicaActivity;
@@ -58,7 +59,7 @@ public final class Replica {
                 platform,
                 platform.startEventLoop("acceptor", 0),
                 replicaId,
-                this::getClusterId,
+                this::getMembership,
                 principals,
                 settings.maxConnections(),
                 this::routeConnection);
@@ -137,7 +138,11 @@ public final class Replica {
     }
 
     private @Nullable UUID getClusterId() {
-        return sequencer.getClusterId();
+        return getMembership().getClusterId();
+    }
+
+    private ClusterMembership getMembership() {
+        return sequencer.getMembership();
     }
 
     private CompletableFuture<Response> sendControlRequest(Request request) {

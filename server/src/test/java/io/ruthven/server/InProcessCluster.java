@@ -133,7 +133,11 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     void eraseDisk(int id) {
-        disks.put(id, new MemoryDirectory(id));
+        replaceDisk(id, new MemoryDirectory(id));
+    }
+
+    void replaceDisk(int id, MemoryDirectory disk) {
+        disks.put(id, disk);
     }
 
     /** Returns an administrator's client. */

@@ -45,7 +45,7 @@ public final class Acceptor {
     private final Platform platform;
     private final EventLoop loop;
     private final int replicaId;
-    private final Supplier<@Nullable UUID> clusterId;
+    private final Supplier<ClusterMembership> membership;
     private final Supplier<PrincipalRegistry> registrySource;
     private final int maxConnections;
     private final BiFunction<Purpose, Principal, Route> router;
@@ -63,14 +63,14 @@ public final class Acceptor {
             Platform platform,
             EventLoop loop,
             int replicaId,
-            Supplier<@Nullable UUID> clusterId,
+            Supplier<ClusterMembership> membership,
             Supplier<PrincipalRegistry> registrySource,
             int maxConnections,
             BiFunction<Purpose, Principal, Route> router) {
         this.platform = platform;
         this.loop = loop;
         this.replicaId = replicaId;
-        this.clusterId = clusterId;
+        this.membership = membership;
         this.registrySource = registrySource;
         this.maxConnections = maxConnections;
         this.router = router;
@@ -209,15 +209,24 @@ public final class Acceptor {
         }
 
         private void admitPeer(Hello hello, Credential credential) {
-            UUID ownClusterId = clusterId.get();
             boolean isReplica = credential.principal().role() == Role.REPLICA;
             boolean isConsensus = hello.purpose() == Purpose.CONSENSUS;
+            // A replica whose ID is not final must hear its peers to adopt theirs. Raft checks each message too.
+            UUID ownClusterId = isConsensus
+                    ? membership.get().getFinalClusterId()
+                    : membership.get().getClusterId();
             boolean isOtherCluster =
                     ownClusterId != null && hello.clusterId() != null && !ownClusterId.equals(hello.clusterId());
             if (isConsensus && !isReplica) {
                 refuse(Cause.FORBIDDEN, "only a replica may open a consensus connection");
-            } else if (isOtherCluster && !isConsensus) {
-                // Raft checks the cluster ID of each message itself.
+            } else if (isOtherCluster && isConsensus) {
+                int peerId = credential.principal().getReplicaId();
+                membership.get().onClusterMismatch(peerId);
+                refuse(
+                        Cause.WRONG_CLUSTER,
+                        "replica " + peerId + " belongs to cluster " + hello.clusterId() + ", but replica " + replicaId
+                                + " to cluster " + ownClusterId + "; check their data directories and addresses");
+            } else if (isOtherCluster) {
                 refuse(
                         Cause.WRONG_CLUSTER,
                         "the replica belongs to cluster " + ownClusterId + ", not " + hello.clusterId());

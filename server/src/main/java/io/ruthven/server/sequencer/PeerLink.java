@@ -7,6 +7,7 @@ import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.handshake.HandshakeMessage.Refusal;
 import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.runtime.Connection;
@@ -82,7 +83,7 @@ final class PeerLink implements DialHandler {
             onClosed("no frame for " + MAX_SILENT_TICKS * TICK_INTERVAL_NS / 1_000_000 + " ms");
         }
         if (connection == null && dialer != null) {
-            connection = dialer.connect(loop, peerId, Purpose.CONSENSUS, raft.getClusterId(), this);
+            connection = dialer.connect(loop, peerId, Purpose.CONSENSUS, raft.getFinalClusterId(), this);
         }
         sendBeacon();
         loop.schedule(TICK_INTERVAL_NS, this::maintainConnection);
@@ -109,6 +110,14 @@ final class PeerLink implements DialHandler {
     @Override
     public void onAuthenticated(Connection dialed, Welcome welcome) {
         startConnection(dialed);
+    }
+
+    @Override
+    public void onRefused(Refusal refusal) {
+        onClosed(refusal.message());
+        if (refusal.cause() == Refusal.Cause.WRONG_CLUSTER) {
+            raft.onClusterMismatch(peerId);
+        }
     }
 
     @Override

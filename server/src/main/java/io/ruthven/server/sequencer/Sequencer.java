@@ -18,6 +18,7 @@ import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.cut.CutService;
 import io.ruthven.server.history.HistoryService;
+import io.ruthven.server.security.ClusterMembership;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.store.LoadedState;
 import io.ruthven.server.store.StateStore;
@@ -28,7 +29,6 @@ import io.ruthven.state.cut.CutSource;
 import io.ruthven.storage.log.SegmentedLog;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -58,6 +58,7 @@ public final class Sequencer {
     private final Clock clock;
     private final RaftNode raft;
     private final StateStore store;
+    private final RaftMembership membership;
     private final Peers peers;
     private final ResourceGuard resources;
     private final Proposals proposals;
@@ -73,7 +74,6 @@ public final class Sequencer {
     private LeaderNotice notice = new LeaderNotice(0, 0, false);
     private long submissionCount;
     private volatile ReplicaActivity activity = ReplicaActivity.STARTING;
-    private volatile @Nullable UUID clusterId;
     private volatile boolean isMemoryLow;
 
     public Sequencer(Environment environment) {
@@ -89,7 +89,7 @@ public final class Sequencer {
                 environment.log,
                 callbacks,
                 platform.getRandom());
-        clusterId = raft.getClusterId();
+        membership = new RaftMembership(environment, raft);
         store = environment.storeFactory.apply(callbacks);
         peers = new Peers(environment, raft, this::measurePressure);
         resources = new ResourceGuard(environment, raft, peers.getLinks(), this::measurePressure);
@@ -154,9 +154,8 @@ public final class Sequencer {
         return store;
     }
 
-    /** Returns null while the disk belongs to no cluster. Thread-safe. */
-    public @Nullable UUID getClusterId() {
-        return clusterId;
+    public ClusterMembership getMembership() {
+        return membership;
     }
 
     /** Thread-safe. */
@@ -303,7 +302,7 @@ public final class Sequencer {
         @Override
         public void onStatusChanged(String description) {
             LOG.info("{}", description);
-            clusterId = raft.getClusterId();
+            membership.publishClusterId();
             environment.listener.onStatusChanged(raft.getStatus(), description);
         }
 

@@ -55,6 +55,7 @@ class AcceptorTest {
     private final List<Platform> platforms = new ArrayList<>();
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     private final BlockingQueue<Principal> admitted = new LinkedBlockingQueue<>();
+    private final List<Integer> foreignReplicaIds = new CopyOnWriteArrayList<>();
     private Path configFile;
 
     @AfterEach
@@ -117,6 +118,18 @@ class AcceptorTest {
                         .take())
                 .isEqualTo(Refusal.Cause.WRONG_CLUSTER);
         assertThat(admitted).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesValidReplicaCredentialWithAnotherClusterId(boolean tls) throws Exception {
+        startCluster(tls);
+        Peer replica = new Peer(ClusterConfig.loadForReplica(configFile, 1));
+        assertThat(replica.dial(Purpose.CONSENSUS, new UUID(9, 9)).events.take())
+                .isEqualTo(Refusal.Cause.WRONG_CLUSTER);
+        assertThat(admitted).isEmpty();
+        assertThat(foreignReplicaIds).containsExactly(1);
+        assertThat(replica.dial(Purpose.CONSENSUS, null).events.take()).isEqualTo(AUTHENTICATED);
     }
 
     @Test
@@ -223,7 +236,7 @@ class AcceptorTest {
                 platform,
                 platform.startEventLoop("acceptor", 0),
                 1,
-                () -> CLUSTER_ID,
+                FixedMembership::new,
                 PrincipalFile.watch(config),
                 MAX_CONNECTIONS,
                 (purpose, principal) -> {
@@ -254,6 +267,23 @@ class AcceptorTest {
 
     private void copyFile(String source, String target) throws IOException {
         Files.copy(directory.resolve(source), directory.resolve(target), StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    private final class FixedMembership implements ClusterMembership {
+        @Override
+        public UUID getClusterId() {
+            return CLUSTER_ID;
+        }
+
+        @Override
+        public UUID getFinalClusterId() {
+            return CLUSTER_ID;
+        }
+
+        @Override
+        public void onClusterMismatch(int replicaId) {
+            foreignReplicaIds.add(replicaId);
+        }
     }
 
     private record EchoHandler(Connection connection) implements ConnectionHandler {
