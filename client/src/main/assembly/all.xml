@@ -18,6 +18,8 @@
       <excludes>
         <!-- Annotations are optional at compile time and at run time, and a gateway may have its own version. -->
         <exclude>org.jspecify:jspecify</exclude>
+        <!-- The native TLS engine is optional. -->
+        <exclude>io.netty:*</exclude>
       </excludes>
     </dependencySet>
   </dependencySets>
