@@ -43,6 +43,8 @@ final class GuestLoop {
     GuestLoop(NioEventLoop loop, NioEventLoop host) {
         this.loop = loop;
         this.host = host;
+        // Only an event causes an offer, and an idle loop must move too, so that its own guest can follow.
+        host.setPollingListener(() -> loop.execute(() -> {}));
     }
 
     /** The body of the loop's own thread. */
@@ -70,7 +72,7 @@ final class GuestLoop {
         long nowNs = System.nanoTime();
         boolean hasFailedEarly = isBehind() && nowNs - offerNs < 4 * MIN_RETRY_DELAY_NS;
         retryDelayNs = hasFailedEarly ? Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS) : MIN_RETRY_DELAY_NS;
-        nextOfferNs = nowNs + retryDelayNs;
+        nextOfferNs = needsOwnThread() ? nowNs + retryDelayNs : nowNs;
     }
 
     private void awaitReturn() {

@@ -49,6 +49,7 @@ final class NioEventLoop implements EventLoop {
     private long iterationNs = System.nanoTime();
     private boolean hasWork;
     private volatile boolean isPolling;
+    private volatile Runnable pollingListener = () -> {};
     private @Nullable GuestLoop guest;
 
     private record Timer(long deadlineNs, long sequence, Runnable task) implements Comparable<Timer> {
@@ -131,6 +132,11 @@ final class NioEventLoop implements EventLoop {
         return isPolling;
     }
 
+    /** Calls {@code listener} whenever this loop starts to poll. Thread-safe. */
+    void setPollingListener(Runnable listener) {
+        pollingListener = listener;
+    }
+
     /** Makes this loop's thread run {@code offered} too, until it stops polling or falls behind. Thread-safe. */
     void hostGuest(GuestLoop offered) {
         execute(() -> guest = offered.tryAcceptOffer() ? offered : null);
@@ -199,6 +205,9 @@ final class NioEventLoop implements EventLoop {
     private void setPolling(boolean shouldPoll) {
         if (shouldPoll != isPolling) {
             isPolling = shouldPoll;
+            if (shouldPoll) {
+                pollingListener.run();
+            }
         }
         if (!shouldPoll || (guest != null && guest.needsOwnThread())) {
             dismissGuest();

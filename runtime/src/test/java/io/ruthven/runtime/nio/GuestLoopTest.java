@@ -39,11 +39,10 @@ class GuestLoopTest {
     }
 
     @Test
-    void guestOfAGuestSharesTheFirstHostsThreadUntilThatStopsPolling() {
+    void guestOfAnIdleGuestSharesTheFirstHostsThreadUntilThatStopsPolling() {
         EventLoop nested = platform.startGuestEventLoop("nested", 0, guest);
         do {
             host.execute(() -> {});
-            guest.execute(() -> {});
         } while (!getThreadName(nested).equals("host"));
 
         CompletableFuture<String> threadName = new CompletableFuture<>();
