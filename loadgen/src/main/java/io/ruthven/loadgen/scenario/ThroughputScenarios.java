@@ -38,10 +38,13 @@ public final class ThroughputScenarios {
         boolean hasDiskSpace;
         boolean isPrecise;
         do {
-            Period period =
-                    measureRate(job, rate, planned -> job.getSupervisor().sleepUntil(planned.endNs()));
+            long offeredRate = rate;
+            Period period = measureRate(job, rate, planned -> waitUntilEndOrBacklog(job, offeredRate, planned));
             double p99 = job.getAckLatency(period).p99();
-            boolean isSustained = p99 < MAX_P99_MS && getThroughput(job, period) >= MIN_ACKNOWLEDGED_SHARE * rate;
+            boolean isComplete = period.interval().getDurationNs()
+                    > job.getSettings().duration().toNanos() - Timeline.BUCKET_NS;
+            boolean isSustained =
+                    isComplete && p99 < MAX_P99_MS && getThroughput(job, period) >= MIN_ACKNOWLEDGED_SHARE * rate;
             steps.add(new Figures()
                     .put("rate", rate)
                     .put("fills_per_second", getThroughput(job, period))
@@ -78,6 +81,18 @@ public final class ThroughputScenarios {
                 .put("throughput_ratio", (double) getThroughput(job, overload) / maxRate)
                 .put("overload_elections", overload.electionCount())
                 .putAll(limits);
+    }
+
+    /** Ends a step once it lacks more acknowledgements than its whole duration allows, which saves disk space. */
+    private static void waitUntilEndOrBacklog(MainJob job, long rate, Interval planned) {
+        long startCount = job.getGateways().getAcknowledgedCount();
+        double maxBacklog = (1 - MIN_ACKNOWLEDGED_SHARE) * rate * planned.getSeconds();
+        double backlog = 0;
+        while (System.nanoTime() < planned.endNs() && backlog <= maxBacklog) {
+            job.getSupervisor().sleepUntil(Math.min(planned.endNs(), Timeline.getNextBucketNs()));
+            double scheduledCount = rate * Interval.since(planned.startNs()).getSeconds();
+            backlog = scheduledCount - (job.getGateways().getAcknowledgedCount() - startCount);
+        }
     }
 
     private static Figures monitorOverload(MainJob job, Interval planned) {
