@@ -36,8 +36,9 @@ final class RecordLog {
 
     private volatile long writtenEndBlock;
 
-    /** Belongs to the writer's thread. */
+    // These belong to the writer's thread.
     private @Nullable SealedFileWriter fileWriter;
+    private long writeStepCount;
 
     RecordLog(HistoryEnvironment environment, SegmentFiles segments, RecentBlocks recentBlocks) {
         this.environment = environment;
@@ -187,9 +188,16 @@ final class RecordLog {
         return fileWriter;
     }
 
-    /** Omits the pause when the writer falls behind, since a paused state machine delays fills more than a write. */
     private void runWriteStep(Runnable step) {
-        boolean behind = getEndBlock() - writtenEndBlock > maxUnwrittenBlocks / 4;
-        (behind ? IoPacer.UNPACED : environment.pacer()).runStep(step);
+        (++writeStepCount % computeStepsPerPause() == 0 ? environment.pacer() : IoPacer.UNPACED).runStep(step);
+    }
+
+    /**
+     * Pauses become rarer as the writer falls behind, so after a disk stall it catches up gradually and the log first.
+     * They end before the limit, since a paused state machine delays fills more than a write.
+     */
+    private long computeStepsPerPause() {
+        double backlogEighths = 8.0 * (getEndBlock() - writtenEndBlock) / maxUnwrittenBlocks;
+        return backlogEighths < 6 ? 1 + (long) (backlogEighths * backlogEighths) : Long.MAX_VALUE;
     }
 }
