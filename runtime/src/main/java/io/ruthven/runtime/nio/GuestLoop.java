@@ -50,7 +50,12 @@ final class GuestLoop {
     /** The body of the loop's own thread. */
     void run() {
         ownThread = Thread.currentThread();
-        loop.run(this::offerToHostIfDue);
+        loop.run(this::shouldPoll, this::offerToHostIfDue);
+    }
+
+    /** Polling under heavy input spares the host thousands of wake-ups a second. A polling host implies spare cores. */
+    private boolean shouldPoll() {
+        return loop.hasSustainedLoad() || (loop.hasHeavyInput() && host.isPolling());
     }
 
     void wakeUp() {

@@ -18,6 +18,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -143,12 +144,12 @@ final class NioEventLoop implements EventLoop {
     }
 
     /** Runs until the platform closes. {@code afterEvent} follows each iteration that handled an event. */
-    void run(Runnable afterEvent) {
+    void run(BooleanSupplier shouldPoll, Runnable afterEvent) {
         try (selector) {
             schedule(SHRINK_INTERVAL_NS, this::shrinkBuffers);
             while (!platform.isClosed()) {
                 boolean hadEvent = runWithGuest(!isPolling);
-                setPolling(hasSustainedLoad());
+                setPolling(shouldPoll.getAsBoolean());
                 if (hadEvent) {
                     afterEvent.run();
                 } else if (hasWork || isPolling) {

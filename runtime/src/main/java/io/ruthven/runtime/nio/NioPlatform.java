@@ -73,7 +73,7 @@ public final class NioPlatform implements Platform {
     @Override
     public EventLoop startEventLoop(String name, long spinNs) {
         NioEventLoop loop = new NioEventLoop(this, spinNs);
-        startThread(createThread(name, () -> loop.run(() -> {})), loop::wakeUp);
+        startThread(createThread(name, () -> loop.run(loop::hasSustainedLoad, () -> {})), loop::wakeUp);
         return loop;
     }
 
