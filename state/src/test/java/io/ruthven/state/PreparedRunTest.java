@@ -31,6 +31,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The state changes between the preparation of a run and its apply. */
 class PreparedRunTest {
@@ -47,6 +49,35 @@ class PreparedRunTest {
 
         assertThat(applyRun(run)).allMatch(Result::isSuccess);
         assertThat(state.getRows()).containsExactlyInAnyOrder(createRow(STOCK, "2", "-60"), createRow(99, "1", "-5"));
+    }
+
+    @Test
+    void longRunKeepsNoEffectOfAnInstrumentThatCanStillChange() {
+        state.requireApplied(FILL, new PutInstrument(new Instrument(99, "NEW", BigDecimal.ONE)));
+        PreparedRun run = prepareRun(IntStream.range(0, 20)
+                .mapToObj(index -> createFill(createId("f" + index), index == 10 ? 99 : STOCK, "1", "3"))
+                .toArray(Command[]::new));
+        state.requireApplied(new PutInstrument(new Instrument(99, "NEW", BigDecimal.TEN)));
+
+        assertThat(applyRun(run)).allMatch(Result::isSuccess);
+        assertThat(state.getRows()).containsExactlyInAnyOrder(createRow(STOCK, "21", "-63"), createRow(99, "1", "-30"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void smallFillsDoNotOverflowARowNearItsLimit(boolean restarts) {
+        state.requireApplied(createFill("large", Long.toString(Long.MAX_VALUE - 12), "0"));
+        if (restarts) {
+            state.restartMachine(1);
+        }
+        PreparedRun run = prepareRun(IntStream.range(0, 20)
+                .mapToObj(index -> createFill("f" + index, "1", "0"))
+                .toArray(Command[]::new));
+
+        List<Result> results = applyRun(run);
+
+        assertThat(results.subList(0, 12)).allMatch(Result::isSuccess);
+        assertThat(results.subList(12, 20)).containsOnly(Result.ofRejected(Reason.OVERFLOW));
     }
 
     @Test
