@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /** Builds a state machine and its history from local files. Successive histories share one set of threads. */
 final class StateLoader {
-    private static final int HISTORY_READ_THREAD_COUNT = 16;
+    private static final int HISTORY_READ_THREAD_COUNT = 24;
 
     private final StoreEnvironment environment;
     private final CheckpointFiles checkpointFiles;
