@@ -91,3 +91,4 @@ limit, the backlog of a 5 to 10 ms collection drains too slowly for the p99.
 The next steps are a thread that owns the newest keys and the history, and one for the peers' sockets at high rates. They might
 reach 2.5 million. Eight million would also write about 2.2 GB/s for three replicas, which is the whole bandwidth of this disk,
 and read 70,000 blocks a second for the retries.
+[highest-rate](highest-rate.md) continues from here.
