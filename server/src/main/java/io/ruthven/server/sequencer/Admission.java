@@ -168,13 +168,21 @@ final class Admission {
      */
     private boolean checkRepeats(SubmissionQueue queue, CommandRun first) {
         if (!first.hasCheckedRepeats()) {
-            CommandRun next = queue.pollUncheckedRun(isExclusive(queue) ? EXCLUSIVE_LOOKAHEAD_BYTES : LOOKAHEAD_BYTES);
+            CommandRun next = queue.pollUncheckedRun(getLookaheadBytes(queue, first));
             if (next != null) {
                 next.checkRepeats(applier.getState());
                 hasStartedCheck = true;
             }
         }
         return first.hasCheckedRepeats();
+    }
+
+    /** A replay needs a disk read every few fills, so beside other connections it looks up one run at a time. */
+    private int getLookaheadBytes(SubmissionQueue queue, CommandRun first) {
+        if (isExclusive(queue)) {
+            return EXCLUSIVE_LOOKAHEAD_BYTES;
+        }
+        return first.commands.isLikelyReplay() ? first.length : LOOKAHEAD_BYTES;
     }
 
     /** Returns whether no other connection has submitted recently, so that {@code queue} has nobody to delay. */

@@ -22,7 +22,8 @@ record BookingContext(
     /** Loads the memory that {@link #mayBeBooked} reads for a resolved run. */
     void prefetchKeys(PreparedRun run) {
         if (run.fills.getCount() > 1) {
-            getUncheckedKeys(run).prefetch(run.fills.getHashes(), run.fills.getCount());
+            KeyFilter keys = run.isLikelyReplay() ? history : getUncheckedKeys(run);
+            keys.prefetch(run.fills.getHashes(), run.fills.getCount());
         }
     }
 

@@ -122,6 +122,11 @@ public final class PreparedRun {
         }
     }
 
+    /** Returns whether a resolved run seems to repeat old fills, judging by its first and last. Affects only speed. */
+    public boolean isLikelyReplay() {
+        return fills.getCount() > 1 && fills.mayBeOld(0) && fills.mayBeOld(fills.getCount() - 1);
+    }
+
     boolean isWhollyPlain() {
         return isWhollyPlain;
     }
