@@ -19,3 +19,19 @@ opening positions or reference data can still exhaust the heap.
 **Long commands.** A run with 200,000 accounts in one instrument, its split and expiry, and a chain of 99,000 corrections
 reached term 12 on an overloaded machine. The positions that were checked were right, and a replica rebuilt from an empty
 disk returned the same cut. Apply cannot yield inside one command; [corporate-actions](corporate-actions.md) has the remedy for splits.
+
+## A replayed day beside other gateways
+
+`--scenario day-replay` doubled the other gateways' p99. The sequencer spent 17% of its time in cache misses on the packed table: it
+prefetched only the memtable, since a session loop has already probed the rest, but a repeat must probe the rest again. Three reads
+were also always in flight beside the log's syncs. With `--fills 25000000 --duration 4s --warm-up 5s` on an idle machine:
+
+| Version | Replayed fills/s | p50 before and during, ms | p99 before and during, ms |
+| --- | --- | --- | --- |
+| 91a86fc | 272,000 | 0.75, 1.68 | 3.0, 5.8 |
+| | 300,000 | 0.62, 1.63 | 2.7, 5.3 |
+| A run that starts and ends with old keys prefetches the whole index | 367,000 | 0.56, 1.21 | 4.2, 3.0 |
+| Such runs are also looked up one at a time | 338,000 | 0.54, 0.87 | 2.3, 2.4 |
+| | 292,000 | 0.94, 1.14 | 3.5, 3.2 |
+
+The last three runs also contain the other changes up to 6efac8f. The second change shows only in the median.

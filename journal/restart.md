@@ -70,3 +70,35 @@ check are what remains. The smaller reads lengthen the log check on a busy disk,
 
 The limit of twice the p99 is missed. The rolling restart has one 100 ms bucket at 52 ms, with two leadership transfers in the
 run, and 5 to 15 ms for about 2 s of each start, which has not been profiled.
+
+## Serving sooner with a large index
+
+The time until a replica served grew by 1 s per 100 million IDs. I looked again for a design in which it does not grow at all.
+
+| Option | Why not |
+| --- | --- |
+| Answer lookups from the index files during the load | A new ID is absent from each of 500 runs, which takes 500 reads to prove |
+| Log the position at which the leader found each fill to be new, so that a follower needs only later keys | It helps neither a leader nor the first cancel in the log, so only a benchmark of plain fills would gain. It also changes the log format |
+| Replay as if every fill were new, and check once the index is loaded | Nothing may be served before that check, so it only overlaps two phases |
+| An image of the packed table on disk | 4.6 more bytes per fill, and twice that while it is rewritten, against a limit of 70 |
+
+An exact answer about a random ID needs either the whole index in memory or disk reads, so the growth stays. What remained was to
+approach the hardware. A profile of 504 million entries showed 38% in reads, 40% in the allocation of chunks, and only 25 ns per
+entry of computation. The busy machine's disk delivers about 0.9 GB/s in reads of 64 KiB, and the idle one's 2.7.
+
+| Change, cumulative | Busy machine, one run | Idle machine, alternating |
+| --- | --- | --- |
+| 365864c | 8.1 s | 4.6, 4.4, 4.6 s |
+| 16 threads instead of 8; chunks fill their heap regions exactly | 7.7 s | |
+| Chunks of 16 MiB for most of the table | 6.8 s | |
+| Fingerprints in a column of their own, 4 bytes each (91a86fc) | 4.0 s | 2.0, 2.1, 2.0 s |
+
+More threads alone gained nothing, because G1 takes the first page fault of each chunk under a global lock. The columns also shrink
+the file from 8 to 6 bytes per ID. They cost a third read for an isolated old retry above 134 million IDs. A load also no longer
+verifies the block fields of such a table, so a lookup or the scrubber finds a flipped bit there.
+
+The load now starts before the rows of the checkpoint are read, which takes 1.2 s in a new JVM.
+
+**The pre-touch could block the start.** In one profiled restart, the log check waited 5.9 s for the same lock: the heap was touched
+with arrays of one region, both of whose pages fault under it. It happens only when the host has reclaimed the memory, so I could not
+repeat it on demand. The arrays now have 32 MiB.
