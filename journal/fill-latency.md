@@ -116,5 +116,5 @@ the generator.
 
 Wrapping and unwrapping a 70-byte record takes 2.0 µs and allocates 2.6 KB, on JDK 17 and 25 alike. Direct buffers take 2.2 to
 2.6 µs and 3.0 KB, and ChaCha20 about twice that. The time is small beside the system calls, but the leader allocates 600 MB/s
-instead of 150, and collections then cover enough of the time to reach the p99. Only a native TLS library would avoid that; it
-was not tried.
+instead of 150, and collections then cover enough of the time to reach the p99. A native library avoids that; see
+[tls-engine.md](tls-engine.md).

@@ -39,3 +39,11 @@ From b054972 to 247142d, at 10,000 fills/s with TLS on 4 shared cores, it then v
 | Unauthenticated clients on every interface | A FIX acceptor needed neither an address nor TLS. It now defaults to loopback and requires mutual TLS elsewhere. With real handshakes it refused no certificate, a foreign one and TLS 1.2 |
 | `promtool test rules` | All 12 alerts fire on their fault, and none on a healthy cluster |
 | The tests on JDK 25 | All passed at b054972. The later `WarmUpTest` expected one collection to free a stopped replica. In a minimal program, a joined thread's task survived it in 53 of 150 tries on JDK 25 and in none on 17, so the test repeats the collection |
+
+## The unit under systemd
+
+The test machines run no systemd, so the release of ac33aaa ran in QEMU, under Debian 12's systemd as process 1. The unit was
+unchanged and installed as its header says, with one replica, TLS and JDK 25, and without warm-up or pre-touching. It started,
+loaded BoringSSL from its private `/tmp`, and was bootstrapped. After SIGKILL systemd restarted it and it became `ACTIVE` again.
+`systemctl stop` ended with status 143 and the result `success`. Under software emulation a JVM took about 30 s to start, and the
+first handshakes of each command timed out, so `ruthven status` reported the replica as unreachable.

@@ -43,4 +43,12 @@ followed it, and all 500,000 fills were `applied`. curl and Python's `ssl` modul
 | Slowest cut | 204, 40, 45 | 81, 48, 38 |
 
 The first run of each had two elections without a fault. Bulk encryption is nearly free, but small frames are not: p99
-rose by 15 to 64%, against a limit of 20%. That was not profiled.
+rose by 15 to 64%, against a limit of 20%. [tls-engine.md](tls-engine.md) continues from there.
+
+## A replica of another cluster
+
+It used to complete the handshake, after which Raft discarded its messages without a log line. Comparing the two cluster IDs, as
+for clients, would break the rule that a disk bootstrapped by mistake adopts its peers' ID, which it learns from a Raft message.
+Raft adopts an ID only on an empty disk or in term 0, so both sides now present their ID only from term 1 on, and the wire format
+is unchanged. The refusal alone would have made the status say "replica 2 is down" beside its advice to force a quorum, so both
+sides also report the cause to Raft. The check of each message stays, for a connection opened before the IDs were final.

@@ -11,6 +11,8 @@ import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECKey;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -24,6 +26,7 @@ final class TlsContexts {
 
     private static final String NATIVE_BINDING_RESOURCE = "/io/netty/internal/tcnative/SSL.class";
     private static final int MAX_NATIVE_CURVE_BITS = 384;
+    private static final AtomicBoolean HAS_WARNED = new AtomicBoolean();
 
     private final KeyManagerFactory keyManagers;
     private final TrustManagerFactory trustManagers;
@@ -63,11 +66,21 @@ final class TlsContexts {
             try {
                 return new BoringSslEngineFactory(keyManagers, trustManagers);
             } catch (LinkageError | SSLException e) {
-                System.getLogger(TlsContexts.class.getName())
-                        .log(Level.WARNING, "Cannot initialize BoringSSL; using the slower TLS engine of the JDK", e);
+                warnOnce(e);
             }
         }
         return new JdkEngineFactory(jdkContext);
+    }
+
+    private static void warnOnce(Throwable failure) {
+        if (HAS_WARNED.compareAndSet(false, true)) {
+            System.getLogger(TlsContexts.class.getName())
+                    .log(
+                            Level.WARNING,
+                            "Using the slower TLS engine of the JDK, because BoringSSL failed to initialize: {0}",
+                            Objects.requireNonNullElse(failure.getCause(), failure)
+                                    .toString());
+        }
     }
 
     /** BoringSSL's default signature algorithms exclude P-521, EdDSA and keys that are restricted to RSASSA-PSS. */
