@@ -1,5 +1,6 @@
 package io.ruthven.client.config;
 
+import io.ruthven.runtime.nio.TlsEngine;
 import io.ruthven.runtime.nio.TlsEngineFactory;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -21,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The contexts of one key and one set of authorities. Chooses between BoringSSL and the JDK's engine. */
 final class TlsContexts {
-    /** The value {@code false} selects the JDK's engine even if BoringSSL is on the class path. */
-    private static final String NATIVE_PROPERTY = "ruthven.tls.native";
-
     private static final String NATIVE_BINDING_RESOURCE = "/io/netty/internal/tcnative/SSL.class";
     private static final int MAX_NATIVE_CURVE_BITS = 384;
     private static final AtomicBoolean HAS_WARNED = new AtomicBoolean();
@@ -44,7 +42,7 @@ final class TlsContexts {
             throw new ConfigException("cannot initialize TLS: " + e.getMessage(), e);
         }
         // An authority's key type predicts those of the peers, which are unknown until they connect.
-        allowsNative = !"false".equals(System.getProperty(NATIVE_PROPERTY))
+        allowsNative = TlsEngine.isNativeEnabled()
                 && hasNativeKeyType(identity.getCertificate())
                 && authorities.stream().allMatch(TlsContexts::hasNativeKeyType);
     }
