@@ -62,3 +62,20 @@ the fill rate, and its p50 is 3 ms.
 - Reference sections are now stored in slabs, so that the first collection after a large cut need not copy them. A run with
   20 million rows verified, but at a load average of 50.
 - Stalled readers.
+
+## Bursts, traced
+
+A scheduler trace of `many-cuts` showed sequencers waiting up to 1.8 ms behind shard workers that copied pages, so a shard's
+batches are now a quarter as long while a snapshot is open. That change was not timed by itself. Each figure is one run, in ms;
+the earlier runs of a row kept other threads off the disk's CPU by script.
+
+| Scenario | p99 | Baseline p99 |
+| --- | --- | --- |
+| `many-cuts`, before that change | 3.6 | 3.1 |
+| `many-cuts`; last run 79d091b | 3.2, 3.7 | 1.9, 4.3 |
+| `stalled-reader`, 79d091b | 2.4 | 2.8 |
+| `new-rows`; last run 79d091b | 15.7, 6.1, 8.0 | 1.6, 1.3, 3.5 |
+
+`new-rows` still misses 2 x. Its one second holds three times the fills, 30 to 58 cuts and a checkpoint, and the busiest replica
+uses 6 to 7 cores. The cached cuts add about 700 MB, faster than [the heap's headroom](large-books.md) is touched. In the second run,
+nine buckets of 100 ms were at 2.0 to 2.6 ms, and one at 10.4 held collections for class metadata, which are now off.

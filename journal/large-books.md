@@ -16,11 +16,14 @@ the changes, so the table shows the symptom that each one addresses.
 | --- | --- | --- | --- |
 | The generator holds 1.5 GB but had touched 0.8, so its collections promoted into untouched memory | It touches 64 more bytes per row | Pauses of 10 to 20 ms | 3 to 4 ms |
 | A replica holds 3.3 GB and had touched 1.3. Copying 30 MB took 22 ms instead of 2, nearly all system time | `HeapHeadroom` | Pauses of 4 to 38 ms, 5 of 7 over 12 | 3 to 7 ms |
-| The checkpoint writer wakes on the CPU of the disk's interrupts, where the log writers are pinned, and computes there | Other threads avoid that CPU. Timed together with the next row | Buckets of 2.2 ms during a checkpoint | 1.4 to 2.0 ms |
+| The checkpoint writer wakes on the CPU of the disk's interrupts, where the log writers are pinned, and computes there | Tried by script only: other threads avoid that CPU. Timed together with the next row | Buckets of 2.2 ms during a checkpoint | 1.4 to 2.0 ms |
 | Each checkpoint copied the catalogs into a buffer that doubled in untouched memory | `GatherBuffer` | A bucket of 8.3, 9.3 ms at its start | 4.6, 2.6, 2.8 ms |
 | G1 faults in a slab's first and last page under its allocation lock, and up to 8 threads queued there | `Slabs`: no filler, and one thread at a time | One stall of 82 ms without a safepoint, during a cut | Not seen again |
 
 The last cause is inferred: no stack of that stall was taken.
+
+At b3c6f3d, with default settings and 300 gateways, 25 s had a p50 / p99 / p99.9 of 0.69 / 2.93 / 7.4 ms and a slowest cut of
+108 ms. The main job just before it had 0.74 / 2.59 / 8.1 ms and 15.6 ms.
 
 ## Touching memory ahead of the heap
 

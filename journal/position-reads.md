@@ -63,3 +63,15 @@ accounts were slower because they are read rarely, which let their session loop 
   A longer spin would have cost each follower a core.
 - The second run had a busy leader, 3.2 cores, which suggests that the readers were on it. One timeout could indeed move a client
   there for the rest of the term. It now returns to a follower after 2 s.
+
+## Guests that stayed away
+
+With defaults at 79d091b, on a noisier host, the p99 was 1.24 and 2.02 ms for rows and 2.43 and 3.17 ms for accounts. Counts of
+context switches showed the account reader's loop asleep on its own thread nearly all the time. Each stall of 1 ms ended the
+sequencer's polling, and each loop of the chain then waited 25 ms and for an event of its own. A host now wakes its guest when
+it resumes polling. At 330e25d rows had 1.37 and 0.72 ms and accounts 2.26 and 0.91 ms. A third run, with other threads kept off
+the disk's CPU, had 2.69 and 3.87 ms beside an acknowledgement p99 of 5.1 ms, so that affinity is no proven gain and is not
+in the product.
+
+In the first of these runs the loop still slept: 2,000 reads a second sometimes form a series of 16 events, at which the second
+loop took its own thread, only to stop polling at the next gap.
