@@ -25,13 +25,17 @@ final class DiskCpuTuner {
     private static final long SAMPLE_INTERVAL_NS = 100_000_000;
     private static final long MIN_ENTRIES_PER_SAMPLE = 50;
 
-    private final NativeThreads threads;
+    private final LinuxCalls linux;
     private final int cpu;
-    private NativeThreads.@Nullable Spinner spinner;
+    private final Path lockPath;
+    private OptionalInt lock = OptionalInt.empty();
+    private LinuxCalls.@Nullable Spinner spinner;
     private long sampledCommitIndex;
 
-    DiskCpuTuner(NativeThreads threads, int cpu) {
-        this.threads = threads;
+    /** @param lockPath admits one spinner per CPU among the replicas of a machine; two make the writers wait for a time slice */
+    DiskCpuTuner(LinuxCalls linux, int cpu, Path lockPath) {
+        this.lockPath = lockPath;
+        this.linux = linux;
         this.cpu = cpu;
     }
 
@@ -43,12 +47,13 @@ final class DiskCpuTuner {
             if (cpu.isEmpty()) {
                 return;
             }
-            NativeThreads threads = new NativeThreads();
+            LinuxCalls linux = new LinuxCalls();
             for (int threadId : system.findThreadIds(LogExecutors.WRITER_THREAD_NAME)) {
-                threads.pinThread(threadId, cpu.getAsInt());
+                linux.pinThread(threadId, cpu.getAsInt());
             }
             LOG.info("The log writer runs on CPU {}, which receives the disk's interrupts", cpu.getAsInt());
-            DiskCpuTuner tuner = new DiskCpuTuner(threads, cpu.getAsInt());
+            DiskCpuTuner tuner =
+                    new DiskCpuTuner(linux, cpu.getAsInt(), Path.of("/sys/devices/system/cpu/cpu" + cpu.getAsInt()));
             while (isRunning.getAsBoolean()) {
                 tuner.recordSample(activity.get());
                 LockSupport.parkNanos(SAMPLE_INTERVAL_NS);
@@ -66,10 +71,12 @@ final class DiskCpuTuner {
 
     private void setSpinning(boolean shouldSpin) throws IOException {
         if (shouldSpin && spinner == null) {
-            spinner = threads.startSpinner(cpu);
+            lock = linux.tryLockFile(lockPath);
+            spinner = lock.isPresent() ? linux.startSpinner(cpu) : null;
         } else if (!shouldSpin && spinner != null) {
             spinner.stop();
             spinner = null;
+            linux.unlockFile(lock.getAsInt());
         }
     }
 }

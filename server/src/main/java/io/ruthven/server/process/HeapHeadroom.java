@@ -1,8 +1,5 @@
 package io.ruthven.server.process;
 
-import com.sun.jna.Function;
-import com.sun.jna.Native;
-import com.sun.jna.NativeLibrary;
 import io.ruthven.runtime.EventLoop;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -26,9 +23,6 @@ final class HeapHeadroom {
 
     private static final Logger LOG = LoggerFactory.getLogger(HeapHeadroom.class);
     private static final long INTERVAL_NS = 100_000_000;
-
-    /** Since Linux 5.14. It never changes the contents of memory. */
-    private static final int MADV_POPULATE_WRITE = 23;
 
     private static final Pattern ANONYMOUS_MAPPING =
             Pattern.compile("^(\\p{XDigit}+)-(\\p{XDigit}+) rw-p \\S+ 00:00 0 ", Pattern.MULTILINE);
@@ -66,12 +60,11 @@ final class HeapHeadroom {
                 .findAny()
                 .orElseThrow(() -> new IOException("the collector is not G1"));
         Mapping heap = findHeapMapping(Files.readString(Path.of("/proc/self/maps")));
-        Function madvise = NativeLibrary.getProcess().getFunction("madvise");
-        return new HeapHeadroom(heap, () -> oldGeneration.getUsage().getUsed(), address -> {
-            if (madvise.invokeInt(new Object[] {address, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE}) != 0) {
-                throw new IOException("madvise failed with errno " + Native.getLastError());
-            }
-        });
+        LinuxCalls linux = new LinuxCalls();
+        return new HeapHeadroom(
+                heap,
+                () -> oldGeneration.getUsage().getUsed(),
+                address -> linux.populateMemory(address, HUGE_PAGE_BYTES));
     }
 
     /** Returns the largest writable anonymous mapping in the text of {@code /proc/self/maps}. */

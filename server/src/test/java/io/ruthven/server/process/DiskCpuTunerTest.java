@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class DiskCpuTunerTest {
@@ -18,10 +19,31 @@ class DiskCpuTunerTest {
     private static final int POLICY_FIELD = 41;
     private static final int SCHED_IDLE = 5;
 
+    @TempDir
+    Path lockPath;
+
+    @Test
+    void followersOfOneMachineShareASpinner() throws Exception {
+        int cpu = readStatField(THIS_THREAD, PROCESSOR_FIELD);
+        DiskCpuTuner first = new DiskCpuTuner(new LinuxCalls(), cpu, lockPath);
+        DiskCpuTuner second = new DiskCpuTuner(new LinuxCalls(), cpu, lockPath);
+        first.recordSample(createActivity(/* isLeader= */ false, 1000));
+        second.recordSample(createActivity(/* isLeader= */ false, 1000));
+        assertThat(listSpinners()).hasSize(1);
+
+        first.recordSample(createActivity(/* isLeader= */ true, 2000));
+        awaitNoSpinner();
+        second.recordSample(createActivity(/* isLeader= */ false, 2000));
+        assertThat(listSpinners()).hasSize(1);
+
+        second.recordSample(createActivity(/* isLeader= */ false, 2000));
+        awaitNoSpinner();
+    }
+
     @Test
     void spinsOnlyWhileFollowingUnderLoad() throws Exception {
         int cpu = readStatField(THIS_THREAD, PROCESSOR_FIELD);
-        DiskCpuTuner tuner = new DiskCpuTuner(new NativeThreads(), cpu);
+        DiskCpuTuner tuner = new DiskCpuTuner(new LinuxCalls(), cpu, lockPath);
 
         tuner.recordSample(createActivity(/* isLeader= */ false, 10));
         assertThat(listSpinners()).isEmpty();
@@ -45,7 +67,7 @@ class DiskCpuTunerTest {
     @Test
     void leavesNoThreadIfTheCpuDoesNotExist() throws Exception {
         int threadCount = listThreadsWithThisName().size();
-        assertThatThrownBy(() -> new NativeThreads().startSpinner(100_000))
+        assertThatThrownBy(() -> new LinuxCalls().startSpinner(100_000))
                 .hasMessage("pthread_setaffinity_np failed with errno 22");
         awaitNoSpinner();
         assertThat(listThreadsWithThisName()).hasSize(threadCount);

@@ -6,11 +6,17 @@ import com.sun.jna.NativeLibrary;
 import com.sun.jna.Pointer;
 import com.sun.jna.ptr.PointerByReference;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.OptionalInt;
 
-/** The scheduling calls of Linux that the JDK lacks. The constructor throws {@link LinkageError} if JNA cannot load. */
-final class NativeThreads {
+/** The calls of Linux that the JDK lacks. The constructor throws {@link LinkageError} if JNA cannot load. */
+final class LinuxCalls {
     private static final int SCHED_IDLE = 5;
     private static final int PTHREAD_PROCESS_PRIVATE = 0;
+    private static final int O_CLOEXEC = 0x80000;
+    private static final int LOCK_EX = 2;
+    private static final int LOCK_NB = 4;
+    private static final int MADV_POPULATE_WRITE = 23;
 
     private final NativeLibrary process = NativeLibrary.getProcess();
 
@@ -54,6 +60,28 @@ final class NativeThreads {
             throw e;
         }
         return spinner;
+    }
+
+    /** Makes the range resident without changing its contents. Requires Linux 5.14. */
+    void populateMemory(long address, long length) throws IOException {
+        callFunction("madvise", address, length, MADV_POPULATE_WRITE);
+    }
+
+    /** Returns a descriptor that holds an exclusive lock, if nobody has it. Unlike the JDK's, it needs no write access. */
+    OptionalInt tryLockFile(Path path) throws IOException {
+        int descriptor = process.getFunction("open").invokeInt(new Object[] {path.toString(), O_CLOEXEC});
+        if (descriptor < 0) {
+            throw new IOException("cannot open " + path + ": errno " + Native.getLastError());
+        }
+        if (process.getFunction("flock").invokeInt(new Object[] {descriptor, LOCK_EX | LOCK_NB}) == 0) {
+            return OptionalInt.of(descriptor);
+        }
+        unlockFile(descriptor);
+        return OptionalInt.empty();
+    }
+
+    void unlockFile(int descriptor) throws IOException {
+        callFunction("close", descriptor);
     }
 
     private static long[] createCpuMask(int cpu) {
