@@ -32,7 +32,7 @@ final class CommandSender {
      * A frame costs the leader as much as a dozen fills, and the network two packets. Frames are therefore paced once
      * this many commands are unanswered, or the batches in flight span {@link #MIN_PACED_SPAN_NS}.
      */
-    private static final int MIN_PACED_COMMANDS = 48;
+    private static final int MIN_PACED_COMMANDS = 8;
 
     private static final long MIN_PACED_SPAN_NS = 2_000_000;
 
@@ -64,6 +64,7 @@ final class CommandSender {
 
     private boolean isBackingOff;
     private boolean isSendScheduled;
+    private long scheduledSendNs;
     private Reason timeoutReason = Reason.TIMEOUT;
 
     CommandSender(EventLoop loop, Clock clock, ClusterSessions sessions, ClientSettings settings) {
@@ -121,7 +122,7 @@ final class CommandSender {
         long nowNs = clock.getMonotonicNs();
         long pacingDelayNs = computePacingDelayNs(nowNs);
         if (pacingDelayNs > 0) {
-            scheduleSend(pacingDelayNs);
+            scheduleSend(nowNs, pacingDelayNs);
             return;
         }
         queue.drainBatches(unsent, nowNs);
@@ -156,9 +157,11 @@ final class CommandSender {
         return Math.max(intervalNs, spanNs / MAX_FRAMES_PER_SPAN) - (nowNs - newestNs);
     }
 
-    private void scheduleSend(long delayNs) {
-        if (!isSendScheduled) {
+    /** The long timer that a silent leader left behind must not postpone the frames that follow its silence. */
+    private void scheduleSend(long nowNs, long delayNs) {
+        if (!isSendScheduled || nowNs + delayNs - scheduledSendNs < -MAX_PACING_INTERVAL_NS) {
             isSendScheduled = true;
+            scheduledSendNs = nowNs + delayNs;
             loop.schedule(delayNs, () -> {
                 isSendScheduled = false;
                 sendBatches();

@@ -122,6 +122,25 @@ class SubmissionTest {
     }
 
     @Test
+    void shortensThePacingIntervalAfterASilence() {
+        RuthvenClient gateway = cluster.connectClient(ClientSettings.DEFAULT);
+        assertThat(gateway.submit(createFill("a"))).isNotDone();
+        Call oldest = leader.takeCall();
+        cluster.advanceMs(801);
+        assertThat(gateway.submit(createFill("b"))).isNotDone();
+        assertThat(leader.takeCall().decodeCommands()).containsExactly(createFill("b"));
+        assertThat(gateway.submit(createFill("c"))).isNotDone();
+        cluster.advanceMs(6);
+        oldest.sendResults(1, Result.ofApplied(1));
+        assertThat(leader.takeCall().decodeCommands()).containsExactly(createFill("c"));
+
+        assertThat(gateway.submit(createFill("d"))).isNotDone();
+        assertThat(leader.hasCall()).isFalse();
+        cluster.advanceMs(2);
+        assertThat(leader.hasCall()).isTrue();
+    }
+
+    @Test
     void probesOverloadedLeaderWithOldestBatchOnly() {
         var first = client.submit(createFill("a"));
         Call refused = leader.takeCall();
