@@ -79,3 +79,7 @@ No run shows a gain from them that exceeds the noise.
 
 That meets the target without slack. Counters at fixed rates had a p99 of 10.6 ms at 3.2 million/s and 24.6 ms at 3.8 million, where
 the disk wrote 1.02 GB/s and served 34,000 reads a second. Their target is missed. `load fills` reached 1.39 million rows/s.
+
+The result depends on a quiet host. Ten minutes later the host stole 1.25 cores, and the idle disk's sync p99 was 1.0 to 1.5 ms instead of
+0.55. The same replica code then delivered 2.28 of 2.5 million UUID fills/s and sustained only 1.6 million with counters. Those two runs
+also tried a client that paces frames to at most 64 commands, so they say nothing about that idea, and it was not kept.
