@@ -68,7 +68,7 @@ Unpinned writers also stalled for 2 to 7 ms about ten times a second in total, a
 | On the interrupt's CPU: chosen | 215 / 566 and 579 | 1, 0 | 723, 748 |
 | That, with the CPU kept awake | 166 and 200 / 389 and 502 | 0, 3 | 663, 697 |
 
-Keeping the CPU awake costs most of a core, and is the operator's choice (`idle=poll`). In the finished product, four alternating
+Keeping the CPU awake costs most of a core, and was at first left to the operator; see [below](#keeping-the-disks-cpu-awake). In the finished product, four alternating
 12 s runs gave p50 / p99 of 1.03 / 3.6 and 0.83 / 2.2 ms with pinning, and 1.06 / 2.8 and 0.94 / 2.8 without, so the gain there
 is within the noise.
 
@@ -118,3 +118,53 @@ Wrapping and unwrapping a 70-byte record takes 2.0 µs and allocates 2.6 KB, on 
 2.6 µs and 3.0 KB, and ChaCha20 about twice that. The time is small beside the system calls, but the leader allocates 600 MB/s
 instead of 150, and collections then cover enough of the time to reach the p99. A native library avoids that; see
 [tls-engine.md](tls-engine.md).
+
+## Factorial runs
+
+Two runs of the same code differ by up to 0.25 ms at the median, which hid every smaller effect above. Single runs once
+showed 0.83 ms by default, 0.67 with Reno and 0.55 with the disk's CPU kept awake. We nearly believed both gains; `ss` then
+showed that BBR paces these connections at 500 Gbit/s or more, which delays nothing.
+
+So a probe build switched seven factors every 300 ms, through all 128 combinations in one run of 39 s. Each effect is the
+difference between the halves of that run, in trimmed means or medians of the 100 ms buckets. Factors that were wired to
+nothing showed up to 0.05 ms at the median and 0.16 ms at p99 on a contended host, so only repeated signs count. Each number
+is one run, on a second 32-core machine.
+
+| Factor | Change of p50, µs | Change of p99, µs | Decision |
+| --- | --- | --- | --- |
+| One idle-priority spinner on the disk's CPU | -56, -49, -156, -123 | -146, -106, -528, -512 | Adopted |
+| Two spinners, one per follower | -47, -50 | +92, 0 | See below |
+| Clients pace from 2 unanswered commands instead of 48 | +10, +1, +1, +40, -87, -148 | -86, -437, -160, -40, -96, -768 | Adopted, from 8 |
+| One socket read per iteration instead of 3 | -16, -12, -16, -4 | -10, -39, +112, +36 | No |
+| Ten | +47 | +90 | No |
+| At most 3 socket writes per iteration | -5 | -4 | No |
+| Pipeline interval of 40 µs instead of 75 | +22 | +8 | No |
+| Of 125 µs | +5, +31 | -37, -27 | No |
+| No yield while polling | +4 | +4 | No |
+| The leader's writer unpinned | +14 | -11 | No |
+| The replicas' other threads kept off the disk's CPU | +6, +15, +8, +4, +1 | +56, +72, +68, +32, +64 | No |
+| Background writes of 512 KiB instead of 128 | +2 | +286 | No |
+| Of 64 KiB | -27, +24, -4 | -207, 0, -16 | No |
+| Checkpoints at 6% of the disk's time instead of 20% | -29, -10, -9, -17 | -47, -45, +72, -92 | No: it moves the work to the other half of the run |
+
+Pacing starts at 8 commands, not 2, because the generator polls and most real clients block. Their timers have a resolution
+of 1 ms, so the third fill of a small burst would wait for the first one's result.
+
+### Keeping the disk's CPU awake
+
+A spinner that calls `sched_yield` at normal priority gained nothing in three runs, so it must be `SCHED_IDLE`. A Java thread of
+that class could delay a safepoint by a second. `LinuxCalls` therefore starts a native thread whose whole body is
+`pthread_spin_lock`, and ends it by unlocking. Only followers do this: they have the core to spare, and between machines it is
+their sync that the commit waits for.
+
+The first version ran a spinner in each follower. It kept the gain at the median, but buckets with a p99 over 2.5 ms rose from
+10 and 9 to 36 and 33 of 130. The stalls were 4 to 8 ms, one or two time slices; we did not trace the scheduler's reason. A
+`flock` on the CPU's sysfs directory now admits one spinner per machine, and the count fell instead, from 84 and 70 to 59 and 52
+on a contended host.
+
+### Three hundred gateways
+
+At 833 fills/s each, nearly every fill is a frame, and a loopback write costs the sender 7.5 µs or more. The generator's three loops
+were saturated: p50 / p99 were 1.55 / 8.2 ms, and 0.83 / 2.4 ms with eight loops and the same replicas, which then use 4.2 cores.
+Real gateways do not share three threads, so the generator now has eight from 100 gateways on. This corrects the measurement; it
+is no gain of the product.
