@@ -23,6 +23,8 @@ We expected the loops alone to reach 70 ns. But this processor needed 25 ns for 
 the work had to leave the thread. The earlier entry rejected that because each new account would void the work in flight. That
 was a mistake: the units of an instrument with rows can never change, so its effects need no version. The sequencer copies a
 block's records at once and fills in their headers and timestamps. It still computes the effects of runs below 8 fills.
+A run of one fill pays for the loops: `benchmarks/apply` with such runs, on a busy machine, went from about 520 to 610 ns. That is 2% of a
+core at 250,000 fills/s.
 
 | Other option | Result |
 | --- | --- |
