@@ -75,3 +75,5 @@ in the product.
 
 In the first of these runs the loop still slept: 2,000 reads a second sometimes form a series of 16 events, at which the second
 loop took its own thread, only to stop polling at the next gap.
+A guest now leaves only after 256 events. In one run the followers' loops then stayed on the sequencer's thread, and the p99
+was 0.94 ms for rows and 0.65 ms for accounts.

@@ -105,8 +105,9 @@ final class GuestLoop {
         return hadEvent;
     }
 
+    /** Leaving takes more load than staying away, or each short burst would leave the loop asleep on its own thread. */
     boolean needsOwnThread() {
-        return isBehind() || hasLoadForOwnThread();
+        return isBehind() || loop.hasLongEventSeries() || loop.hasHeavyInput();
     }
 
     /** Parsing heavy input takes a large share of a thread, although each sweep is short. */

@@ -175,6 +175,10 @@ final class NioEventLoop implements EventLoop {
         return spinPolicy.shouldSpin(iterationNs);
     }
 
+    boolean hasLongEventSeries() {
+        return spinPolicy.hasLongSeries();
+    }
+
     private boolean runWithGuest(boolean mayBlock) throws IOException {
         boolean hadEvent = runIteration(mayBlock);
         hadEvent |= guest != null && guest.runIteration();

@@ -6,6 +6,7 @@ package io.ruthven.runtime.nio;
  */
 final class SpinPolicy {
     private static final int MIN_SERIES_LENGTH = 16;
+    private static final int MAX_SERIES_LENGTH = 256;
 
     private final long spinNs;
     private long lastEventNs;
@@ -19,9 +20,13 @@ final class SpinPolicy {
 
     void recordEvent(long nowNs) {
         // Halving, unlike a reset, resumes polling at once after a single slow sync under load.
-        seriesLength =
-                nowNs - lastEventNs < spinNs ? Math.min(seriesLength + 1, 16 * MIN_SERIES_LENGTH) : seriesLength / 2;
+        seriesLength = nowNs - lastEventNs < spinNs ? Math.min(seriesLength + 1, MAX_SERIES_LENGTH) : seriesLength / 2;
         lastEventNs = nowNs;
+    }
+
+    /** Returns whether the series is too long to be a random burst of a light load. */
+    boolean hasLongSeries() {
+        return seriesLength == MAX_SERIES_LENGTH;
     }
 
     boolean shouldSpin(long nowNs) {

@@ -59,9 +59,10 @@ class GuestLoopTest {
         EventLoop polling = platform.startGuestEventLoop("polling", Long.MAX_VALUE, busyHost);
 
         List<String> threadNames =
-                Stream.generate(() -> getThreadName(polling)).limit(40).toList();
+                Stream.generate(() -> getThreadName(polling)).limit(600).toList();
 
         assertThat(threadNames).startsWith("polling", "busy-host").endsWith("polling", "polling");
+        assertThat(threadNames.get(100)).isEqualTo("busy-host");
     }
 
     @Test
