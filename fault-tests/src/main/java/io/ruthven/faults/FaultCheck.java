@@ -11,7 +11,10 @@ import io.ruthven.faults.check.Violations;
 import io.ruthven.faults.inject.Fault;
 import io.ruthven.faults.inject.FaultyCluster;
 import io.ruthven.faults.workload.Workload;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,7 +67,10 @@ public final class FaultCheck implements Callable<Integer> {
 
     @Option(
             names = "--config",
-            description = "Inject nothing, and load this running test cluster while something else injects faults.")
+            description = {
+                "Inject nothing, and load this running test cluster while something else injects faults.",
+                "A line of standard input names a replica ID that has no majority for the next 5 s, and probes it."
+            })
     private @Nullable Path configFile;
 
     @Option(names = "--duration", description = "With --config, the duration of the load.")
@@ -93,13 +99,17 @@ public final class FaultCheck implements Callable<Integer> {
         return 0;
     }
 
-    private History recordRemoteCluster(ClusterConfig config) throws InterruptedException {
+    private History recordRemoteCluster(ClusterConfig config) throws IOException, InterruptedException {
+        BufferedReader minorityIds = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         try (Workload workload = new Workload(config, createScript(seed))) {
             workload.startLoad(rate, cutInterval);
             printEvent("load started with seed " + seed);
             for (long second = 0; second < duration.toSeconds(); second++) {
                 Thread.sleep(1000);
                 printEvent(workload.getEventCounts().toString());
+                if (minorityIds.ready()) {
+                    workload.probeMinority(Integer.parseInt(minorityIds.readLine()));
+                }
             }
             return finishHistory(workload);
         }
