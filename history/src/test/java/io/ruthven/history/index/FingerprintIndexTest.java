@@ -3,6 +3,7 @@ package io.ruthven.history.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +38,21 @@ class FingerprintIndexTest {
         index.closeDatesBefore(3);
         fixture.scheduler.runUntilIdle();
         assertThat(index.getMemoryBytes()).isEqualTo(emptyBytes);
+    }
+
+    /** A probe records that no later counter of its series exists, which a batch that starts at that key falsifies. */
+    @Test
+    void findsTheSuccessorOfAProbedCounterAfterABatchInsertedBoth() {
+        IndexFixture fixture = new IndexFixture(new IndexSettings(1 << 12, 4096, 1000));
+        long[] hashes = LongStream.range(0, 40)
+                .map(counter -> counter * KeyHasher.COUNTER_STEP)
+                .toArray();
+        fixture.index.insertAll(hashes, 0, 20, 0, 1);
+        assertThat(fixture.findBlocks(hashes[20])).isEmpty();
+
+        fixture.index.insertAll(hashes, 20, 40, 1, 1);
+
+        assertThat(fixture.findBlocks(hashes[21])).containsExactly(1);
     }
 
     @Test
