@@ -39,6 +39,13 @@
 
   <dependencyManagement>
     <dependencies>
+      <!-- With QuickFIX/J's 2.2.4, a FIX acceptor never reads a Logon that arrives with the TLS 1.3 Finished.
+           2.2.10 lacks BogusTrustManagerFactory, which QuickFIX/J 3.0.0 needs. -->
+      <dependency>
+        <groupId>org.apache.mina</groupId>
+        <artifactId>mina-core</artifactId>
+        <version>2.2.5</version>
+      </dependency>
       <dependency>
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-api</artifactId>

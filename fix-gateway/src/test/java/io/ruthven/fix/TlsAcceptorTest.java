@@ -1,0 +1,146 @@
+package io.ruthven.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedOutputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Scanner;
+import java.util.concurrent.FutureTask;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Logons over mutual TLS. Each is sent in one write with the end of the handshake, which TLS 1.3 allows. */
+@Timeout(120)
+class TlsAcceptorTest {
+    private static final String PASSWORD = "password";
+
+    @TempDir
+    static Path keyDirectory;
+
+    @BeforeAll
+    static void createKeyStores() throws Exception {
+        for (String name : List.of("gateway", "venue", "foreign")) {
+            List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
+            command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=test", "-storepass", PASSWORD));
+            command.addAll(List.of("-keystore", keyDirectory.resolve(name).toString()));
+            assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"venue,VENUE,true", "foreign,VENUE,false", "venue,UNKNOWN,false"})
+    void acceptsOnlyTheVenuesCertificateAndCompId(
+            String keyStoreName, String compId, boolean isAccepted, @TempDir Path directory) throws Exception {
+        int port = findFreePort();
+        FixGateway gateway = new FixGateway(loadSettings(directory, port), new GatewayFixture());
+        FutureTask<Void> run = new FutureTask<>(() -> {
+            gateway.run();
+            return null;
+        });
+        new Thread(run).start();
+        try (Socket socket = createContext(keyStoreName)
+                .getSocketFactory()
+                .createSocket(connectWhenListening(port), "localhost", port, true)) {
+            socket.setSoTimeout(60_000);
+            String logon = "35=A|34=1|49=" + compId + "|52=20260303-14:30:00|56=FIRM|98=0|108=30|";
+            socket.getOutputStream().write(GatewayFixture.frameMessage(logon).getBytes(StandardCharsets.ISO_8859_1));
+            Scanner input = new Scanner(socket.getInputStream(), StandardCharsets.ISO_8859_1);
+            assertThat(input.findWithinHorizon("\00135=A\001", 0) != null).isEqualTo(isAccepted);
+        } finally {
+            gateway.requestStop();
+            run.get();
+        }
+    }
+
+    private static GatewaySettings loadSettings(Path directory, int port) throws IOException {
+        return GatewayFixture.loadSettings(
+                directory,
+                "SocketAcceptPort=" + port,
+                "SocketUseSSL=Y",
+                "NeedClientAuth=Y",
+                "SocketKeyStore=" + keyDirectory.resolve("gateway"),
+                "SocketKeyStorePassword=" + PASSWORD,
+                "SocketTrustStore=" + keyDirectory.resolve("venue"),
+                "SocketTrustStorePassword=" + PASSWORD);
+    }
+
+    private static int findFreePort() throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return listener.getLocalPort();
+        }
+    }
+
+    private static Socket connectWhenListening(int port) throws IOException, InterruptedException {
+        while (true) {
+            try {
+                return new CoalescingSocket(port);
+            } catch (ConnectException e) {
+                Thread.sleep(20);
+            }
+        }
+    }
+
+    private static SSLContext createContext(String keyStoreName) throws IOException, GeneralSecurityException {
+        KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+        keys.init(loadKeyStore(keyStoreName), PASSWORD.toCharArray());
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(loadKeyStore("gateway"));
+        SSLContext context = SSLContext.getInstance("TLSv1.3");
+        context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+        return context;
+    }
+
+    private static KeyStore loadKeyStore(String name) throws IOException, GeneralSecurityException {
+        return KeyStore.getInstance(keyDirectory.resolve(name).toFile(), PASSWORD.toCharArray());
+    }
+
+    /** Buffers its output until the next read. */
+    private static final class CoalescingSocket extends Socket {
+        private final OutputStream buffer;
+
+        CoalescingSocket(int port) throws IOException {
+            super(InetAddress.getLoopbackAddress(), port);
+            buffer = new BufferedOutputStream(super.getOutputStream());
+        }
+
+        @Override
+        public OutputStream getOutputStream() {
+            return new OutputStream() {
+                @Override
+                public void write(int value) throws IOException {
+                    buffer.write(value);
+                }
+            };
+        }
+
+        @Override
+        public InputStream getInputStream() throws IOException {
+            return new FilterInputStream(super.getInputStream()) {
+                @Override
+                public int read(byte[] bytes, int offset, int length) throws IOException {
+                    buffer.flush();
+                    return super.read(bytes, offset, length);
+                }
+            };
+        }
+    }
+}
