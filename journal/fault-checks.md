@@ -186,3 +186,75 @@ checkpoint too. In F one served for 2 s, and then downloaded for another 8 s.
 The first attempt at F timed out unchecked on its first cluster, and all seven had stopped acknowledging. `runuser` stops
 itself when its child gets SIGSTOP, and my script continued only the child. After the next kill it waited forever for the
 zombie, and never restarted that replica. The repeat had the same seeds and schedule.
+
+## Repeat at 4a5ffc1, with BoringSSL and the new index files
+
+| What to cover | How |
+| --- | --- |
+| A minority on a real network | `--config` now probes a replica that is named on standard input. None of 25 probes was acknowledged |
+| Both TLS engines | Replicas use BoringSSL. The recorder used it in 7 runs and the JDK's engine in 9 |
+| The loaded index | The recorder retries 250 random old IDs a second. 43 times, a restarted replica was made leader as soon as it served |
+| The new index layout | A rolling upgrade from 365864c, a restore of that build's backup, and corrupt or deleted index files |
+| Batched apply and old-cut replay | As before: every row of every cut is checked, and each replica is asked for random old cuts throughout |
+
+Each run had four 8-core machines, mutual TLS and the release archive, and achieved a mean of 250k operations/s.
+
+| Runs, by seed | Faults | Operations | Cuts + refetches | Reads | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 9020, 9024, 9220, 9224 | Processes, partitions and disks | 311.0M | 505 + 582 | 767k | 0 |
+| 9028 | The same, for 11 minutes | 167.6M | 80 + 111 | 436k | 0 |
+| 9012, 9016, 9212, 9216 | Power loss, packet loss, slow disks | 240.2M | 389 + 474 | 568k | 0 |
+| 9036, 9236 | Full disks, a lost majority, `force-quorum` | 120.2M | 155 + 205 | 254k | 0 |
+| 9032, 9232 | Backup, upgrade and rolling restarts; no result was `unknown` | 150.8M | 282 + 291 | 390k | 0 |
+| 9040 | Backup, rotation and revocation, the leader's machine replaced; no `unknown` | 75.1M | 139 + 166 | 198k | 0 |
+| 9132, 9140 | None, after a restore. An earlier cut had the same bytes on every replica | 30.0M | 61 + 94 | 82k | 0 |
+
+The 165 faults:
+
+- 26 kills, 41 pauses, 12 rolling restarts and a destroyed machine.
+- 30 partitions, 10 of them one-way, and 4 periods of 3% packet loss with reordering and duplication.
+- 20 power losses: 8 of one replica, 4 of two and 8 of all.
+- 5 empty, 5 old, 8 slow and 6 full disks, 2 of them with `ENOSPC`; 5 index files with flipped bits and 2 deleted.
+
+The procedures were those of docs/operations.md, without systemd. `/var/lib/ruthven` was a link in the runs with power losses,
+and changed credentials were created beforehand and distributed under load. Releasing history was exercised for the first time:
+with all disks below the reserve, `cut retention 1s` and `eod` archived 61 million fills in two minutes and freed 3 GB, and
+fills resumed. The guide's `1d` would have retained every cut of so short a run.
+
+Not covered: five voters under this check, and probably the index's form above 134 million entries, because part of the longest
+run's IDs went into counter ranges.
+
+### Access control
+
+All 297 requests that must be refused were, on consensus, session, bulk and HTTP connections, with each replica in turn as the
+leader and under load. Twelve permitted requests served as controls. A consensus Hello for another cluster is now among the
+refused. A replica on its disk from before a restore was refused too; it deleted its scratch files and renamed one log segment,
+and changed nothing else. A revoked principal's open sessions closed within a second.
+
+The FIX acceptor booked nothing in ten cases: plaintext, no or a foreign certificate, either CompID unknown, no Logon, and a
+gateway with the wrong source, role, cluster or authority. It refused to listen off loopback without mutual TLS.
+
+- **The control case found a defect: a valid venue's logon often timed out.** MINA 2.2.4 does not decode a Logon that arrives in
+  one read with the TLS 1.3 Finished: 3 of 3 such logons hung, and 0 of 3 that were delayed. With 2.2.5 none hangs. 2.2.10 lacks a
+  class that QuickFIX/J needs for TLS. No test had connected to the acceptor over TLS; `TlsAcceptorTest` now does.
+- Open: a report that the venue's certificate sends before its Logon ends up among the unbooked reports, which `--replay` books.
+
+### Recovery times at 250k/s
+
+| Event | Time |
+| --- | --- |
+| From the restart after each of 21 kills of a leader until it serves | 8 to 30 s, median 15 s |
+| No acknowledgements after a power loss of all, including 3 s without power | 9 to 13 s |
+| Rebuild on a new machine, from 25 million operations | 55 s |
+| Rebuild of an empty disk, from 88 million operations to 112 million | 110 s, at 35 to 140 MB/s |
+
+Open, and a matter of availability only: after a state transfer, `ruthven status` shows `follower` before the replica has the log
+that follows the checkpoint. Leadership transfers to it then timed out after 5 s. When the leader was killed at that moment,
+fills paused for 4 s.
+
+### The recorder limited the rate
+
+In the first eight runs the rate fell to about 120k/s for up to 35 s, and then caught up. I suspected the missing replica, but it
+also happened without a fault, and the leader's median latency stayed at 6 ms. The recorder's heap was growing into untouched
+memory. With a fixed young generation and a pre-touched heap, the later runs had no such periods, so `bin/check-faults` now sets
+both. The logs of b47f8ca have shorter periods of the same kind.
