@@ -221,7 +221,7 @@ and changed credentials were created beforehand and distributed under load. Rele
 with all disks below the reserve, `cut retention 1s` and `eod` archived 61 million fills in two minutes and freed 3 GB, and
 fills resumed. The guide's `1d` would have retained every cut of so short a run.
 
-Not covered: five voters under this check, and probably the index's form above 134 million entries, because part of the longest
+Not covered: five voters on separate machines, and probably the index's form above 134 million entries, because part of the longest
 run's IDs went into counter ranges.
 
 ### Access control
@@ -258,3 +258,8 @@ In the first eight runs the rate fell to about 120k/s for up to 35 s, and then c
 also happened without a fault, and the leader's median latency stayed at 6 ms. The recorder's heap was growing into untouched
 memory. With a fixed young generation and a pre-touched heap, the later runs had no such periods, so `bin/check-faults` now sets
 both. The logs of b47f8ca have shorter periods of the same kind.
+
+### Five voters, upgrade and rollback
+
+At 4a5ffc1 on one machine, `bin/check-faults --faults 12 --replicas 5` checked 52.8 million operations and found no violation.
+`bin/check-upgrade` passed from 365864c and back to it. Simulator seeds 3,000,000 to 3,099,999 passed on the same replica code.

@@ -85,3 +85,7 @@ the disk wrote 1.02 GB/s and served 34,000 reads a second. Their target is misse
 The result depends on a quiet host. Ten minutes later the host stole 1.25 cores, and the idle disk's sync p99 was 1.0 to 1.5 ms instead of
 0.55. The same replica code then delivered 2.28 of 2.5 million UUID fills/s and sustained only 1.6 million with counters. Those two runs
 also tried a client that paces frames to at most 64 commands, so they say nothing about that idea, and it was not kept.
+
+To exclude a regression, the finished code then alternated with 365864c on a fresh machine. It sustained 2.5, 2.5 and 2.0 million UUID
+fills/s against 1.5, 1.5 and 2.0. A full disk ended four of the six searches before their last bisections. One more search on the first
+machine gave 1.75 million with UUIDs and 2.25 million with counters.

@@ -50,3 +50,9 @@ A script that synced 4 KiB beside three such deletions gave:
 
 The step stays at 4 MiB. The smaller one would save 0.15% of the time between checkpoints, but on a busy disk it deleted only
 60 MB/s, which is less than a replica writes at its highest rate.
+
+## Repeated runs
+
+The single run above met the target only because its main job was noisy. In three alternating pairs the p99 was 4.9, 5.4 and 6.6 ms,
+or 2.8 to 3.9 times the main job's, so the target is missed. The median was 1.2 to 1.4 ms against 0.6 to 0.9. Cuts of 125 ms cover 4% of
+the time, enough to set the p99, but no control run without cuts was made.
