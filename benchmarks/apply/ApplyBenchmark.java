@@ -20,9 +20,9 @@ import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.booking.BatchParser;
 import io.ruthven.state.booking.FillResolver;
-import io.ruthven.state.booking.PreparedRun;
-import io.ruthven.state.booking.RunParser;
+import io.ruthven.state.booking.PreparedBatch;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
 import io.ruthven.storage.file.DiskDirectory;
@@ -44,7 +44,7 @@ public final class ApplyBenchmark {
     private static final int INSTRUMENT_COUNT = 12_000;
     private static final int HOLDER_COUNT = 400_000;
     private static final int ROWS_PER_ACCOUNT = 50;
-    private static final int RUN_LENGTH = 100;
+    private static final int BATCH_LENGTH = 100;
     private static final int FILLS_PER_FRAME = 20;
     private static final int EPOCH_DAY = 20_000;
     private static final ResultSink REQUIRE_APPLIED = (status, position, reason) -> {
@@ -134,18 +134,18 @@ public final class ApplyBenchmark {
     }
 
     private void measureCommands(Traffic traffic) {
-        RunParser parser = new RunParser();
+        BatchParser parser = new BatchParser();
         FillResolver resolver = machine.createResolver();
-        PreparedRun run = new PreparedRun();
+        PreparedBatch batch = new PreparedBatch();
         List<Runnable> stages = List.of(
-                () -> parser.parseRun(new ByteReader(commands.getArray(), 0, commands.getLength()), run),
-                () -> resolver.resolveRun(run),
-                () -> machine.findRepeats(run),
-                () -> machine.applyRun(run, "gateway"));
+                () -> parser.parseBatch(new ByteReader(commands.getArray(), 0, commands.getLength()), batch),
+                () -> resolver.resolveBatch(batch),
+                () -> machine.findDuplicates(batch),
+                () -> machine.applyBatch(batch, "gateway"));
         long[] stageNs = new long[stages.size()];
         long allocatedBytes = 0;
-        for (int done = 0; done < traffic.commandCount; done += RUN_LENGTH) {
-            generateRun(traffic);
+        for (int done = 0; done < traffic.commandCount; done += BATCH_LENGTH) {
+            generateBatch(traffic);
             allocatedBytes -= threads.getCurrentThreadAllocatedBytes();
             for (int stage = 0; stage < stageNs.length; stage++) {
                 stageNs[stage] -= System.nanoTime();
@@ -154,7 +154,7 @@ public final class ApplyBenchmark {
                 stageNs[stage] += System.nanoTime();
             }
             allocatedBytes += threads.getCurrentThreadAllocatedBytes();
-            run.emitResults(REQUIRE_APPLIED);
+            batch.emitResults(REQUIRE_APPLIED);
         }
         System.out.printf(
                 "%s: parse %d ns, resolve %d ns; on the sequencer: admit %d ns, apply %d ns; allocated %d bytes%n",
@@ -172,9 +172,9 @@ public final class ApplyBenchmark {
         }
     }
 
-    private void generateRun(Traffic traffic) {
+    private void generateBatch(Traffic traffic) {
         commands.clear();
-        for (int index = 0; index < RUN_LENGTH; index++) {
+        for (int index = 0; index < BATCH_LENGTH; index++) {
             switch (traffic) {
                 case FILL, COUNTER_FILL -> encodeFill(commands, traffic);
                 case GROUP_OF_TWO -> Group.of(createFill(), createFill()).encode(commands);

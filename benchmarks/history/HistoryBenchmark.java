@@ -106,7 +106,7 @@ public final class HistoryBenchmark {
         stageStartNs = System.nanoTime();
         for (long i = 0; i < fillCount; i += BATCH_SIZE) {
             generateBatch(batchCount++);
-            findRepeats();
+            findDuplicates();
             appendNewFills();
             waitUntil(() -> !history.isBacklogged() && pendingLookupCount < MAX_PENDING_LOOKUPS);
         }
@@ -153,7 +153,7 @@ public final class HistoryBenchmark {
         }
     }
 
-    private void findRepeats() {
+    private void findDuplicates() {
         for (int i = 0; i < BATCH_SIZE; i++) {
             hashes[i] = history.hashKey(heads, i * IDS.headLength, IDS.keyLength);
         }
@@ -268,7 +268,7 @@ public final class HistoryBenchmark {
         for (long batchNumber = 0; batchNumber < batchCount; batchNumber += 1 + batchCount / 1000) {
             generateBatch(batchNumber);
             Arrays.fill(isRetry, true);
-            findRepeats();
+            findDuplicates();
             waitUntil(() -> pendingLookupCount == 0);
         }
     }

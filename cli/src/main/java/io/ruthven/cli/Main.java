@@ -2,9 +2,9 @@ package io.ruthven.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.ruthven.cli.frame.Durations;
-import io.ruthven.cli.frame.ErrorReporter;
-import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.cli.framework.Durations;
+import io.ruthven.cli.framework.ErrorReporter;
+import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.Sha256;
 import java.io.FileDescriptor;

@@ -1,7 +1,7 @@
 package io.ruthven.faults;
 
 import io.ruthven.cli.bench.TemporaryDirectory;
-import io.ruthven.cli.frame.Durations;
+import io.ruthven.cli.framework.Durations;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.faults.check.History;

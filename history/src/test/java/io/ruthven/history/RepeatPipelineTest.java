@@ -16,9 +16,9 @@ import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.booking.BatchParser;
 import io.ruthven.state.booking.FillResolver;
-import io.ruthven.state.booking.PreparedRun;
-import io.ruthven.state.booking.RunParser;
+import io.ruthven.state.booking.PreparedBatch;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
 import java.math.BigDecimal;
@@ -64,12 +64,12 @@ class RepeatPipelineTest {
     private void submitRun(FillResolver resolver, List<Fill> fills) {
         ByteWriter bytes = new ByteWriter();
         fills.forEach(fill -> fill.encode(bytes));
-        PreparedRun run = new PreparedRun();
-        new RunParser().parseRun(new ByteReader(bytes.toByteArray()), run);
-        resolver.resolveRun(run);
+        PreparedBatch run = new PreparedBatch();
+        new BatchParser().parseBatch(new ByteReader(bytes.toByteArray()), run);
+        resolver.resolveBatch(run);
         applyCompetingFill(fills);
 
-        CompletableFuture<Void> check = machine.findRepeats(run);
+        CompletableFuture<Void> check = machine.findDuplicates(run);
         fixture.scheduler.runUntilIdle();
         assertThat(check).isCompleted();
         for (int index = 0; index < RUN_LENGTH; index++) {
@@ -78,7 +78,7 @@ class RepeatPipelineTest {
         }
         applyCompetingFill(fills);
 
-        machine.applyRun(run, "");
+        machine.applyBatch(run, "");
         Iterator<Fill> remaining = fills.iterator();
         run.emitResults(
                 (status, position, reason) -> checkResult(remaining.next(), new Result(status, position, reason)));

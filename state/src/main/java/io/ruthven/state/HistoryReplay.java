@@ -4,7 +4,7 @@ import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.state.booking.HistoryRecorder;
-import io.ruthven.state.booking.RecordedRun;
+import io.ruthven.state.booking.RecordedBatch;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.HistoryCursor;
 import org.jspecify.annotations.Nullable;
@@ -15,25 +15,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistoryReplay {
     private final ReplicatedState state;
-    private final Administration administration;
+    private final AdminCommandHandler adminCommands;
 
-    HistoryReplay(ReplicatedState state, Administration administration) {
+    HistoryReplay(ReplicatedState state, AdminCommandHandler adminCommands) {
         this.state = state;
-        this.administration = administration;
+        this.adminCommands = adminCommands;
         // Replay does not resolve pending amendments, and a stale one could block an instrument change that succeeded.
         state.getCatalogs().clearPending();
     }
 
     /** Reads and resolves the next records of {@code cursor}. Returns false if it has ended. Thread-safe. */
-    boolean prepareRun(HistoryCursor cursor, RecordedRun run) {
-        boolean hasMore = run.readRecords(cursor);
-        run.resolveFills(state.getLedger());
+    boolean prepareBatch(HistoryCursor cursor, RecordedBatch batch) {
+        boolean hasMore = batch.readRecords(cursor);
+        batch.resolveFills(state.getLedger());
         return hasMore;
     }
 
-    /** The ledger that a genesis in the run replaces is empty, so it declines the later fills of that run. */
-    void replayRun(RecordedRun run) {
-        run.replayRecords(state.getLedger(), record -> replayEntry(HistoryRecorder.decodeEntry(record)));
+    /** The ledger that a genesis in the batch replaces is empty, so it declines the later fills of that batch. */
+    void replayBatch(RecordedBatch batch) {
+        batch.replayRecords(state.getLedger(), record -> replayEntry(HistoryRecorder.decodeEntry(record)));
     }
 
     CutSource finishAtCut(long cutPosition) {
@@ -52,7 +52,7 @@ final class HistoryReplay {
         if (entry.command() instanceof Booking booking) {
             state.getLedger().replayBooking(booking, entry);
         } else {
-            administration.applyCommand(entry.command());
+            adminCommands.applyCommand(entry.command());
         }
     }
 }

@@ -1,6 +1,6 @@
 package io.ruthven.state;
 
-import io.ruthven.state.booking.RecordedRun;
+import io.ruthven.state.booking.RecordedBatch;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
@@ -44,29 +44,29 @@ public final class ReplayPipeline {
         for (HistoryCursor range : history.openParallelCursors(base.getPosition() + 1, cutPosition)) {
             RangeBuffer buffer = buffers.get(rangeIndex++ % RANGE_BUFFER_COUNT);
             replayed = buffer.released
-                    .thenRunAsync(() -> buffer.readRuns(range, replay), readers)
-                    .runAfterBothAsync(replayed, () -> buffer.replayRuns(replay), replayer);
+                    .thenRunAsync(() -> buffer.readBatches(range, replay), readers)
+                    .runAfterBothAsync(replayed, () -> buffer.replayBatches(replay), replayer);
             buffer.released = replayed;
         }
         return replayed.thenApplyAsync(unused -> replay.finishAtCut(cutPosition), replayer);
     }
 
     private static final class RangeBuffer {
-        private final List<RecordedRun> runs = new ArrayList<>();
-        private int runCount;
+        private final List<RecordedBatch> batches = new ArrayList<>();
+        private int batchCount;
         CompletableFuture<Void> released = CompletableFuture.allOf();
 
-        void readRuns(HistoryCursor range, HistoryReplay replay) {
-            runCount = 0;
+        void readBatches(HistoryCursor range, HistoryReplay replay) {
+            batchCount = 0;
             do {
-                if (runCount == runs.size()) {
-                    runs.add(new RecordedRun());
+                if (batchCount == batches.size()) {
+                    batches.add(new RecordedBatch());
                 }
-            } while (replay.prepareRun(range, runs.get(runCount++)));
+            } while (replay.prepareBatch(range, batches.get(batchCount++)));
         }
 
-        void replayRuns(HistoryReplay replay) {
-            runs.subList(0, runCount).forEach(replay::replayRun);
+        void replayBatches(HistoryReplay replay) {
+            batches.subList(0, batchCount).forEach(replay::replayBatch);
         }
     }
 }

@@ -15,10 +15,10 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.state.booking.BatchParser;
 import io.ruthven.state.booking.FillResolver;
 import io.ruthven.state.booking.Ledger;
-import io.ruthven.state.booking.PreparedRun;
-import io.ruthven.state.booking.RunParser;
+import io.ruthven.state.booking.PreparedBatch;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
@@ -47,11 +47,11 @@ public final class StateMachine {
     private final ReplicatedState state;
     private final Catalogs catalogs;
     private final LogState log;
-    private final Administration administration;
+    private final AdminCommandHandler adminCommands;
     private final FillHistory history;
-    private final RunParser parser = new RunParser();
+    private final BatchParser parser = new BatchParser();
     private final FillResolver resolver;
-    private final PreparedRun inlineRun = new PreparedRun();
+    private final PreparedBatch inlineBatch = new PreparedBatch();
     private StateListener listener = StateListener.NONE;
 
     /**
@@ -67,7 +67,7 @@ public final class StateMachine {
         this.state = state;
         this.catalogs = state.getCatalogs();
         this.log = catalogs.getLog();
-        this.administration = new Administration(state, requiredReportCount);
+        this.adminCommands = new AdminCommandHandler(state, requiredReportCount);
         this.history = history;
         this.resolver = createResolver();
     }
@@ -99,20 +99,20 @@ public final class StateMachine {
         log.beginEntry(term, timestampMicros);
     }
 
-    /** Returns a resolver through which another thread takes work from {@link #findRepeats} and {@link #applyRun}. */
+    /** Returns a resolver through which another thread takes work from {@link #findDuplicates} and {@link #applyBatch}. */
     public FillResolver createResolver() {
         return new FillResolver(history, state::getLedger);
     }
 
-    /** Does {@link Ledger#findRepeats} for a parsed run that is not yet logged. Changes no state. */
-    public CompletableFuture<Void> findRepeats(PreparedRun run) {
-        resolver.resolveRun(run);
-        return state.getLedger().findRepeats(run);
+    /** Does {@link Ledger#findDuplicates} for a parsed batch that is not yet logged. Changes no state. */
+    public CompletableFuture<Void> findDuplicates(PreparedBatch batch) {
+        resolver.resolveBatch(batch);
+        return state.getLedger().findDuplicates(batch);
     }
 
     /** Does {@link Ledger#preloadChains}. */
-    public CompletableFuture<Void> preloadChains(PreparedRun run) {
-        return state.getLedger().preloadChains(run);
+    public CompletableFuture<Void> preloadChains(PreparedBatch batch) {
+        return state.getLedger().preloadChains(batch);
     }
 
     /** Does {@link Ledger#planAhead}. */
@@ -121,21 +121,21 @@ public final class StateMachine {
     }
 
     /**
-     * Applies the commands of a parsed run that have no early result. Each takes one log position and gets one result,
+     * Applies the commands of a parsed batch that have no early result. Each takes one log position and gets one result,
      * also if malformed.
      *
      * @throws UnsupportedOperationException at a {@link Genesis} with a newer version, whose rules this replica lacks
      */
-    public void applyRun(PreparedRun run, String principal) {
-        resolver.resolveRun(run);
-        state.getLedger().prefetchRun(run);
-        run.setFirstPosition(log.getPosition() + 1);
-        int index = state.getLedger().applySpan(run, 0);
-        while (index < run.getCommandCount()) {
-            if (!run.hasEarlyResult(index)) {
-                applySingleCommand(run, index, principal);
+    public void applyBatch(PreparedBatch batch, String principal) {
+        resolver.resolveBatch(batch);
+        state.getLedger().prefetchBatch(batch);
+        batch.setFirstPosition(log.getPosition() + 1);
+        int index = state.getLedger().applySpan(batch, 0);
+        while (index < batch.getCommandCount()) {
+            if (!batch.hasEarlyResult(index)) {
+                applySingleCommand(batch, index, principal);
             }
-            index += 1 + state.getLedger().applySpan(run, index + 1);
+            index += 1 + state.getLedger().applySpan(batch, index + 1);
         }
     }
 
@@ -143,15 +143,15 @@ public final class StateMachine {
     public void apply(byte[] buffer, int offset, int length, String principal, ResultSink results) {
         ByteReader commands = new ByteReader(buffer, offset, length);
         while (commands.hasRemaining()) {
-            parser.parseRun(commands, inlineRun);
-            applyRun(inlineRun, principal);
-            inlineRun.emitResults(results);
+            parser.parseBatch(commands, inlineBatch);
+            applyBatch(inlineBatch, principal);
+            inlineBatch.emitResults(results);
         }
     }
 
     /** Makes this instance unusable for anything but the replay. */
     HistoryReplay startReplay() {
-        return new HistoryReplay(state, administration);
+        return new HistoryReplay(state, adminCommands);
     }
 
     /** Returns the position of the last applied command. */
@@ -193,7 +193,7 @@ public final class StateMachine {
     public LedgerSummary getSummary() {
         return new LedgerSummary(
                 getPosition(),
-                LocalDate.ofEpochDay(catalogs.getClosure().firstOpenEpochDay()),
+                LocalDate.ofEpochDay(catalogs.getClosedDates().firstOpenEpochDay()),
                 state.getLedger().getSourceStatistics(),
                 getPendingAmendments().size(),
                 catalogs.getCuts().getRetentionSeconds(),
@@ -221,12 +221,12 @@ public final class StateMachine {
         return catalogs.getRetainedSegments();
     }
 
-    private void applySingleCommand(PreparedRun run, int index, String principal) {
+    private void applySingleCommand(PreparedBatch batch, int index, String principal) {
         log.advancePosition(1);
-        if (!state.getLedger().tryApplyPlain(run, index)) {
-            run.setResult(index, applyCommand(run.getCommand(index), principal));
+        if (!state.getLedger().tryApplyFills(batch, index)) {
+            batch.setResult(index, applyCommand(batch.getCommand(index), principal));
             // The first genesis replaces the ledger and the hash seed.
-            resolver.resolveRun(run);
+            resolver.resolveBatch(batch);
         }
     }
 
@@ -240,7 +240,7 @@ public final class StateMachine {
         if (command instanceof Booking || command instanceof Group) {
             return state.getLedger().applyBookings(command, principal);
         }
-        Result result = administration.applyCommand(command);
+        Result result = adminCommands.applyCommand(command);
         state.getRecorder().recordCommand(command, result, principal);
         if (result.status() == Status.APPLIED) {
             notifyListener(command);

@@ -90,7 +90,7 @@ public final class StateSnapshot implements AutoCloseable {
         if (genesis != null) {
             ReplicatedState.checkVersion(genesis);
             history.setHashSeed(genesis.hashSeed());
-            history.closeDatesBefore(catalogs.getClosure().firstOpenEpochDay());
+            history.closeDatesBefore(catalogs.getClosedDates().firstOpenEpochDay());
         }
         onHistoryConfigured.run();
         positions.readFrom(input);

@@ -34,7 +34,7 @@ class ChainPreloadTest {
             preloadedHashes.clear();
             foundHashes.clear();
             state.machine
-                    .preloadChains(StateFixture.parseRun(command.toBytes()))
+                    .preloadChains(StateFixture.parseBatch(command.toBytes()))
                     .join();
             state.requireApplied(command);
 

@@ -19,9 +19,9 @@ import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Int128;
+import io.ruthven.state.booking.BatchParser;
 import io.ruthven.state.booking.HistoryRecorder;
-import io.ruthven.state.booking.PreparedRun;
-import io.ruthven.state.booking.RunParser;
+import io.ruthven.state.booking.PreparedBatch;
 import io.ruthven.state.cut.CutRenderer;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.cut.RenderedCut;
@@ -92,20 +92,20 @@ final class StateFixture implements StateListener {
 
     /** Returns the answer that admission gives without logging the command. */
     Optional<Result> admitCommand(Command command) {
-        PreparedRun run = parseRun(command.toBytes());
-        machine.findRepeats(run).join();
-        return run.hasEarlyResult(0) ? Optional.of(getResults(run).get(0)) : Optional.empty();
+        PreparedBatch batch = parseBatch(command.toBytes());
+        machine.findDuplicates(batch).join();
+        return batch.hasEarlyResult(0) ? Optional.of(getResults(batch).get(0)) : Optional.empty();
     }
 
-    static PreparedRun parseRun(byte[] commands) {
-        PreparedRun run = new PreparedRun();
-        new RunParser().parseRun(new ByteReader(commands), run);
-        return run;
+    static PreparedBatch parseBatch(byte[] commands) {
+        PreparedBatch batch = new PreparedBatch();
+        new BatchParser().parseBatch(new ByteReader(commands), batch);
+        return batch;
     }
 
-    static List<Result> getResults(PreparedRun run) {
+    static List<Result> getResults(PreparedBatch batch) {
         List<Result> results = new ArrayList<>();
-        run.emitResults((status, position, reason) -> results.add(new Result(status, position, reason)));
+        batch.emitResults((status, position, reason) -> results.add(new Result(status, position, reason)));
         return results;
     }
 

@@ -8,8 +8,8 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CutInfo;
-import io.ruthven.state.booking.PreparedRun;
-import io.ruthven.state.booking.RunParser;
+import io.ruthven.state.booking.BatchParser;
+import io.ruthven.state.booking.PreparedBatch;
 import io.ruthven.state.history.InMemoryFillHistory;
 import java.util.Arrays;
 import java.util.List;
@@ -22,27 +22,27 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Set JAZZER_FUZZ=1 and select one fuzz method to explore beyond the seeds. */
 class StateFuzzTest {
-    private static final List<byte[]> COMMAND_RUNS =
-            IntStream.range(0, 40).mapToObj(seed -> encodeRun(seed, 12)).toList();
+    private static final List<byte[]> COMMAND_BATCHES =
+            IntStream.range(0, 40).mapToObj(seed -> encodeBatch(seed, 12)).toList();
     private static final List<byte[]> CHECKPOINTS =
             IntStream.range(0, 5).mapToObj(StateFuzzTest::createCheckpoint).toList();
 
-    static Stream<byte[]> getCommandRuns() {
-        return COMMAND_RUNS.stream();
+    static Stream<byte[]> getCommandBatches() {
+        return COMMAND_BATCHES.stream();
     }
 
     static Stream<byte[]> getCheckpoints() {
         return CHECKPOINTS.stream();
     }
 
-    @MethodSource("getCommandRuns")
+    @MethodSource("getCommandBatches")
     @FuzzTest(maxDuration = "60s")
     void anyLogBytesLeaveARestorableState(byte[] bytes) {
         if (bytes == null) {
             return;
         }
         StateFixture state = new StateFixture();
-        state.machine.findRepeats(StateFixture.parseRun(bytes)).join();
+        state.machine.findDuplicates(StateFixture.parseBatch(bytes)).join();
         try {
             assertThat(state.applyBytes(bytes)).hasSize(countCommands(bytes));
         } catch (UnsupportedOperationException e) {
@@ -74,7 +74,7 @@ class StateFuzzTest {
     @Property(seed = "1", tries = 3000)
     void mutatedInputsAreHandled(@ForAll long seed) {
         Random random = new Random(seed);
-        anyLogBytesLeaveARestorableState(mutateSample(COMMAND_RUNS, random));
+        anyLogBytesLeaveARestorableState(mutateSample(COMMAND_BATCHES, random));
         anyCheckpointLoadsOrIsRefused(mutateSample(CHECKPOINTS, random));
     }
 
@@ -84,28 +84,28 @@ class StateFuzzTest {
         return random.nextInt(8) == 0 ? Arrays.copyOf(bytes, random.nextInt(bytes.length)) : bytes;
     }
 
-    private static byte[] encodeRun(int seed, int commandCount) {
+    private static byte[] encodeBatch(int seed, int commandCount) {
         CommandGenerator generator = new CommandGenerator(seed);
-        ByteWriter run = new ByteWriter();
+        ByteWriter batch = new ByteWriter();
         for (int position = 0; position < commandCount; position++) {
-            generator.generateCommands(position).forEach(command -> command.encode(run));
+            generator.generateCommands(position).forEach(command -> command.encode(batch));
         }
-        return run.toByteArray();
+        return batch.toByteArray();
     }
 
     private static byte[] createCheckpoint(int seed) {
         StateFixture state = new StateFixture();
-        state.applyBytes(encodeRun(seed, 100));
+        state.applyBytes(encodeBatch(seed, 100));
         return state.checkpoints.get(state.requireApplied(new Checkpoint()));
     }
 
     private static int countCommands(byte[] bytes) {
         ByteReader commands = new ByteReader(bytes);
-        PreparedRun run = new PreparedRun();
+        PreparedBatch batch = new PreparedBatch();
         int count = 0;
         while (commands.hasRemaining()) {
-            new RunParser().parseRun(commands, run);
-            count += run.getCommandCount();
+            new BatchParser().parseBatch(commands, batch);
+            count += batch.getCommandCount();
         }
         return count;
     }

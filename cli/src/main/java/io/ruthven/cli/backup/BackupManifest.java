@@ -1,7 +1,7 @@
 package io.ruthven.cli.backup;
 
-import io.ruthven.cli.frame.JsonObject;
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.command.FillId;

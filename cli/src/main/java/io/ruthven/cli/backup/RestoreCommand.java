@@ -1,11 +1,11 @@
 package io.ruthven.cli.backup;
 
-import io.ruthven.cli.frame.BaseCommand;
-import io.ruthven.cli.frame.ClientOptions;
-import io.ruthven.cli.frame.CommandFailedException;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.JsonObject;
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.BaseCommand;
+import io.ruthven.cli.framework.ClientOptions;
+import io.ruthven.cli.framework.CommandFailedException;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.client.config.ClusterConfig;

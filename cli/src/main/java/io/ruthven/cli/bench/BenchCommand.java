@@ -1,13 +1,13 @@
 package io.ruthven.cli.bench;
 
-import io.ruthven.cli.frame.ClientOptions;
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.ClientOptions;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.loadgen.cluster.RuthvenTarget;
-import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.JobSettings;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.scenario.LatencyScenarios;
@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
 
 /** Runs one scenario against the configured cluster, or against a temporary one. */
 @Command(name = "bench", description = "Measure a cluster under synthetic load and verify every answer.")
-public final class BenchCommand extends FiguresCommand {
+public final class BenchCommand extends BenchmarkCommand {
     @Mixin
     private JobOptions jobOptions;
 
@@ -55,7 +55,7 @@ public final class BenchCommand extends FiguresCommand {
     private ClientOptions clientOptions;
 
     @Override
-    protected Figures runBenchmark() throws IOException {
+    protected BenchmarkResults runBenchmark() throws IOException {
         checkOptions();
         JobSettings settings =
                 jobOptions.createSettings(partitionNumber - 1, Duration.ZERO, clientOptions.getTimeout());
@@ -96,7 +96,7 @@ public final class BenchCommand extends FiguresCommand {
                 : null;
     }
 
-    private Figures runAgainstCluster(JobSettings settings, Path configFile, @Nullable LocalCluster cluster)
+    private BenchmarkResults runAgainstCluster(JobSettings settings, Path configFile, @Nullable LocalCluster cluster)
             throws IOException {
         Scenario scenario = jobOptions.getScenario();
         if (cluster == null
@@ -105,7 +105,7 @@ public final class BenchCommand extends FiguresCommand {
             throw new UsageException(option + " requires a cluster that 'ruthven local start' started on this machine");
         }
 
-        Figures machine = ReportOptions.measureMachine(
+        BenchmarkResults machine = ReportOptions.measureMachine(
                 cluster == null ? jobOptions.getParentDirectory() : configFile.resolveSibling("."));
         RuthvenClient client = clientOptions.hasConfigFile()
                 ? clientOptions.openClient()
@@ -115,7 +115,7 @@ public final class BenchCommand extends FiguresCommand {
         try (RuthvenTarget target = new RuthvenTarget(client, replicas, partitionCount);
                 MainJob job = new MainJob(target, settings, this::printMessage)) {
             loadData(job, target);
-            Figures figures = runScenario(job, target, configFile).put("machine", machine);
+            BenchmarkResults figures = runScenario(job, target, configFile).put("machine", machine);
             reportOptions.writeReports("ruthven bench: " + scenario, job.getChartData(), figures);
             return figures;
         }
@@ -132,7 +132,7 @@ public final class BenchCommand extends FiguresCommand {
         }
     }
 
-    private Figures runScenario(MainJob job, RuthvenTarget target, Path configFile) throws IOException {
+    private BenchmarkResults runScenario(MainJob job, RuthvenTarget target, Path configFile) throws IOException {
         IdFormat idFormat = job.getSettings().idFormat();
         return switch (jobOptions.getScenario()) {
             case MAIN -> LatencyScenarios.runMainJob(job, jobOptions.getFault());

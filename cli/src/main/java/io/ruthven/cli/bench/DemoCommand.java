@@ -4,7 +4,7 @@ import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.loadgen.cluster.RuthvenTarget;
-import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.JobSettings;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.scenario.Fault;
@@ -19,7 +19,7 @@ import picocli.CommandLine.Mixin;
 
 /** Runs the main job with a leader failure on a temporary cluster, at a size that fits the machine. */
 @Command(name = "demo", description = "Run a temporary cluster under load, kill its leader and verify every answer.")
-public final class DemoCommand extends FiguresCommand {
+public final class DemoCommand extends BenchmarkCommand {
     private static final int FULL_SIZE_MIN_CORES = 16;
     private static final long FULL_SIZE_MIN_HEAP_BYTES = 4L << 30;
 
@@ -27,7 +27,7 @@ public final class DemoCommand extends FiguresCommand {
     private ReportOptions reportOptions;
 
     @Override
-    protected Figures runBenchmark() throws IOException {
+    protected BenchmarkResults runBenchmark() throws IOException {
         try (TemporaryDirectory directory =
                 new TemporaryDirectory(TemporaryDirectory.getDefaultParent(), "ruthven-demo-")) {
             printMessage("Starting 3 replica processes in " + directory.getPath());
@@ -36,7 +36,7 @@ public final class DemoCommand extends FiguresCommand {
             try (RuthvenTarget target = new RuthvenTarget(client, new LocalClusterReplicas(cluster), 1);
                     MainJob job = new MainJob(target, chooseSettings(), this::printMessage)) {
                 job.loadBook();
-                Figures figures = RiskWatchScenario.runRiskWatch(
+                BenchmarkResults figures = RiskWatchScenario.runRiskWatch(
                         job,
                         cluster.getConfigFile(),
                         TemporaryDirectory.getDefaultParent(),

@@ -2,7 +2,7 @@ package io.ruthven.cli.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.loadgen.run.JobSettings;
 import io.ruthven.loadgen.scenario.Fault;
 import io.ruthven.loadgen.workload.Book;

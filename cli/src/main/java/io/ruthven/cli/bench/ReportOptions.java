@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.loadgen.measure.HardwareLimits;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.report.ChartData;
-import io.ruthven.loadgen.report.Figures;
 import io.ruthven.loadgen.report.HtmlReport;
 import io.ruthven.loadgen.report.LatencyChart;
 import java.io.IOException;
@@ -26,7 +26,7 @@ public final class ReportOptions {
     private boolean includesTimeline;
 
     /** Writes the requested files and adds the timeline to {@code figures}, if requested. */
-    public void writeReports(String title, ChartData chart, Figures figures) throws IOException {
+    public void writeReports(String title, ChartData chart, BenchmarkResults figures) throws IOException {
         if (htmlFile != null) {
             OutputFile.writeFile(
                     htmlFile,
@@ -44,13 +44,13 @@ public final class ReportOptions {
     }
 
     /** Measures the raw limits of this machine and of the file system that holds {@code directory}. */
-    public static Figures measureMachine(Path directory) throws IOException {
+    public static BenchmarkResults measureMachine(Path directory) throws IOException {
         HardwareLimits limits = HardwareLimits.measureMachine(directory);
-        return new Figures()
+        return new BenchmarkResults()
                 .put("cores", Runtime.getRuntime().availableProcessors())
                 .put("java", Runtime.version().feature())
                 .put("file_system", Files.getFileStore(directory).type())
-                .put("fdatasync_ms", Figures.ofLatency(limits.fdatasync()))
-                .put("round_trip_ms", Figures.ofLatency(limits.roundTrip()));
+                .put("fdatasync_ms", BenchmarkResults.ofLatency(limits.fdatasync()))
+                .put("round_trip_ms", BenchmarkResults.ofLatency(limits.roundTrip()));
     }
 }

@@ -1,6 +1,6 @@
 package io.ruthven.cli.bench;
 
-import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.run.Period;
 import io.ruthven.loadgen.verify.Observation;
@@ -23,8 +23,8 @@ final class RiskWatchScenario {
     private RiskWatchScenario() {}
 
     /** Warms up, runs {@code measurement} while the reports are written, and finishes the run. */
-    static Figures runRiskWatch(MainJob job, Path configFile, Path parentDirectory, Supplier<Period> measurement)
-            throws IOException {
+    static BenchmarkResults runRiskWatch(
+            MainJob job, Path configFile, Path parentDirectory, Supplier<Period> measurement) throws IOException {
         try (TemporaryDirectory directory = new TemporaryDirectory(parentDirectory, "ruthven-risk-")) {
             Path prices = directory.getPath().resolve("prices.csv");
             try (Writer writer = Files.newBufferedWriter(prices)) {
@@ -54,7 +54,7 @@ final class RiskWatchScenario {
             });
             Period period = measurement.get();
             job.getSupervisor().joinTask(reader);
-            return job.finishRun(period).put("risk_report_ms", Figures.ofSamples(elapsedMs.build()));
+            return job.finishRun(period).put("risk_report_ms", BenchmarkResults.ofSamples(elapsedMs.build()));
         }
     }
 

@@ -2,7 +2,7 @@ package io.ruthven.cli.bench;
 
 import io.ruthven.loadgen.cluster.RuthvenTarget;
 import io.ruthven.loadgen.measure.Resources;
-import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.scenario.RetentionScenarios;
 import io.ruthven.loadgen.traffic.GatewayGroup;
@@ -28,10 +28,10 @@ final class TradingDaysScenario {
 
     private TradingDaysScenario() {}
 
-    static Figures runTradingDays(MainJob job, RuthvenTarget target, Path configFile, JobOptions options)
+    static BenchmarkResults runTradingDays(MainJob job, RuthvenTarget target, Path configFile, JobOptions options)
             throws IOException {
         new ClientProcess(configFile, "cut", "retention", RETENTION_PERIOD).waitForSuccess();
-        List<Figures> days = new ArrayList<>();
+        List<BenchmarkResults> days = new ArrayList<>();
         for (LocalDate date :
                 Book.TRADE_DATE.minusDays(DAY_COUNT).datesUntil(Book.TRADE_DATE).toList()) {
             job.reportProgress("Trade date " + date);

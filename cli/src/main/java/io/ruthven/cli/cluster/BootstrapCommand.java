@@ -1,9 +1,9 @@
 package io.ruthven.cli.cluster;
 
-import io.ruthven.cli.frame.ClientCommand;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.JsonObject;
-import io.ruthven.cli.frame.Polling;
+import io.ruthven.cli.framework.ClientCommand;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.Polling;
 import io.ruthven.client.RuthvenClient;
 import picocli.CommandLine.Command;
 

@@ -1,8 +1,8 @@
 package io.ruthven.cli.cluster;
 
 import ch.qos.logback.classic.Logger;
-import io.ruthven.cli.frame.BaseCommand;
-import io.ruthven.cli.frame.ExitStatus;
+import io.ruthven.cli.framework.BaseCommand;
+import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.http.HttpService;
 import io.ruthven.http.ReplicaMetrics;
 import io.ruthven.server.process.ReplicaProcess;

@@ -1,8 +1,8 @@
 package io.ruthven.cli.cluster;
 
-import io.ruthven.cli.frame.ClientCommand;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.cli.framework.ClientCommand;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.client.ClusterStatus;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.wire.ReplicaStatus;

@@ -1,9 +1,9 @@
 package io.ruthven.cli.cluster;
 
-import io.ruthven.cli.frame.ClientCommand;
-import io.ruthven.cli.frame.ClientOptions;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.cli.framework.ClientCommand;
+import io.ruthven.cli.framework.ClientOptions;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.client.RuthvenClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -1,6 +1,6 @@
 package io.ruthven.cli.cut;
 
-import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.cut.Cut;
 import picocli.CommandLine.Command;

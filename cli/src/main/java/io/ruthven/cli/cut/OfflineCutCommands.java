@@ -1,8 +1,8 @@
 package io.ruthven.cli.cut;
 
-import io.ruthven.cli.frame.BaseCommand;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.BaseCommand;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;

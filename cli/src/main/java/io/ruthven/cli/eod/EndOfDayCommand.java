@@ -1,9 +1,9 @@
 package io.ruthven.cli.eod;
 
-import io.ruthven.cli.frame.ClientCommand;
-import io.ruthven.cli.frame.CommandFailedException;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.cli.framework.ClientCommand;
+import io.ruthven.cli.framework.CommandFailedException;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.query.PendingCommand;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;

@@ -1,8 +1,8 @@
 package io.ruthven.cli.eod;
 
 import io.ruthven.cli.cut.CutCommand;
-import io.ruthven.cli.frame.JsonObject;
-import io.ruthven.cli.frame.Progress;
+import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.Progress;
 import io.ruthven.cli.history.HistoryCsv;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;

@@ -1,7 +1,7 @@
 package io.ruthven.cli.eod;
 
 import io.ruthven.cli.eod.ArchiveTotals.Totals;
-import io.ruthven.cli.frame.CommandFailedException;
+import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.history.HistoryCsv;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;

@@ -1,10 +1,10 @@
 package io.ruthven.cli.fix;
 
-import io.ruthven.cli.frame.BaseCommand;
-import io.ruthven.cli.frame.ClientOptions;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.JsonObject;
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.BaseCommand;
+import io.ruthven.cli.framework.ClientOptions;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.fix.Cluster;
 import io.ruthven.fix.FixGateway;

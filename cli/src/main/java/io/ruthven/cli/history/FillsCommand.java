@@ -1,10 +1,10 @@
 package io.ruthven.cli.history;
 
-import io.ruthven.cli.frame.ClientCommand;
-import io.ruthven.cli.frame.CommandFailedException;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.JsonObject;
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.ClientCommand;
+import io.ruthven.cli.framework.CommandFailedException;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.query.ClusterReferences;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;

@@ -1,7 +1,7 @@
 package io.ruthven.cli.history;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
-import io.ruthven.cli.frame.Progress;
+import io.ruthven.cli.framework.Progress;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.history.HistoryClient;
 import io.ruthven.csv.CsvOutput;

@@ -1,6 +1,6 @@
 package io.ruthven.cli.load;
 
-import io.ruthven.cli.frame.Progress;
+import io.ruthven.cli.framework.Progress;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

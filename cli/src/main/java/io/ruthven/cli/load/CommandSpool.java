@@ -1,6 +1,6 @@
 package io.ruthven.cli.load;
 
-import io.ruthven.cli.frame.CommandFailedException;
+import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Reason;

@@ -1,10 +1,10 @@
 package io.ruthven.cli.load;
 
-import io.ruthven.cli.frame.BaseCommand;
-import io.ruthven.cli.frame.ClientOptions;
-import io.ruthven.cli.frame.CsvFormatOptions;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.BaseCommand;
+import io.ruthven.cli.framework.ClientOptions;
+import io.ruthven.cli.framework.CsvFormatOptions;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.query.ClusterReferences;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;

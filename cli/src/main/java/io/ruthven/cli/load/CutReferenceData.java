@@ -1,7 +1,7 @@
 package io.ruthven.cli.load;
 
-import io.ruthven.cli.frame.CommandFailedException;
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.CommandFailedException;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Account;

@@ -1,9 +1,9 @@
 package io.ruthven.cli.load;
 
-import io.ruthven.cli.frame.ClientCommand;
-import io.ruthven.cli.frame.CsvFormatOptions;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.cli.framework.ClientCommand;
+import io.ruthven.cli.framework.CsvFormatOptions;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.query.ClusterReferences;
 import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;

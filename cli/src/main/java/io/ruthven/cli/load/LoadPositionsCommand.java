@@ -5,7 +5,7 @@ import static io.ruthven.cli.load.FillRowParser.QUANTITY;
 import static io.ruthven.risk.reference.ReferenceIndex.ACCOUNT_COLUMN;
 import static io.ruthven.risk.reference.ReferenceIndex.INSTRUMENT_COLUMN;
 
-import io.ruthven.cli.frame.ExitStatus;
+import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;

@@ -2,8 +2,8 @@ package io.ruthven.cli.load;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.ruthven.cli.frame.JsonObject;
-import io.ruthven.cli.frame.Progress;
+import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.Progress;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;

@@ -1,8 +1,8 @@
 package io.ruthven.cli.local;
 
-import io.ruthven.cli.frame.CommandFailedException;
-import io.ruthven.cli.frame.Polling;
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.CommandFailedException;
+import io.ruthven.cli.framework.Polling;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.ClusterStatus;
 import io.ruthven.client.RuthvenClient;

@@ -1,6 +1,6 @@
 package io.ruthven.cli.local;
 
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.UsageException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

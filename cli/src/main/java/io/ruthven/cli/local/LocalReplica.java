@@ -2,8 +2,8 @@ package io.ruthven.cli.local;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.ruthven.cli.frame.CommandFailedException;
-import io.ruthven.cli.frame.Polling;
+import io.ruthven.cli.framework.CommandFailedException;
+import io.ruthven.cli.framework.Polling;
 import io.ruthven.loadgen.scenario.Signal;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package io.ruthven.cli.local;
 
-import io.ruthven.cli.frame.CommandFailedException;
+import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.client.config.ReplicaAddress;
 import java.io.IOException;
 import java.net.InetAddress;

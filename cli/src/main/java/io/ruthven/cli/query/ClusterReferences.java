@@ -1,6 +1,6 @@
 package io.ruthven.cli.query;
 
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.risk.reference.ReferenceIndex;
 import java.math.BigInteger;

@@ -1,9 +1,9 @@
 package io.ruthven.cli.query;
 
-import io.ruthven.cli.frame.ClientCommand;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.JsonObject;
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.ClientCommand;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
 import io.ruthven.protocol.wire.PositionRow;

@@ -1,6 +1,6 @@
 package io.ruthven.cli.risk;
 
-import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.SourceStatistics;

@@ -1,7 +1,7 @@
 package io.ruthven.cli.risk;
 
-import io.ruthven.cli.frame.JsonObject;
-import io.ruthven.cli.frame.TextPrinter;
+import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.TextPrinter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.risk.report.RiskFigures;
 import io.ruthven.risk.report.RiskFigures.Contributor;

@@ -2,7 +2,7 @@ package io.ruthven.cli.risk;
 
 import static io.ruthven.cli.risk.ReportText.formatAmount;
 
-import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.risk.report.RiskFigures;
 import io.ruthven.risk.report.RiskReport;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.ruthven.cli.risk;
 
-import io.ruthven.cli.frame.ErrorReporter;
-import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.cli.framework.ErrorReporter;
+import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.protocol.cut.Cut;

@@ -1,9 +1,9 @@
 package io.ruthven.cli.risk;
 
-import io.ruthven.cli.frame.ClientCommand;
-import io.ruthven.cli.frame.ErrorReporter;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.ClientCommand;
+import io.ruthven.cli.framework.ErrorReporter;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.protocol.cut.Cut;

@@ -1,9 +1,9 @@
 package io.ruthven.cli.security;
 
-import io.ruthven.cli.frame.BaseCommand;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.JsonObject;
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.BaseCommand;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.ReplicaAddress;

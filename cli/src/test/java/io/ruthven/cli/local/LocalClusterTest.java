@@ -4,7 +4,7 @@ import static io.ruthven.cli.testing.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ruthven.cli.frame.Polling;
+import io.ruthven.cli.framework.Polling;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
 import java.io.IOException;

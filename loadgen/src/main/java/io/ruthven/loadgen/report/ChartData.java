@@ -10,12 +10,12 @@ public record ChartData(Interval span, List<Timeline.Point> points, List<Interva
     public record Event(long timeNs, String label) {}
 
     /** Returns one row per point. */
-    public List<Figures> toRows() {
+    public List<BenchmarkResults> toRows() {
         return points.stream()
-                .map(point -> new Figures()
+                .map(point -> new BenchmarkResults()
                         .put("second", (point.startNs() - span.startNs()) / 1e9)
                         .put("fills_per_second", point.responsesPerSecond())
-                        .putAll(Figures.ofLatency(point.latency())))
+                        .putAll(BenchmarkResults.ofLatency(point.latency())))
                 .toList();
     }
 }

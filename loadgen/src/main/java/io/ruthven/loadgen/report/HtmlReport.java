@@ -4,7 +4,7 @@ package io.ruthven.loadgen.report;
 public final class HtmlReport {
     private HtmlReport() {}
 
-    public static String renderPage(String title, ChartData chart, Figures figures) {
+    public static String renderPage(String title, ChartData chart, BenchmarkResults figures) {
         return """
                 <!DOCTYPE html>
                 <html lang="en">

@@ -4,8 +4,8 @@ import io.ruthven.loadgen.measure.CpuMeter;
 import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.measure.Latency;
 import io.ruthven.loadgen.measure.Timeline;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.report.ChartData;
-import io.ruthven.loadgen.report.Figures;
 import io.ruthven.loadgen.traffic.GatewayGroup;
 import io.ruthven.loadgen.workload.IdFormat;
 import io.ruthven.loadgen.workload.KeyPattern;
@@ -185,14 +185,14 @@ public final class MainJob implements AutoCloseable {
     }
 
     /** Stops the gateways, verifies a final cut and returns the figures of the run, with the latencies of {@code period}. */
-    public Figures finishRun(Period period) {
+    public BenchmarkResults finishRun(Period period) {
         stopGateways();
         CompletableFuture<BigDecimal> profit = new CompletableFuture<>();
         RiskClient.Sample finalCut = riskClient.takeCut(model -> profit.complete(model.computeProfit()));
         generator.drainObservations();
-        Figures figures = new Figures().put("verified", true).putAll(describePeriod(period));
+        BenchmarkResults figures = new BenchmarkResults().put("verified", true).putAll(describePeriod(period));
         if (riskClient.getSamples(period.interval()).isEmpty()) {
-            figures.put("cut_ms", Figures.ofDurations(List.of(finalCut.interval())));
+            figures.put("cut_ms", BenchmarkResults.ofDurations(List.of(finalCut.interval())));
         }
         return figures.put("cut_rows", finalCut.rowCount())
                 .put("cut_bytes_per_row", (double) finalCut.byteCount() / finalCut.rowCount())
@@ -203,7 +203,7 @@ public final class MainJob implements AutoCloseable {
     }
 
     /** Returns the figures of {@code period}. The gateways must be stopped. */
-    public Figures describePeriod(Period period) {
+    public BenchmarkResults describePeriod(Period period) {
         Interval interval = period.interval();
         Timeline timeline = gateways.timeline();
         List<Interval> cuts = getCutIntervals(interval);
@@ -211,12 +211,12 @@ public final class MainJob implements AutoCloseable {
                 .map(cut -> Interval.of(
                         cut.startNs() - Math.floorMod(cut.startNs(), Timeline.BUCKET_NS), CUT_LATENCY_WINDOW))
                 .toList();
-        return new Figures()
+        return new BenchmarkResults()
                 .put("fills_per_second", timeline.getResponsesPerSecond(interval))
                 .put("replica_cores", period.replicaCores())
-                .put("ack_ms", Figures.ofLatency(getAckLatency(period)))
-                .put("cut_ack_ms", Figures.ofLatency(timeline.getLatency(cutWindows)))
-                .put("cut_ms", Figures.ofDurations(cuts))
+                .put("ack_ms", BenchmarkResults.ofLatency(getAckLatency(period)))
+                .put("cut_ack_ms", BenchmarkResults.ofLatency(timeline.getLatency(cutWindows)))
+                .put("cut_ms", BenchmarkResults.ofDurations(cuts))
                 .put("longest_ack_gap_ms", timeline.getLongestGapMs(interval))
                 .put("elections", period.electionCount())
                 .put("checkpoint_completed", period.hasCheckpoint())

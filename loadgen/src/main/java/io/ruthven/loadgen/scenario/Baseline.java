@@ -2,7 +2,7 @@ package io.ruthven.loadgen.scenario;
 
 import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.measure.Latency;
-import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.run.Period;
 import java.util.function.Function;
@@ -15,8 +15,8 @@ public record Baseline(MainJob job, Period period) {
     }
 
     /** Measures the main job while {@code disturbance} runs, and finishes the run. Its figures are added. */
-    public Figures compareWith(String name, Function<Interval, Figures> disturbance) {
-        Figures disturbanceFigures = new Figures();
+    public BenchmarkResults compareWith(String name, Function<Interval, BenchmarkResults> disturbance) {
+        BenchmarkResults disturbanceFigures = new BenchmarkResults();
         Period disturbed = job.measurePeriod(name, planned -> {
             job.markEvent(name);
             disturbanceFigures.putAll(disturbance.apply(planned));
@@ -25,10 +25,10 @@ public record Baseline(MainJob job, Period period) {
     }
 
     /** Finishes the run and returns the figures of {@code disturbed} beside those of the baseline. */
-    public Figures finishRun(Period disturbed) {
-        Figures figures = job.finishRun(disturbed);
+    public BenchmarkResults finishRun(Period disturbed) {
+        BenchmarkResults figures = job.finishRun(disturbed);
         Latency latency = job.getAckLatency(period);
-        return figures.put("baseline_ack_ms", Figures.ofLatency(latency))
+        return figures.put("baseline_ack_ms", BenchmarkResults.ofLatency(latency))
                 .put("p99_ratio", job.getAckLatency(disturbed).p99() / latency.p99());
     }
 }

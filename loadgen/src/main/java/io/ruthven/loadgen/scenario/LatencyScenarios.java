@@ -6,7 +6,7 @@ import io.ruthven.loadgen.measure.CpuMeter;
 import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.measure.Latency;
 import io.ruthven.loadgen.measure.Timeline;
-import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.run.Period;
 import io.ruthven.loadgen.run.Target;
@@ -21,12 +21,12 @@ public final class LatencyScenarios {
 
     private LatencyScenarios() {}
 
-    public static Figures runMainJob(MainJob job, Optional<Fault> fault) {
+    public static BenchmarkResults runMainJob(MainJob job, Optional<Fault> fault) {
         job.warmUp();
         if (fault.isPresent()) {
             return runFailover(job, fault.get());
         }
-        Figures figures = job.finishRun(job.measurePeriod("the main job"));
+        BenchmarkResults figures = job.finishRun(job.measurePeriod("the main job"));
         job.getSupervisor().sleepUntil(System.nanoTime() + SECOND.toNanos());
         return figures.put("idle_cores", measureIdleCores(job, SECOND));
     }
@@ -50,20 +50,20 @@ public final class LatencyScenarios {
         });
     }
 
-    private static Figures runFailover(MainJob job, Fault fault) {
+    private static BenchmarkResults runFailover(MainJob job, Fault fault) {
         Period period = measureFailover(job, fault);
-        Figures figures = job.finishRun(period);
+        BenchmarkResults figures = job.finishRun(period);
         Timeline timeline = job.getGateways().timeline();
         long faultNs = period.interval().interpolateNs(0.5);
         long recoveredNs = faultNs + (long) (timeline.getLongestGapMs(period.interval()) * 1e6);
         Latency before = timeline.getLatency(new Interval(period.interval().startNs(), faultNs));
         Latency after = timeline.getLatency(Interval.of(recoveredNs + SECOND.toNanos(), SECOND));
-        return figures.put("before_fault_ack_ms", Figures.ofLatency(before))
-                .put("after_fault_ack_ms", Figures.ofLatency(after));
+        return figures.put("before_fault_ack_ms", BenchmarkResults.ofLatency(before))
+                .put("after_fault_ack_ms", BenchmarkResults.ofLatency(after));
     }
 
     /** One gateway sends its next fill only when the previous one is acknowledged. */
-    public static Figures runOneAtATime(MainJob job) {
+    public static BenchmarkResults runOneAtATime(MainJob job) {
         job.warmUp();
         job.stopGateways();
         GatewayGroup all = job.getGateways();
@@ -71,14 +71,14 @@ public final class LatencyScenarios {
         return job.finishRun(job.measurePeriod("one fill at a time"));
     }
 
-    public static Figures runAfterIdle(MainJob job) {
+    public static BenchmarkResults runAfterIdle(MainJob job) {
         Baseline baseline = Baseline.measureAfterWarmUp(job);
         job.stopGateways();
         double idleCores = measureIdleCores(job, IDLE_DURATION);
         return baseline.compareWith("the first second after idle", planned -> {
             job.getGateways().startOpenLoop(job.getSettings().fillsPerSecond());
             job.getSupervisor().sleepUntil(planned.startNs() + SECOND.toNanos());
-            return new Figures().put("idle_cores", idleCores);
+            return new BenchmarkResults().put("idle_cores", idleCores);
         });
     }
 

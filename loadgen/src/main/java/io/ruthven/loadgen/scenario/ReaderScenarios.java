@@ -4,7 +4,7 @@ import io.ruthven.loadgen.cluster.PositionReader;
 import io.ruthven.loadgen.cluster.RuthvenTarget;
 import io.ruthven.loadgen.cluster.StalledReader;
 import io.ruthven.loadgen.measure.Interval;
-import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.run.Period;
 import io.ruthven.runtime.EventLoop;
@@ -21,7 +21,7 @@ public final class ReaderScenarios {
 
     private ReaderScenarios() {}
 
-    public static Figures runPositionReads(MainJob job, RuthvenTarget target) {
+    public static BenchmarkResults runPositionReads(MainJob job, RuthvenTarget target) {
         long rate = job.getSettings().fillsPerSecond();
         PositionReader rows = new PositionReader(job, target, PositionReader.Scope.ROW, ROW_READS_PER_FILL * rate);
         PositionReader accounts =
@@ -35,15 +35,19 @@ public final class ReaderScenarios {
         Interval interval = period.interval();
         return job.finishRun(period)
                 .put("row_reads_per_second", rows.getTimeline().getResponsesPerSecond(interval))
-                .put("row_read_ms", Figures.ofLatency(rows.getTimeline().getLatency(interval)))
+                .put(
+                        "row_read_ms",
+                        BenchmarkResults.ofLatency(rows.getTimeline().getLatency(interval)))
                 .put("account_reads_per_second", accounts.getTimeline().getResponsesPerSecond(interval))
-                .put("account_read_ms", Figures.ofLatency(accounts.getTimeline().getLatency(interval)))
+                .put(
+                        "account_read_ms",
+                        BenchmarkResults.ofLatency(accounts.getTimeline().getLatency(interval)))
                 .put("mean_rows_per_account_read", accounts.getMeanRowsPerRead())
                 .put("reads_verified", rows.getResponseCount() + accounts.getResponseCount());
     }
 
     /** Every 3 seconds, one more reader per replica requests a new cut and never reads it. */
-    public static Figures runStalledReaders(MainJob job, RuthvenTarget target) {
+    public static BenchmarkResults runStalledReaders(MainJob job, RuthvenTarget target) {
         EventLoop loop = job.getGenerator().startEventLoop("stalled-readers");
         StalledReader reader = new StalledReader(job.getGenerator().getPlatform(), loop, target);
         return Baseline.measureAfterWarmUp(job).compareWith("stalled cut readers", planned -> {
@@ -52,7 +56,7 @@ public final class ReaderScenarios {
                 reader.requestCut(job.getRiskClient().takeCut());
             }
             job.getSupervisor().sleepUntil(planned.endNs());
-            return new Figures().put("stalled_connections", reader.getConnectionCount());
+            return new BenchmarkResults().put("stalled_connections", reader.getConnectionCount());
         });
     }
 }

@@ -3,7 +3,7 @@ package io.ruthven.loadgen.scenario;
 import io.ruthven.loadgen.cluster.RuthvenTarget;
 import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.measure.Timeline;
-import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.verify.VerificationException;
 import io.ruthven.protocol.wire.ReplicaStatus;
@@ -27,7 +27,7 @@ public final class RecoveryScenarios {
     private RecoveryScenarios() {}
 
     /** Kills a follower just before a checkpoint, when it has the most to replay, and restarts it on its data directory. */
-    public static Figures runRestart(MainJob job, RuthvenTarget target) {
+    public static BenchmarkResults runRestart(MainJob job, RuthvenTarget target) {
         Baseline baseline = Baseline.measureAfterWarmUp(job);
         int replicaId = selectFollower(target);
         long commandCount = waitUntilCheckpointIsNear(job, target, replicaId);
@@ -36,7 +36,7 @@ public final class RecoveryScenarios {
     }
 
     /** Kills a follower and restarts it with an empty data directory. */
-    public static Figures runRebuild(MainJob job, RuthvenTarget target) {
+    public static BenchmarkResults runRebuild(MainJob job, RuthvenTarget target) {
         Baseline baseline = Baseline.measureAfterWarmUp(job);
         int replicaId = selectFollower(target);
         target.getLocalReplicas().killReplica(replicaId);
@@ -45,7 +45,7 @@ public final class RecoveryScenarios {
     }
 
     /** Stops each replica in turn with SIGTERM, restarts it and waits until it serves. */
-    public static Figures runRollingRestart(MainJob job, RuthvenTarget target) {
+    public static BenchmarkResults runRollingRestart(MainJob job, RuthvenTarget target) {
         return Baseline.measureAfterWarmUp(job).compareWith("a rolling restart", planned -> {
             List<Rejoin> rejoins = new ArrayList<>();
             for (int replicaId : target.getReplicaIds()) {
@@ -58,7 +58,7 @@ public final class RecoveryScenarios {
     }
 
     /** Kills the leader of an idle cluster, restarts it and returns how long it took to vote and to serve again. */
-    static Figures measureIdleRestart(MainJob job, RuthvenTarget target) {
+    static BenchmarkResults measureIdleRestart(MainJob job, RuthvenTarget target) {
         int replicaId = target.getLeader().replicaId();
         job.reportProgress("Restarting replica " + replicaId);
         target.getLocalReplicas().killReplica(replicaId);
@@ -89,21 +89,21 @@ public final class RecoveryScenarios {
         return status.appliedPosition() - status.checkpointPosition();
     }
 
-    private static Figures measureRejoin(Baseline baseline, RuthvenTarget target, int replicaId, String name) {
+    private static BenchmarkResults measureRejoin(Baseline baseline, RuthvenTarget target, int replicaId, String name) {
         MainJob job = baseline.job();
         return baseline.compareWith(
                 name,
-                planned -> new Figures()
+                planned -> new BenchmarkResults()
                         .put("retained_ids", job.getGenerator().getVerifier().getFillCount())
                         .putAll(describeRejoins(List.of(startAndWaitUntilServing(job, target, replicaId)))));
     }
 
-    private static Figures describeRejoins(List<Rejoin> rejoins) {
+    private static BenchmarkResults describeRejoins(List<Rejoin> rejoins) {
         List<Interval> untilVoting = rejoins.stream().map(Rejoin::untilVoting).toList();
         List<Interval> untilServing = rejoins.stream().map(Rejoin::untilServing).toList();
-        return new Figures()
-                .put("rejoin_ms", Figures.ofDurations(untilVoting))
-                .put("serve_ms", Figures.ofDurations(untilServing));
+        return new BenchmarkResults()
+                .put("rejoin_ms", BenchmarkResults.ofDurations(untilVoting))
+                .put("serve_ms", BenchmarkResults.ofDurations(untilServing));
     }
 
     private static Rejoin startAndWaitUntilServing(MainJob job, RuthvenTarget target, int replicaId) {

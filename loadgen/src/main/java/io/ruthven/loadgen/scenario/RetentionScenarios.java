@@ -3,7 +3,7 @@ package io.ruthven.loadgen.scenario;
 import io.ruthven.loadgen.cluster.RuthvenTarget;
 import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.measure.Resources;
-import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.run.Period;
 import io.ruthven.loadgen.run.RiskClient;
@@ -37,9 +37,9 @@ public final class RetentionScenarios {
                     Resources.getPageCacheBytes());
         }
 
-        Figures describeGrowthSince(MemoryUse earlier) {
+        BenchmarkResults describeGrowthSince(MemoryUse earlier) {
             long addedIdCount = idCount - earlier.idCount;
-            return new Figures()
+            return new BenchmarkResults()
                     .put("resident", (double) residentBytes / idCount)
                     .put("resident_growth", (double) (residentBytes - earlier.residentBytes) / addedIdCount)
                     .put("page_cache_growth", (double) (pageCacheBytes - earlier.pageCacheBytes) / addedIdCount)
@@ -55,7 +55,7 @@ public final class RetentionScenarios {
      *
      * @param timeLimit ends the full-speed phase early, at the next cut; the figures state how far it got
      */
-    public static Figures runFullDay(MainJob job, RuthvenTarget target, long fillCount, Duration timeLimit) {
+    public static BenchmarkResults runFullDay(MainJob job, RuthvenTarget target, long fillCount, Duration timeLimit) {
         job.requireDiskSpace(fillCount);
         Baseline firstMinute = Baseline.measureAfterWarmUp(job);
         job.stopGateways();
@@ -74,7 +74,7 @@ public final class RetentionScenarios {
         Period lastMinute = job.measurePeriod("the end of the day");
         MemoryUse memoryAfter = MemoryUse.measure(job, target);
         long diskBytes = Resources.getDiskBytes(getLeaderDirectory(target));
-        Figures resourceUse = new Figures()
+        BenchmarkResults resourceUse = new BenchmarkResults()
                 .put("retained_ids", memoryAfter.idCount())
                 .put("retained_cuts", job.getRiskClient().getSamples().size())
                 .put("memory_bytes_per_id", memoryAfter.describeGrowthSince(findSteadyState(memorySamples)))
@@ -92,8 +92,8 @@ public final class RetentionScenarios {
                 .finishRun(lastMinute)
                 .put("full_speed_fills_per_second", fillsPerSecond)
                 .putAll(resourceUse)
-                .put("old_cut_ms", Figures.ofDurations(downloads))
-                .put("old_cut_ack_ms", Figures.ofLatency(job.getAckLatency(downloadPeriod)))
+                .put("old_cut_ms", BenchmarkResults.ofDurations(downloads))
+                .put("old_cut_ack_ms", BenchmarkResults.ofLatency(job.getAckLatency(downloadPeriod)))
                 .putAll(RecoveryScenarios.measureIdleRestart(job, target));
     }
 
@@ -138,9 +138,9 @@ public final class RetentionScenarios {
     }
 
     /** Returns the megabytes in the leader's data directory, by kind of file. */
-    public static Figures describeDiskUse(RuthvenTarget target) {
+    public static BenchmarkResults describeDiskUse(RuthvenTarget target) {
         Path directory = getLeaderDirectory(target);
-        Figures megabytes = new Figures().put("total", Resources.getDiskBytes(directory) / 1_000_000);
+        BenchmarkResults megabytes = new BenchmarkResults().put("total", Resources.getDiskBytes(directory) / 1_000_000);
         for (String name : List.of("log", "history", "index", "checkpoints")) {
             megabytes.put(name, Resources.getDiskBytes(directory.resolve(name)) / 1_000_000);
         }

@@ -3,7 +3,7 @@ package io.ruthven.loadgen.scenario;
 import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.measure.Resources;
 import io.ruthven.loadgen.measure.Timeline;
-import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.run.Period;
 import java.time.Duration;
@@ -27,10 +27,10 @@ public final class ThroughputScenarios {
     private ThroughputScenarios() {}
 
     /** Doubles the configured rate until p99 reaches 10 ms, and then bisects. */
-    public static Figures searchHighestRate(MainJob job) {
+    public static BenchmarkResults searchHighestRate(MainJob job) {
         job.warmUp();
         long stepSeconds = job.getSettings().duration().plus(SETTLING_TIME).toSeconds();
-        List<Figures> steps = new ArrayList<>();
+        List<BenchmarkResults> steps = new ArrayList<>();
         long sustainedRate = 0;
         long failedRate = Integer.MAX_VALUE;
         long rate = job.getSettings().fillsPerSecond();
@@ -45,7 +45,7 @@ public final class ThroughputScenarios {
                     > job.getSettings().duration().toNanos() - Timeline.BUCKET_NS;
             boolean isSustained =
                     isComplete && p99 < MAX_P99_MS && getThroughput(job, period) >= MIN_ACKNOWLEDGED_SHARE * rate;
-            steps.add(new Figures()
+            steps.add(new BenchmarkResults()
                     .put("rate", rate)
                     .put("fills_per_second", getThroughput(job, period))
                     .put("p99", p99)
@@ -64,7 +64,7 @@ public final class ThroughputScenarios {
     }
 
     /** Offers twice the closed-loop maximum, and then the configured rate, to which the reported latencies belong. */
-    public static Figures runOverload(MainJob job) {
+    public static BenchmarkResults runOverload(MainJob job) {
         job.warmUp();
         Consumer<Interval> probe = planned ->
                 job.getSupervisor().sleepUntil(Math.min(planned.endNs(), planned.startNs() + PROBE_DURATION.toNanos()));
@@ -73,7 +73,7 @@ public final class ThroughputScenarios {
         job.requireDiskSpace(
                 maxRate * job.getSettings().duration().plus(SETTLING_TIME).toSeconds());
 
-        Figures limits = new Figures();
+        BenchmarkResults limits = new BenchmarkResults();
         Period overload = measureRate(job, 2 * maxRate, planned -> limits.putAll(monitorOverload(job, planned)));
         Period recovery = measureRate(job, job.getSettings().fillsPerSecond(), probe);
         return job.finishRun(recovery)
@@ -95,7 +95,7 @@ public final class ThroughputScenarios {
         }
     }
 
-    private static Figures monitorOverload(MainJob job, Interval planned) {
+    private static BenchmarkResults monitorOverload(MainJob job, Interval planned) {
         long[] countsBefore = getAcknowledgedCounts(job);
         long residentBefore = getResidentMegabytes(job);
         long maxResident = residentBefore;
@@ -107,9 +107,11 @@ public final class ThroughputScenarios {
         LongSummaryStatistics counts = IntStream.range(0, countsAfter.length)
                 .mapToLong(index -> countsAfter[index] - countsBefore[index])
                 .summaryStatistics();
-        return new Figures()
+        return new BenchmarkResults()
                 .put("slowest_to_fastest_gateway", (double) counts.getMin() / counts.getMax())
-                .put("resident_mb", new Figures().put("start", residentBefore).put("max", maxResident));
+                .put(
+                        "resident_mb",
+                        new BenchmarkResults().put("start", residentBefore).put("max", maxResident));
     }
 
     private static Period measureRate(MainJob job, long rate, Consumer<Interval> action) {

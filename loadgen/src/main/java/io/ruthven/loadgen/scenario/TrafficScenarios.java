@@ -1,7 +1,7 @@
 package io.ruthven.loadgen.scenario;
 
 import io.ruthven.loadgen.measure.Interval;
-import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.run.Supervisor;
 import io.ruthven.loadgen.traffic.Gateway;
@@ -22,7 +22,7 @@ public final class TrafficScenarios {
     private TrafficScenarios() {}
 
     /** One gateway sends 80% of the configured rate, with its own keys and IDs; the others share the rest. */
-    public static Figures runHotGateway(MainJob job, KeyPattern keyPattern, IdFormat idFormat) {
+    public static BenchmarkResults runHotGateway(MainJob job, KeyPattern keyPattern, IdFormat idFormat) {
         GatewayGroup hot = job.getGenerator().addGateways(1, keyPattern, idFormat);
         primeGateway(job, hot);
         long totalRate = job.getSettings().fillsPerSecond();
@@ -40,7 +40,7 @@ public final class TrafficScenarios {
     }
 
     /** One gateway adds a quarter to the number of rows within a second, during which a cut is always in progress. */
-    public static Figures runNewRowBurst(MainJob job) {
+    public static BenchmarkResults runNewRowBurst(MainJob job) {
         Book book = job.getGenerator().getBook();
         GatewayGroup burst = job.getGenerator()
                 .addGateways(1, KeyPattern.NEW_ROWS, job.getSettings().idFormat());
@@ -52,32 +52,32 @@ public final class TrafficScenarios {
                     job.getRiskClient().takeCut();
                 }
             });
-            Figures figures = sendDuring(
+            BenchmarkResults figures = sendDuring(
                     job, burst, book.getRowCapacity() - book.getSize().rowCount(), second);
             job.getSupervisor().joinTask(cuts);
             return figures;
         });
     }
 
-    private static Figures sendDuring(MainJob job, GatewayGroup group, long rate, Interval interval) {
+    private static BenchmarkResults sendDuring(MainJob job, GatewayGroup group, long rate, Interval interval) {
         group.startOpenLoop(Math.max(1, rate));
         job.getSupervisor().sleepUntil(interval.endNs());
         group.endSchedule();
         job.getGenerator().drainGateways(group);
-        return new Figures()
+        return new BenchmarkResults()
                 .put("hot_fills_per_second", group.timeline().getResponsesPerSecond(interval))
-                .put("hot_ack_ms", Figures.ofLatency(group.timeline().getLatency(interval)));
+                .put("hot_ack_ms", BenchmarkResults.ofLatency(group.timeline().getLatency(interval)));
     }
 
     /** A second gateway resends, at full speed, every fill that the first has sent so far. */
-    public static Figures runDayReplay(MainJob job) {
+    public static BenchmarkResults runDayReplay(MainJob job) {
         Gateway original = job.getGateways().gateways().get(0);
         GatewayGroup replay = job.getGenerator().addGateways(List.of(original.getSource()));
         return Baseline.measureAfterWarmUp(job).compareWith("the replay of a day", planned -> {
             long fillCount = original.getRing().getVerifiedCount();
             replay.startClosedLoop(fillCount, MainJob.FULL_SPEED_IN_FLIGHT);
             job.getGenerator().drainGateways(replay);
-            return new Figures()
+            return new BenchmarkResults()
                     .put("replayed_fills", fillCount)
                     .put(
                             "replayed_per_second",
@@ -87,7 +87,7 @@ public final class TrafficScenarios {
     }
 
     /** Requests 16 cuts at once every 3 seconds. */
-    public static Figures runManyCuts(MainJob job) {
+    public static BenchmarkResults runManyCuts(MainJob job) {
         Supervisor supervisor = job.getSupervisor();
         return Baseline.measureAfterWarmUp(job).compareWith("concurrent cuts", planned -> {
             for (long dueNs = planned.startNs(); planned.contains(dueNs); dueNs += CUT_BURST_INTERVAL.toNanos()) {
@@ -98,7 +98,7 @@ public final class TrafficScenarios {
                 requests.forEach(supervisor::joinTask);
             }
             supervisor.sleepUntil(planned.endNs());
-            return new Figures().put("concurrent_cuts", CONCURRENT_CUT_COUNT);
+            return new BenchmarkResults().put("concurrent_cuts", CONCURRENT_CUT_COUNT);
         });
     }
 }

@@ -52,7 +52,7 @@ class ReportTest {
 
         assertThat(svg.getElementsByTagName("polyline").getLength()).isEqualTo(4);
         assertThat(svg.getDocumentElement().getTextContent()).contains("kill <leader>");
-        assertThat(HtmlReport.renderPage("a & b", data, new Figures().put("p99", 0.12345)))
+        assertThat(HtmlReport.renderPage("a & b", data, new BenchmarkResults().put("p99", 0.12345)))
                 .contains("<svg", "a &amp; b", "p99  0.123\n");
     }
 }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.measure.Latency;
 import io.ruthven.loadgen.measure.Timeline;
-import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.InMemoryTarget.Defect;
 import io.ruthven.loadgen.traffic.GatewayGroup;
 import io.ruthven.loadgen.verify.VerificationException;
@@ -93,7 +93,7 @@ class MainJobTest {
         }
     }
 
-    private static Figures runJob(Defect defect) {
+    private static BenchmarkResults runJob(Defect defect) {
         try (MainJob job = new MainJob(new InMemoryTarget(defect), SETTINGS, line -> {})) {
             job.loadBook();
             sendFills(job, job.getGateways(), 2000);

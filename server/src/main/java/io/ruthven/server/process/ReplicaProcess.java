@@ -80,7 +80,7 @@ public final class ReplicaProcess {
     public void startWarmUp(Supplier<ReplicaListener> listenerFactory) {
         if (settings.warmUpRoundCount() > 0) {
             warmUpThread = WarmUp.startThread(new WarmUp.Environment(
-                    settings, config.isTls(), listenerFactory, () -> WarmUp.isSpare(replica.getActivity())));
+                    settings, config.isTls(), listenerFactory, () -> WarmUp.canRunWarmUp(replica.getActivity())));
         }
     }
 

@@ -26,7 +26,7 @@ final class Admission {
     /** After this many consecutive bytes from one connection, its quota is lifted until another one submits. */
     private static final int MIN_EXCLUSIVE_BYTES = 256 << 10;
 
-    /** How far a connection's lookups may run ahead of its first run, which bounds its share of the disk readers. */
+    /** How far a connection's lookups may run ahead of its first batch, which bounds its share of the disk readers. */
     private static final int LOOKAHEAD_BYTES = 8 << 10;
 
     private static final int EXCLUSIVE_LOOKAHEAD_BYTES = 128 << 10;
@@ -37,7 +37,7 @@ final class Admission {
     private final Applier applier;
     private final ReadBarriers barriers;
     private final Proposals proposals;
-    private final Function<CommandRun, @Nullable Failure> resourceCheck;
+    private final Function<SubmittedBatch, @Nullable Failure> resourceCheck;
     private final ArrayDeque<SubmissionQueue> activeQueues = new ArrayDeque<>();
     private final List<SubmissionCodec> codecs = new ArrayList<>();
     private @Nullable StateMachine resolvedState;
@@ -50,7 +50,7 @@ final class Admission {
             Applier applier,
             ReadBarriers barriers,
             Proposals proposals,
-            Function<CommandRun, @Nullable Failure> resourceCheck) {
+            Function<SubmittedBatch, @Nullable Failure> resourceCheck) {
         this.raft = raft;
         this.applier = applier;
         this.barriers = barriers;
@@ -69,19 +69,19 @@ final class Admission {
         if (queue.isEmpty()) {
             activeQueues.add(queue);
         }
-        for (int index = 0; index < submission.runs.size(); index++) {
-            queue.addRun(submission.runs.get(index));
+        for (int index = 0; index < submission.batches.size(); index++) {
+            queue.addBatch(submission.batches.get(index));
         }
     }
 
-    /** Gives each connection one turn. Returns whether any run left its queue or started its lookups. */
-    boolean admitRuns() {
+    /** Gives each connection one turn. Returns whether any batch left its queue or started its lookups. */
+    boolean admitBatches() {
         updateResolvers();
         hasStartedCheck = false;
         int byteCount = 0;
         for (int turn = activeQueues.size(); turn > 0 && byteCount < MAX_BYTES_PER_POLL; turn--) {
             SubmissionQueue queue = activeQueues.remove();
-            byteCount += takeTurn(queue);
+            byteCount += admitFromQueue(queue);
             if (!queue.isEmpty()) {
                 activeQueues.add(queue);
             }
@@ -98,48 +98,48 @@ final class Admission {
     }
 
     /** Returns the bytes that left {@code queue}. */
-    private int takeTurn(SubmissionQueue queue) {
+    private int admitFromQueue(SubmissionQueue queue) {
         int byteCount = 0;
         while (byteCount < TURN_BYTES && !queue.isAwaitingWatermark && !queue.isEmpty()) {
-            CommandRun run = queue.getFirstRun();
-            if (!tryRefuseRun(run) && !tryAdmitRun(queue, run)) {
+            SubmittedBatch batch = queue.getFirstBatch();
+            if (!tryRefuseBatch(batch) && !tryAdmitBatch(queue, batch)) {
                 break;
             }
-            byteCount += run.length;
-            queue.removeFirstRun();
+            byteCount += batch.length;
+            queue.removeFirstBatch();
         }
         return byteCount;
     }
 
-    private boolean tryRefuseRun(CommandRun run) {
-        Failure failure = findRefusal(run);
+    private boolean tryRefuseBatch(SubmittedBatch batch) {
+        Failure failure = findRefusal(batch);
         if (failure != null) {
-            run.submission.fail(failure);
+            batch.submission.fail(failure);
         }
         return failure != null;
     }
 
-    private @Nullable Failure findRefusal(CommandRun run) {
-        long term = run.submission.request.term();
+    private @Nullable Failure findRefusal(SubmittedBatch batch) {
+        long term = batch.submission.request.term();
         if (!raft.isLeader() || raft.getTerm() != term) {
             return new Failure(ErrorCode.NOT_LEADER, "this replica does not lead term " + term);
         }
-        Failure earlier = run.submission.queue.findRefusal(run.submission.request.attempt());
-        return earlier != null ? earlier : resourceCheck.apply(run);
+        Failure earlier = batch.submission.queue.findRefusal(batch.submission.request.attempt());
+        return earlier != null ? earlier : resourceCheck.apply(batch);
     }
 
-    private boolean tryAdmitRun(SubmissionQueue queue, CommandRun run) {
+    private boolean tryAdmitBatch(SubmissionQueue queue, SubmittedBatch batch) {
         if (!applier.isReadyToLead()
-                || !proposals.hasCapacityFor(run)
+                || !proposals.hasCapacityFor(batch)
                 || (queue.getUsedBytes(proposals.getOpenEntryNumber()) >= QUOTA_BYTES && !isExclusive(queue))
-                || !checkWatermark(queue, run.submission)
-                || !checkRepeats(queue, run)) {
+                || !checkWatermark(queue, batch.submission)
+                || !checkRepeats(queue, batch)) {
             return false;
         }
-        queue.addUsedBytes(proposals.getOpenEntryNumber(), run.length);
-        lastSubmitterBytes = run.length + (queue == lastSubmitter ? lastSubmitterBytes : 0);
+        queue.addUsedBytes(proposals.getOpenEntryNumber(), batch.length);
+        lastSubmitterBytes = batch.length + (queue == lastSubmitter ? lastSubmitterBytes : 0);
         lastSubmitter = queue;
-        proposals.addRun(run);
+        proposals.addBatch(batch);
         return true;
     }
 
@@ -163,12 +163,12 @@ final class Admission {
     }
 
     /**
-     * Returns true once every repeat in the first run has its early result. While that run waits for the disk, the
+     * Returns true once every repeat in the first batch has its early result. While that batch waits for the disk, the
      * following ones start their lookups too, one per turn, so that the reads overlap.
      */
-    private boolean checkRepeats(SubmissionQueue queue, CommandRun first) {
+    private boolean checkRepeats(SubmissionQueue queue, SubmittedBatch first) {
         if (!first.hasCheckedRepeats()) {
-            CommandRun next = queue.pollUncheckedRun(getLookaheadBytes(queue, first));
+            SubmittedBatch next = queue.pollUncheckedBatch(getLookaheadBytes(queue, first));
             if (next != null) {
                 next.checkRepeats(applier.getState());
                 hasStartedCheck = true;
@@ -177,8 +177,8 @@ final class Admission {
         return first.hasCheckedRepeats();
     }
 
-    /** A replay needs a disk read every few fills, so beside other connections it looks up one run at a time. */
-    private int getLookaheadBytes(SubmissionQueue queue, CommandRun first) {
+    /** A replay needs a disk read every few fills, so beside other connections it looks up one batch at a time. */
+    private int getLookaheadBytes(SubmissionQueue queue, SubmittedBatch first) {
         if (isExclusive(queue)) {
             return EXCLUSIVE_LOOKAHEAD_BYTES;
         }

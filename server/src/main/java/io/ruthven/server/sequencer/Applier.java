@@ -122,12 +122,12 @@ final class Applier {
         if (entry.type() == EntryType.COMMAND) {
             getState().beginEntry(entry.term(), EntryPayload.readTimestampMicros(entry.payload()));
         }
-        List<CommandRun> ownRuns = proposals.decideEntry(entry);
-        if (ownRuns.isEmpty()) {
+        List<SubmittedBatch> ownBatches = proposals.decideEntry(entry);
+        if (ownBatches.isEmpty()) {
             getPreparer().applyEntry(entry);
         }
-        for (CommandRun run : ownRuns) {
-            getState().applyRun(run.commands, run.getLoggedPrincipal());
+        for (SubmittedBatch batch : ownBatches) {
+            getState().applyBatch(batch.commands, batch.getLoggedPrincipal());
         }
         updateWatermark();
         proposals.completeDecided(watermark);

@@ -12,7 +12,7 @@ import io.ruthven.protocol.wire.Response;
 import io.ruthven.server.store.StateStore;
 
 /** Answers the requests that concern this replica itself and do not go through the log. */
-record ControlService(RaftNode raft, Applier applier, LeaderDuties duties, StateStore store) {
+record ControlService(RaftNode raft, Applier applier, InternalCommandProposer internalCommands, StateStore store) {
     Response answerRequest(Request request) {
         try {
             if (request instanceof Request.Bootstrap bootstrap) {
@@ -59,7 +59,7 @@ record ControlService(RaftNode raft, Applier applier, LeaderDuties duties, State
                 status.commitIndex(),
                 status.appliedIndex(),
                 applier.getWatermark().position(),
-                duties.getCheckpointPosition(),
+                internalCommands.getCheckpointPosition(),
                 raftText + separator + storeText);
     }
 

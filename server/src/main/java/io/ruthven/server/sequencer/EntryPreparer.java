@@ -6,9 +6,9 @@ import io.ruthven.consensus.RaftLog;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.booking.BatchParser;
 import io.ruthven.state.booking.FillResolver;
-import io.ruthven.state.booking.PreparedRun;
-import io.ruthven.state.booking.RunParser;
+import io.ruthven.state.booking.PreparedBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,7 +74,7 @@ final class EntryPreparer {
     void applyEntry(LogEntry entry) {
         if (isInBatch(entry.index())) {
             Batch batch = startedBatches.element();
-            batch.applyRuns(entry.index());
+            batch.applyBatches(entry.index());
             if (entry.index() == batch.lastIndex) {
                 spareBatches.push(startedBatches.remove());
             }
@@ -98,19 +98,19 @@ final class EntryPreparer {
         return byteCount;
     }
 
-    private static final class LoggedRun {
-        final PreparedRun commands = new PreparedRun();
+    private static final class LoggedBatch {
+        final PreparedBatch commands = new PreparedBatch();
         long entryIndex;
         String principal = "";
     }
 
     /** Consecutive entries that one worker prepares. Reusable. */
     private final class Batch {
-        private final RunParser parser = new RunParser();
+        private final BatchParser parser = new BatchParser();
         private final FillResolver resolver = state.createResolver();
-        private final List<LoggedRun> runs = new ArrayList<>();
-        private int runCount;
-        private int appliedRunCount;
+        private final List<LoggedBatch> batches = new ArrayList<>();
+        private int batchCount;
+        private int appliedBatchCount;
         long firstIndex;
         long lastIndex;
 
@@ -120,8 +120,8 @@ final class EntryPreparer {
         void start(List<LogEntry> entries) {
             firstIndex = entries.get(0).index();
             lastIndex = firstIndex + entries.size() - 1;
-            runCount = 0;
-            appliedRunCount = 0;
+            batchCount = 0;
+            appliedBatchCount = 0;
             reads = null;
             environment.workers.execute(() -> {
                 entries.forEach(this::prepareEntry);
@@ -133,17 +133,17 @@ final class EntryPreparer {
             return reads != null && reads.isDone();
         }
 
-        void applyRuns(long entryIndex) {
-            while (appliedRunCount < runCount && runs.get(appliedRunCount).entryIndex == entryIndex) {
-                LoggedRun run = runs.get(appliedRunCount++);
-                state.applyRun(run.commands, run.principal);
-                run.commands.clear();
+        void applyBatches(long entryIndex) {
+            while (appliedBatchCount < batchCount && batches.get(appliedBatchCount).entryIndex == entryIndex) {
+                LoggedBatch batch = batches.get(appliedBatchCount++);
+                state.applyBatch(batch.commands, batch.principal);
+                batch.commands.clear();
             }
         }
 
         private void preloadChains() {
-            CompletableFuture<?>[] runReads = new CompletableFuture<?>[runCount];
-            Arrays.setAll(runReads, index -> state.preloadChains(runs.get(index).commands));
+            CompletableFuture<?>[] runReads = new CompletableFuture<?>[batchCount];
+            Arrays.setAll(runReads, index -> state.preloadChains(batches.get(index).commands));
             reads = CompletableFuture.allOf(runReads);
         }
 
@@ -158,14 +158,14 @@ final class EntryPreparer {
 
         private void prepareSection(long entryIndex, ByteReader commands, String principal) {
             while (commands.hasRemaining()) {
-                if (runCount == runs.size()) {
-                    runs.add(new LoggedRun());
+                if (batchCount == batches.size()) {
+                    batches.add(new LoggedBatch());
                 }
-                LoggedRun run = runs.get(runCount++);
-                run.entryIndex = entryIndex;
-                run.principal = principal;
-                parser.parseRun(commands, run.commands);
-                resolver.resolveRun(run.commands);
+                LoggedBatch batch = batches.get(batchCount++);
+                batch.entryIndex = entryIndex;
+                batch.principal = principal;
+                parser.parseBatch(commands, batch.commands);
+                resolver.resolveBatch(batch.commands);
             }
         }
     }

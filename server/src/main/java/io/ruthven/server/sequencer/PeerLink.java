@@ -21,13 +21,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The one consensus connection to a peer, which the replica with the lower ID dials. Beside Raft messages it carries
- * periodic beacons, which announce the sender's incarnation, its resource pressure and whether it serves, and expose a
+ * periodic peer statuses, which announce the sender's incarnation, its resource pressure and whether it serves, and expose a
  * half-open connection.
  */
 final class PeerLink implements DialHandler {
     private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
     private static final int RAFT_FRAME = 1;
-    private static final int BEACON_FRAME = 2;
+    private static final int PEER_STATUS_FRAME = 2;
     private static final long TICK_INTERVAL_NS = 100_000_000;
 
     /** Silence is counted in ticks of this process, so that its own pause does not count against the peer. */
@@ -46,7 +46,7 @@ final class PeerLink implements DialHandler {
 
     private @Nullable Connection connection;
     private boolean isAuthenticated;
-    private boolean hasBeacon;
+    private boolean hasPeerStatus;
     private int silentTickCount;
     private ResourcePressure peerPressure = ResourcePressure.NONE;
     private String lastCloseReason = "";
@@ -74,10 +74,10 @@ final class PeerLink implements DialHandler {
     }
 
     boolean isConnected() {
-        return hasBeacon;
+        return hasPeerStatus;
     }
 
-    /** Dials, or sends a beacon, now and after every interval. */
+    /** Dials, or sends a peer status, now and after every interval. */
     void maintainConnection() {
         if (connection != null && ++silentTickCount > MAX_SILENT_TICKS) {
             onClosed("no frame for " + MAX_SILENT_TICKS * TICK_INTERVAL_NS / 1_000_000 + " ms");
@@ -85,7 +85,7 @@ final class PeerLink implements DialHandler {
         if (connection == null && dialer != null) {
             connection = dialer.connect(loop, peerId, Purpose.CONSENSUS, raft.getFinalClusterId(), this);
         }
-        sendBeacon();
+        sendPeerStatus();
         loop.schedule(TICK_INTERVAL_NS, this::maintainConnection);
     }
 
@@ -125,10 +125,10 @@ final class PeerLink implements DialHandler {
         silentTickCount = 0;
         try {
             int type = reader.wrap(buffer, offset, length).readUnsignedByte();
-            if (type == RAFT_FRAME && hasBeacon) {
+            if (type == RAFT_FRAME && hasPeerStatus) {
                 raft.onMessage(peerId, buffer, reader.getOffset(), reader.getRemaining());
-            } else if (type == BEACON_FRAME) {
-                onBeacon(reader.readUuid(), reader.readEnum(ResourcePressure.values()));
+            } else if (type == PEER_STATUS_FRAME) {
+                onPeerStatus(reader.readUuid(), reader.readEnum(ResourcePressure.values()));
                 raft.setPeerServing(peerId, reader.readBoolean());
             } else {
                 throw new MalformedDataException("unexpected frame type " + type);
@@ -152,8 +152,8 @@ final class PeerLink implements DialHandler {
         isAuthenticated = false;
         silentTickCount = 0;
         peerPressure = ResourcePressure.NONE;
-        if (hasBeacon) {
-            hasBeacon = false;
+        if (hasPeerStatus) {
+            hasPeerStatus = false;
             raft.onPeerDisconnected(peerId);
         }
     }
@@ -161,22 +161,22 @@ final class PeerLink implements DialHandler {
     private void startConnection(Connection authenticated) {
         connection = authenticated;
         isAuthenticated = true;
-        sendBeacon();
+        sendPeerStatus();
     }
 
-    private void onBeacon(UUID incarnation, ResourcePressure pressure) {
+    private void onPeerStatus(UUID incarnation, ResourcePressure pressure) {
         peerPressure = pressure;
-        if (!hasBeacon) {
-            hasBeacon = true;
+        if (!hasPeerStatus) {
+            hasPeerStatus = true;
             lastCloseReason = "";
             LOG.info("Connected to replica {}, incarnation {}", peerId, incarnation);
             raft.onPeerConnected(peerId, incarnation);
         }
     }
 
-    void sendBeacon() {
+    void sendPeerStatus() {
         frame.clear();
-        frame.writeByte(BEACON_FRAME).writeUuid(raft.getIncarnation()).writeEnum(ownPressure.get());
+        frame.writeByte(PEER_STATUS_FRAME).writeUuid(raft.getIncarnation()).writeEnum(ownPressure.get());
         frame.writeBoolean(raft.isServing());
         sendFrame(frame.getArray(), 0, frame.getLength());
     }

@@ -39,9 +39,9 @@ final class Peers {
         }
     }
 
-    void sendBeacons() {
+    void broadcastPeerStatus() {
         for (PeerLink link : links) {
-            link.sendBeacon();
+            link.sendPeerStatus();
         }
     }
 

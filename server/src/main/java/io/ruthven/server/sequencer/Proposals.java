@@ -43,7 +43,7 @@ final class Proposals {
         this.pipelineIntervalNs = pipelineIntervalNs;
     }
 
-    /** Returns a number that identifies the entry which {@link #addRun} extends. */
+    /** Returns a number that identifies the entry which {@link #addBatch} extends. */
     long getOpenEntryNumber() {
         return openEntryNumber;
     }
@@ -53,41 +53,41 @@ final class Proposals {
     }
 
     /** A cut waits until the previous one has applied, because only then does that count as being in progress. */
-    boolean hasCapacityFor(CommandRun run) {
-        return outstandingBytes < MAX_OUTSTANDING_BYTES && !(run.hasCut() && hasUndecidedCut);
+    boolean hasCapacityFor(SubmittedBatch batch) {
+        return outstandingBytes < MAX_OUTSTANDING_BYTES && !(batch.hasCut() && hasUndecidedCut);
     }
 
     /** Requires {@link RaftNode#canPropose}. */
-    void addRun(CommandRun run) {
-        if (run.startsEntry() && !open.runs.isEmpty()) {
+    void addBatch(SubmittedBatch batch) {
+        if (batch.startsEntry() && !open.batches.isEmpty()) {
             proposeOpenEntry();
         }
-        ByteWriter entry = payload.openSection(run.getLoggedPrincipal());
+        ByteWriter entry = payload.openSection(batch.getLoggedPrincipal());
         int start = entry.getLength();
-        run.commands.copyLoggedCommands(entry);
-        open.runs.add(run);
-        hasUndecidedCut |= run.hasCut();
+        batch.commands.copyLoggedCommands(entry);
+        open.batches.add(batch);
+        hasUndecidedCut |= batch.hasCut();
         open.byteCount += entry.getLength() - start;
-        if (run.endsEntry() || open.byteCount >= FULL_ENTRY_BYTES) {
+        if (batch.endsEntry() || open.byteCount >= FULL_ENTRY_BYTES) {
             proposeOpenEntry();
         }
     }
 
     /** Requires {@link RaftNode#canPropose}. */
     void proposeIfDue(long nowNs) {
-        if (!open.runs.isEmpty() && (outstanding.isEmpty() || hasIntervalElapsed(nowNs))) {
+        if (!open.batches.isEmpty() && (outstanding.isEmpty() || hasIntervalElapsed(nowNs))) {
             proposeOpenEntry();
         }
     }
 
-    /** Returns the runs from which the next committed entry was made, for the caller to apply, or else none. */
-    List<CommandRun> decideEntry(LogEntry entry) {
+    /** Returns the batches from which the next committed entry was made, for the caller to apply, or else none. */
+    List<SubmittedBatch> decideEntry(LogEntry entry) {
         Proposal first = outstanding.peek();
         if (first == null || first.index != entry.index() || first.term != entry.term()) {
             return List.of();
         }
         first.isDecided = true;
-        return first.runs;
+        return first.batches;
     }
 
     /** Answers, in order, the submissions whose commands are all decided. */
@@ -96,9 +96,9 @@ final class Proposals {
             Proposal proposal = outstanding.remove();
             outstandingBytes -= proposal.byteCount;
             long nowNs = clock.getMonotonicNs();
-            for (CommandRun run : proposal.runs) {
-                hasUndecidedCut &= !run.hasCut();
-                run.complete(applied, nowNs, listener);
+            for (SubmittedBatch batch : proposal.batches) {
+                hasUndecidedCut &= !batch.hasCut();
+                batch.complete(applied, nowNs, listener);
             }
         }
     }
@@ -106,7 +106,7 @@ final class Proposals {
     /** Abandons every proposal. Those that are in the log may still commit, so {@code failure} is retryable. */
     void failAll(Failure failure) {
         outstanding.add(open);
-        outstanding.forEach(proposal -> proposal.runs.forEach(run -> run.submission.fail(failure)));
+        outstanding.forEach(proposal -> proposal.batches.forEach(batch -> batch.submission.fail(failure)));
         outstanding.clear();
         outstandingBytes = 0;
         hasUndecidedCut = false;
@@ -144,7 +144,7 @@ final class Proposals {
     }
 
     private static final class Proposal {
-        final List<CommandRun> runs = new ArrayList<>();
+        final List<SubmittedBatch> batches = new ArrayList<>();
         long proposedNs;
         long index;
         long term;

@@ -65,7 +65,7 @@ public final class Sequencer {
     private final Applier applier;
     private final ReadBarriers barriers;
     private final Admission admission;
-    private final LeaderDuties duties;
+    private final InternalCommandProposer internalCommands;
     private final ChecksumAudit audit;
     private final CutService cuts;
     private final QueryService queries;
@@ -106,7 +106,8 @@ public final class Sequencer {
                         settings.sequencer().prepareBatchBytes()));
         barriers = new ReadBarriers(raft, applier, clock);
         admission = new Admission(raft, applier, barriers, proposals, this::checkResources);
-        duties = new LeaderDuties(raft, environment.log, applier, settings.sequencer(), platform.getRandom());
+        internalCommands =
+                new InternalCommandProposer(raft, environment.log, applier, settings.sequencer(), platform.getRandom());
         audit = new ChecksumAudit(raft, applier, environment.loop);
         cuts = new CutService(
                 environment.replicaId,
@@ -116,7 +117,7 @@ public final class Sequencer {
                 new CutLookup(raft, applier, barriers, store, audit));
         queries =
                 new QueryService(applier, barriers, platform.startWorkerPool("query", 2), new HistoryService(platform));
-        control = new ControlService(raft, applier, duties, store);
+        control = new ControlService(raft, applier, internalCommands, store);
     }
 
     /**
@@ -190,7 +191,7 @@ public final class Sequencer {
         long nowNs = clock.getMonotonicNs();
         boolean madeProgress = applier.applyCommittedEntries();
         publishLeaderChange();
-        madeProgress |= admission.admitRuns();
+        madeProgress |= admission.admitBatches();
         if (raft.canPropose()) {
             proposals.proposeIfDue(nowNs);
         }
@@ -209,7 +210,7 @@ public final class Sequencer {
     /** Also ensures that an idle loop polls often enough for Raft's timeouts. */
     private void tickPeriodically() {
         barriers.handleTimeouts(clock.getMonotonicNs());
-        duties.proposeIfDue();
+        internalCommands.proposeIfDue();
         resources.transferLeadershipIfLimited();
         activity = new ReplicaActivity(
                 raft.isServing(),
@@ -234,7 +235,7 @@ public final class Sequencer {
         subscribers.forEach(subscriber -> subscriber.outbox.execute(() -> subscriber.onNotice.accept(current)));
         proposals.failAll(new Failure(ErrorCode.NOT_LEADER, "this replica no longer leads term " + notice.term()));
         if (current.isServing() != notice.isServing()) {
-            peers.sendBeacons();
+            peers.broadcastPeerStatus();
         }
         notice = current;
     }
@@ -247,13 +248,13 @@ public final class Sequencer {
     }
 
     /** End of day and the release of cuts are never refused: they are how an operator frees resources. */
-    private @Nullable Failure checkResources(CommandRun run) {
-        if (run.hasCut() && cuts.isSaturated()) {
+    private @Nullable Failure checkResources(SubmittedBatch batch) {
+        if (batch.hasCut() && cuts.isSaturated()) {
             return new Failure(
                     ErrorCode.OVERLOADED,
                     environment.settings.cuts().maxCutsInProgress() + " cuts are in progress, which is the limit");
         }
-        return run.addsData() ? resources.findRefusal() : null;
+        return batch.addsData() ? resources.findRefusal() : null;
     }
 
     private void reportCheckpoint(long position, String checksum) {
@@ -293,7 +294,7 @@ public final class Sequencer {
         private void onStateLoaded(LoadedState state) {
             state.stateMachine().setListener(this);
             applier.installState(state);
-            duties.recordCheckpoint();
+            internalCommands.recordCheckpoint();
             if (!state.checksum().isEmpty()) {
                 reportCheckpoint(state.stateMachine().getPosition(), state.checksum());
             }
@@ -339,7 +340,7 @@ public final class Sequencer {
         @Override
         public void onCheckpoint(StateSnapshot snapshot) {
             long position = snapshot.getPosition();
-            duties.recordCheckpoint();
+            internalCommands.recordCheckpoint();
             store.writeCheckpoint(
                     snapshot, raft.getCheckpointMetadata(), checksum -> reportCheckpoint(position, checksum));
         }

@@ -12,12 +12,12 @@ public final class Submission {
     final Submit request;
     final SubmissionQueue queue;
     final long arrivalNs;
-    final List<CommandRun> runs = new ArrayList<>(1);
+    final List<SubmittedBatch> batches = new ArrayList<>(1);
 
     private final SubmissionCodec codec;
     private final Consumer<Response> responder;
     private int commandCount;
-    private int completedRunCount;
+    private int completedBatchCount;
     private boolean answered;
 
     Submission(
@@ -33,18 +33,18 @@ public final class Submission {
         this.responder = responder;
     }
 
-    void addRun(CommandRun run) {
-        runs.add(run);
-        commandCount += run.commands.getCommandCount();
+    void addBatch(SubmittedBatch batch) {
+        batches.add(batch);
+        commandCount += batch.commands.getCommandCount();
     }
 
     int getCommandCount() {
         return commandCount;
     }
 
-    /** Counts one run as decided. After the last, returns true and passes the runs back to the session loop. */
-    boolean completeRun(Watermark applied) {
-        if (++completedRunCount < runs.size()) {
+    /** Counts one batch as decided. After the last, returns true and passes the batches back to the session loop. */
+    boolean completeBatch(Watermark applied) {
+        if (++completedBatchCount < batches.size()) {
             return false;
         }
         answerOnce(() -> responder.accept(new Response.Results(applied, codec.encodeResults(this))));

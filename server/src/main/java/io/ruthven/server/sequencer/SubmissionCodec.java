@@ -7,9 +7,9 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.wire.Request.Submit;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.state.booking.BatchParser;
 import io.ruthven.state.booking.FillResolver;
-import io.ruthven.state.booking.PreparedRun;
-import io.ruthven.state.booking.RunParser;
+import io.ruthven.state.booking.PreparedBatch;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The share of one session loop in a submission: it prepares the commands for the sequencer and encodes the results. */
 public final class SubmissionCodec {
-    private static final int MAX_SPARE_RUN_COUNT = 1024;
+    private static final int MAX_SPARE_BATCH_COUNT = 1024;
 
     /** Reaches the session loop from the sequencer. */
     final Executor sessionLoop;
 
-    private final RunParser parser = new RunParser();
-    private final ArrayDeque<PreparedRun> spareRuns = new ArrayDeque<>();
+    private final BatchParser parser = new BatchParser();
+    private final ArrayDeque<PreparedBatch> spareBatches = new ArrayDeque<>();
     private final ByteWriter results = new ByteWriter();
     private final ResultSink resultEncoder =
             (status, position, reason) -> new Result(status, position, reason).encode(results);
@@ -50,30 +50,30 @@ public final class SubmissionCodec {
         FillResolver currentResolver = resolver;
         ByteReader input = new ByteReader(request.commands());
         while (input.hasRemaining()) {
-            PreparedRun commands = spareRuns.isEmpty() ? new PreparedRun() : spareRuns.pop();
-            submission.addRun(new CommandRun(submission, input, parser, commands));
+            PreparedBatch commands = spareBatches.isEmpty() ? new PreparedBatch() : spareBatches.pop();
+            submission.addBatch(new SubmittedBatch(submission, input, parser, commands));
             if (currentResolver != null) {
-                currentResolver.resolveRun(commands);
+                currentResolver.resolveBatch(commands);
             }
         }
         return submission;
     }
 
-    /** Also recycles the runs of {@code submission}, all of which are decided. */
+    /** Also recycles the batches of {@code submission}, all of which are decided. */
     byte[] encodeResults(Submission submission) {
         results.clear();
-        for (int index = 0; index < submission.runs.size(); index++) {
-            PreparedRun commands = submission.runs.get(index).commands;
+        for (int index = 0; index < submission.batches.size(); index++) {
+            PreparedBatch commands = submission.batches.get(index).commands;
             commands.emitResults(resultEncoder);
-            if (spareRuns.size() < MAX_SPARE_RUN_COUNT) {
+            if (spareBatches.size() < MAX_SPARE_BATCH_COUNT) {
                 commands.clear();
-                spareRuns.push(commands);
+                spareBatches.push(commands);
             }
         }
         return results.toByteArray();
     }
 
-    /** Runs on the sequencer, which itself resolves the runs that arrive while {@code newResolver} is null. */
+    /** Runs on the sequencer, which itself resolves the batches that arrive while {@code newResolver} is null. */
     void setResolver(@Nullable FillResolver newResolver) {
         resolver = newResolver;
     }

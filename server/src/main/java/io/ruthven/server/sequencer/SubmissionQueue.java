@@ -10,15 +10,15 @@ public final class SubmissionQueue {
     final String principal;
     final CommandPermissions permissions;
 
-    /** Whether the first run has started the check of its watermark, and whether that check is incomplete. */
+    /** Whether the first batch has started the check of its watermark, and whether that check is incomplete. */
     boolean watermarkChecked;
 
     boolean isAwaitingWatermark;
 
-    /** The runs that have started to look for repeats. They precede {@link #uncheckedRuns}. */
-    private final ArrayDeque<CommandRun> startedRuns = new ArrayDeque<>();
+    /** The batches that have started to look for repeats. They precede {@link #uncheckedBatches}. */
+    private final ArrayDeque<SubmittedBatch> startedBatches = new ArrayDeque<>();
 
-    private final ArrayDeque<CommandRun> uncheckedRuns = new ArrayDeque<>();
+    private final ArrayDeque<SubmittedBatch> uncheckedBatches = new ArrayDeque<>();
     private int startedBytes;
     private long quotaEntryNumber;
     private int quotaUsedBytes;
@@ -52,33 +52,33 @@ public final class SubmissionQueue {
     }
 
     boolean isEmpty() {
-        return startedRuns.isEmpty() && uncheckedRuns.isEmpty();
+        return startedBatches.isEmpty() && uncheckedBatches.isEmpty();
     }
 
-    void addRun(CommandRun run) {
-        uncheckedRuns.add(run);
+    void addBatch(SubmittedBatch batch) {
+        uncheckedBatches.add(batch);
     }
 
-    CommandRun getFirstRun() {
-        return (startedRuns.isEmpty() ? uncheckedRuns : startedRuns).element();
+    SubmittedBatch getFirstBatch() {
+        return (startedBatches.isEmpty() ? uncheckedBatches : startedBatches).element();
     }
 
-    /** Returns the next run to check for repeats, or null if none starts within the first {@code lookaheadBytes}. */
+    /** Returns the next batch to check for repeats, or null if none starts within the first {@code lookaheadBytes}. */
     @Nullable
-    CommandRun pollUncheckedRun(int lookaheadBytes) {
-        CommandRun run = startedBytes < lookaheadBytes ? uncheckedRuns.poll() : null;
-        if (run != null) {
-            startedRuns.add(run);
-            startedBytes += run.length;
+    SubmittedBatch pollUncheckedBatch(int lookaheadBytes) {
+        SubmittedBatch batch = startedBytes < lookaheadBytes ? uncheckedBatches.poll() : null;
+        if (batch != null) {
+            startedBatches.add(batch);
+            startedBytes += batch.length;
         }
-        return run;
+        return batch;
     }
 
-    void removeFirstRun() {
-        if (startedRuns.isEmpty()) {
-            uncheckedRuns.remove();
+    void removeFirstBatch() {
+        if (startedBatches.isEmpty()) {
+            uncheckedBatches.remove();
         } else {
-            startedBytes -= startedRuns.remove().length;
+            startedBytes -= startedBatches.remove().length;
         }
         watermarkChecked = false;
     }

@@ -67,7 +67,7 @@ public final class WarmUp {
     }
 
     /** Returns whether a stall would delay no fills: the replica follows beside all voters, or leads without load. */
-    public static boolean isSpare(ReplicaActivity activity) {
+    public static boolean canRunWarmUp(ReplicaActivity activity) {
         return activity.isServing()
                 && (activity.isLeader()
                         ? activity.submissionCount() < MIN_LOAD_SUBMISSIONS

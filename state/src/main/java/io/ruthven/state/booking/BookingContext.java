@@ -16,30 +16,30 @@ record BookingContext(
         Catalogs catalogs,
         FillHistory history,
         HistoryRecorder recorder,
-        PositionBook book,
+        OverflowGuard book,
         SourceCounters counters,
         PendingFilter pendingFilter) {
-    /** Loads the memory that {@link #mayBeBooked} reads for a resolved run. */
-    void prefetchKeys(PreparedRun run) {
-        if (run.fills.getCount() > 1) {
-            KeyFilter keys = run.isLikelyReplay() ? history : getUncheckedKeys(run);
-            keys.prefetch(run.fills.getHashes(), run.fills.getCount());
+    /** Loads the memory that {@link #mayBeBooked} reads for a resolved batch. */
+    void prefetchKeys(PreparedBatch batch) {
+        if (batch.fills.getCount() > 1) {
+            KeyFilter keys = batch.isLikelyReplay() ? history : getUncheckedKeys(batch);
+            keys.prefetch(batch.fills.getHashes(), batch.fills.getCount());
         }
     }
 
-    /** Returns false if no booking has the identity of the fill at {@code index} of a resolved run. */
-    boolean mayBeBooked(PreparedRun run, int index) {
-        long hash = run.fills.getHash(index);
-        return run.fills.mayBeOld(index)
+    /** Returns false if no booking has the identity of the fill at {@code index} of a resolved batch. */
+    boolean mayBeBooked(PreparedBatch batch, int index) {
+        long hash = batch.fills.getHash(index);
+        return batch.fills.mayBeOld(index)
                 ? history.mayContain(hash)
-                : getUncheckedKeys(run).mayContain(hash);
+                : getUncheckedKeys(batch).mayContain(hash);
     }
 
-    /** Returns the number of ordinary commands from {@code startIndex} on whose identities are certainly not booked. */
-    int countUnbookedFills(PreparedRun run, int startIndex) {
-        int firstFill = run.getFirstFill(startIndex);
-        int endFill = firstFill + run.findSpecialCommand(startIndex) - startIndex;
-        return getUncheckedKeys(run).skipAbsentKeys(run.fills.getHashes(), firstFill, endFill) - firstFill;
+    /** Returns the number of batch-eligible commands from {@code startIndex} on whose identities are certainly not booked. */
+    int countUnbookedFills(PreparedBatch batch, int startIndex) {
+        int firstFill = batch.getFirstFill(startIndex);
+        int endFill = firstFill + batch.findSingleApplyCommand(startIndex) - startIndex;
+        return getUncheckedKeys(batch).skipAbsentKeys(batch.fills.getHashes(), firstFill, endFill) - firstFill;
     }
 
     InstrumentUnits requireInstrument(int instrumentId) {
@@ -65,7 +65,7 @@ record BookingContext(
         return Delta.of(change, requireInstrument(change.instrumentId()), booking);
     }
 
-    private static KeyFilter getUncheckedKeys(PreparedRun run) {
-        return Objects.requireNonNull(run.uncheckedKeys);
+    private static KeyFilter getUncheckedKeys(PreparedBatch batch) {
+        return Objects.requireNonNull(batch.uncheckedKeys);
     }
 }

@@ -22,14 +22,14 @@ final class ChainPreloader {
     }
 
     /** The future completes on the sequencer, perhaps at once. */
-    CompletableFuture<Void> preloadChains(PreparedRun run) {
-        if (run.isWhollyPlain()) {
+    CompletableFuture<Void> preloadChains(PreparedBatch batch) {
+        if (batch.hasOnlyFills()) {
             return COMPLETED;
         }
         List<CompletableFuture<?>> reads = new ArrayList<>();
-        for (int index = 0; index < run.getCommandCount(); index++) {
-            if (!run.isPlain(index) && !run.hasEarlyResult(index)) {
-                for (Booking booking : IdentityCheck.getBookings(run.getCommand(index))) {
+        for (int index = 0; index < batch.getCommandCount(); index++) {
+            if (!batch.hasOnlyFills(index) && !batch.hasEarlyResult(index)) {
+                for (Booking booking : IdentityCheck.getBookings(batch.getCommand(index))) {
                     if (booking instanceof Amendment amendment) {
                         recorder.prefetchKeys(amendment);
                         reads.add(preloadChain(amendment.originalId()));

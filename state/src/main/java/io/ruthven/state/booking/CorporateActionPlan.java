@@ -25,7 +25,7 @@ final class CorporateActionPlan {
     private final CorporateAction action;
     private final long position;
     private final InstrumentUnits units;
-    private final PositionBook.DeltaSet deltas = new PositionBook.DeltaSet();
+    private final OverflowGuard.DeltaSet deltas = new OverflowGuard.DeltaSet();
     private final EncodedChanges changes = new EncodedChanges();
     private Reason rejection = Reason.NONE;
 

@@ -1,7 +1,7 @@
 package io.ruthven.state.booking;
 
 import io.ruthven.state.catalog.Catalogs;
-import io.ruthven.state.catalog.Closure;
+import io.ruthven.state.catalog.ClosedDates;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.collection.KeyIndexer;
 
@@ -9,19 +9,19 @@ import io.ruthven.state.collection.KeyIndexer;
  * Applies fills and groups of fills without allocation, if they certainly succeed. In any doubt it leaves the command to
  * {@link Transaction}, which gives the same state and history bytes for the commands that both accept.
  *
- * <p>Each step is a short loop over a range of the run's fills, from {@code start} to {@code end} exclusive, so that
+ * <p>Each step is a short loop over a range of the batch's fills, from {@code start} to {@code end} exclusive, so that
  * their cache misses overlap. A step that checks returns the index of the first fill that fails, or else {@code end}.
  */
 final class FillFastPath {
     private final BookingContext context;
     private final Catalogs catalogs;
     private final HistoryRecorder recorder;
-    private final PositionBook book;
+    private final OverflowGuard book;
     private final InstrumentTable instruments;
     private final SourceCounters counters;
     private final PendingFilter pendingFilter;
 
-    /** For the fills whose run has no effects. */
+    /** For the fills whose batch has no effects. */
     private final FillEffects ownEffects = new FillEffects(new FillList());
 
     /** Keeps the compiler from removing prefetching loads. */
@@ -38,41 +38,42 @@ final class FillFastPath {
         pendingFilter = context.pendingFilter();
     }
 
-    /** The run was written by another core, and the keys are scattered over memory. */
-    void prefetchRun(PreparedRun run) {
-        prefetchSink = run.prefetchContents();
-        context.prefetchKeys(run);
+    /** The batch was written by another core, and the keys are scattered over memory. */
+    void prefetchBatch(PreparedBatch batch) {
+        prefetchSink = batch.prefetchContents();
+        context.prefetchKeys(batch);
     }
 
     /** Implements {@link Ledger#applySpan}. */
-    int applySpan(PreparedRun run, int commandIndex) {
-        int start = run.getFirstFill(commandIndex);
-        int end = checkDatesAndAmendments(run.fills, start, start + context.countUnbookedFills(run, commandIndex));
+    int applySpan(PreparedBatch batch, int commandIndex) {
+        int start = batch.getFirstFill(commandIndex);
+        int end = checkDatesAndAmendments(batch.fills, start, start + context.countUnbookedFills(batch, commandIndex));
         if (start == end) {
             return 0;
         }
-        FillEffects effects = getOrComputeEffects(run, start, end);
+        FillEffects effects = getOrComputeEffects(batch, start, end);
         end = raiseBounds(effects, start, Math.min(end, effects.getEnd()));
         LogState log = catalogs.getLog();
-        commitFills(run.fills, effects, start, end, log.getPosition() + 1);
+        commitFills(batch.fills, effects, start, end, log.getPosition() + 1);
         log.advancePosition(end - start);
         return end - start;
     }
 
-    boolean tryApplyCommand(PreparedRun run, int commandIndex) {
-        int start = run.getFirstFill(commandIndex);
-        int end = run.getFirstFill(commandIndex + 1);
+    boolean tryApplyCommand(PreparedBatch batch, int commandIndex) {
+        int start = batch.getFirstFill(commandIndex);
+        int end = batch.getFirstFill(commandIndex + 1);
         if (start == end
-                || checkIdentities(run, start, end) < end
-                || checkDatesAndAmendments(run.fills, start, end) < end) {
+                || checkIdentities(batch, start, end) < end
+                || checkDatesAndAmendments(batch.fills, start, end) < end) {
             return false;
         }
-        FillEffects effects = getOrComputeEffects(run, start, end);
+        FillEffects effects = getOrComputeEffects(batch, start, end);
         if (effects.getEnd() < end || raiseBounds(effects, start, end) < end) {
             return false;
         }
         for (int index = start; index < end; index++) {
-            commitFills(run.fills, effects, index, index + 1, catalogs.getLog().getPosition());
+            commitFills(
+                    batch.fills, effects, index, index + 1, catalogs.getLog().getPosition());
         }
         return true;
     }
@@ -88,9 +89,9 @@ final class FillFastPath {
         return true;
     }
 
-    private int checkIdentities(PreparedRun run, int start, int end) {
+    private int checkIdentities(PreparedBatch batch, int start, int end) {
         int index = start;
-        while (index < end && !context.mayBeBooked(run, index) && !repeatsHash(run.fills, start, index)) {
+        while (index < end && !context.mayBeBooked(batch, index) && !repeatsHash(batch.fills, start, index)) {
             index++;
         }
         return index;
@@ -98,10 +99,10 @@ final class FillFastPath {
 
     /** Checks that each fill's date is open and that no pending amendment names it. */
     private int checkDatesAndAmendments(FillList fills, int start, int end) {
-        Closure closure = catalogs.getClosure();
+        ClosedDates closedDates = catalogs.getClosedDates();
         int index = start;
         while (index < end
-                && !closure.isClosed(fills.getEpochDay(index))
+                && !closedDates.isClosed(fills.getEpochDay(index))
                 && !pendingFilter.mayAwait(fills.getHash(index))) {
             index++;
         }
@@ -109,12 +110,12 @@ final class FillFastPath {
     }
 
     /** The result ends before {@code end} if the effect of a fill cannot be computed here. */
-    private FillEffects getOrComputeEffects(PreparedRun run, int start, int end) {
-        if (end <= run.effectCount) {
-            return run.effects;
+    private FillEffects getOrComputeEffects(PreparedBatch batch, int start, int end) {
+        if (end <= batch.effectCount) {
+            return batch.effects;
         }
-        computeAmounts(run.fills, start, end);
-        ownEffects.encodeRecords(run.getBuffer(), instruments);
+        computeAmounts(batch.fills, start, end);
+        ownEffects.encodeRecords(batch.getBuffer(), instruments);
         return ownEffects;
     }
 
@@ -149,7 +150,7 @@ final class FillFastPath {
 
     private void addToRows(FillList fills, FillEffects effects, int start, int end) {
         for (int index = start; index < end; index++) {
-            // A run has effects only for instruments with rows.
+            // A batch has effects only for instruments with rows.
             if (effects == ownEffects) {
                 instruments.markHasRows(effects.getInstrumentIndex(index));
             }

@@ -6,11 +6,11 @@ import java.util.function.Supplier;
 
 /**
  * The second stage of the pipeline. It hashes each fill's key, compares it with all but the newest keys, and looks up
- * the account and the instrument. For a long run it also computes the {@link FillEffects}. One thread uses an instance at
+ * the account and the instrument. For a long batch it also computes the {@link FillEffects}. One thread uses an instance at
  * a time, while the sequencer goes on applying.
  *
  * <p>No finding becomes wrong later: an account or instrument is never removed, the units of an instrument with rows
- * never change, and the run records which keys remain to be checked. Whatever was not found, the sequencer looks up
+ * never change, and the batch records which keys remain to be checked. Whatever was not found, the sequencer looks up
  * again. Results therefore do not depend on timing.
  */
 public final class FillResolver {
@@ -24,7 +24,7 @@ public final class FillResolver {
     private final Supplier<Ledger> currentLedger;
 
     /** Indexed by the top bits of a hash: the {@link #runNumber} in which such a hash occurred last. */
-    private final byte[] lastRunNumbers = new byte[1 << SLOT_BITS];
+    private final byte[] lastBatchNumbers = new byte[1 << SLOT_BITS];
 
     private byte runNumber;
 
@@ -39,54 +39,54 @@ public final class FillResolver {
         this.currentLedger = currentLedger;
     }
 
-    /** Does nothing if {@code run} is already resolved for the current ledger. */
-    public void resolveRun(PreparedRun run) {
+    /** Does nothing if {@code batch} is already resolved for the current ledger. */
+    public void resolveBatch(PreparedBatch batch) {
         Ledger ledger = currentLedger.get();
-        if (run.resolvedLedger != ledger) {
-            run.resolvedLedger = ledger;
+        if (batch.resolvedLedger != ledger) {
+            batch.resolvedLedger = ledger;
             // Before the probes: a memtable that freezes between the two steps would otherwise escape both filters.
-            run.uncheckedKeys = history.getNewKeyFilter();
-            resolveFills(run.getBuffer(), run.fills, ledger.getBook());
-            markPossibleRepeats(run);
-            run.effectCount = computeEffects(run, ledger.getBook().getInstruments());
+            batch.uncheckedKeys = history.getNewKeyFilter();
+            resolveFills(batch.getBuffer(), batch.fills, ledger.getBook());
+            markPossibleRepeats(batch);
+            batch.effectCount = computeEffects(batch, ledger.getBook().getInstruments());
         }
     }
 
-    /** Returns the number of leading fills whose effects are now in the run. */
-    private int computeEffects(PreparedRun run, InstrumentTable instruments) {
-        int count = Math.min(run.fills.getCount(), PreparedRun.MAX_COMMAND_COUNT);
+    /** Returns the number of leading fills whose effects are now in the batch. */
+    private int computeEffects(PreparedBatch batch, InstrumentTable instruments) {
+        int count = Math.min(batch.fills.getCount(), PreparedBatch.MAX_COMMAND_COUNT);
         if (count < MIN_EFFECT_COUNT) {
             return 0;
         }
-        prefetchSink = instruments.prefetchUnits(run.fills);
-        FillEffects effects = run.effects;
-        effects.reset(run.fills, 0);
+        prefetchSink = instruments.prefetchUnits(batch.fills);
+        FillEffects effects = batch.effects;
+        effects.reset(batch.fills, 0);
         for (int index = 0; index < count; index++) {
-            int instrument = run.fills.getInstrumentIndex(index);
+            int instrument = batch.fills.getInstrumentIndex(index);
             if (!instruments.hasRows(instrument) || !effects.tryAddAmounts(instruments, instrument)) {
                 break;
             }
         }
-        effects.encodeRecords(run.getBuffer(), instruments);
+        effects.encodeRecords(batch.getBuffer(), instruments);
         return effects.getEnd();
     }
 
     /** Ensures that the keys of a span are distinct, and that none is among the old keys. */
-    private void markPossibleRepeats(PreparedRun run) {
+    private void markPossibleRepeats(PreparedBatch batch) {
         runNumber++;
-        for (int index = 0; index < run.getCommandCount(); index++) {
-            if (run.isPlain(index)) {
-                int fillIndex = run.getFirstFill(index);
-                int slot = (int) (run.fills.getHash(fillIndex) >>> (Long.SIZE - SLOT_BITS));
-                if (lastRunNumbers[slot] == runNumber || run.fills.mayBeOld(fillIndex)) {
-                    run.markSpecial(index);
+        for (int index = 0; index < batch.getCommandCount(); index++) {
+            if (batch.hasOnlyFills(index)) {
+                int fillIndex = batch.getFirstFill(index);
+                int slot = (int) (batch.fills.getHash(fillIndex) >>> (Long.SIZE - SLOT_BITS));
+                if (lastBatchNumbers[slot] == runNumber || batch.fills.mayBeOld(fillIndex)) {
+                    batch.markForSingleApply(index);
                 }
-                lastRunNumbers[slot] = runNumber;
+                lastBatchNumbers[slot] = runNumber;
             }
         }
     }
 
-    private void resolveFills(byte[] buffer, FillList fills, PositionBook book) {
+    private void resolveFills(byte[] buffer, FillList fills, OverflowGuard book) {
         long[] hashes = fills.getHashes();
         int count = fills.getCount();
         for (int index = 0; index < count; index++) {

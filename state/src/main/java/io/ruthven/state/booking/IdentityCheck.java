@@ -7,7 +7,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
-import io.ruthven.state.catalog.Closure;
+import io.ruthven.state.catalog.ClosedDates;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +30,9 @@ final class IdentityCheck {
      * @param originals for each of {@code bookings}, the applied booking with the same identity
      */
     static @Nullable Result findResult(
-            List<? extends Booking> bookings, List<Optional<HistoryEntry>> originals, Closure closure) {
+            List<? extends Booking> bookings, List<Optional<HistoryEntry>> originals, ClosedDates closedDates) {
         for (Booking booking : bookings) {
-            if (closure.isClosed(booking.id().getEpochDay())) {
+            if (closedDates.isClosed(booking.id().getEpochDay())) {
                 return Result.ofUnknown(Reason.DATE_CLOSED);
             }
         }

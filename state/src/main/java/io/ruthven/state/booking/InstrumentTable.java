@@ -10,7 +10,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 
 /**
- * All that a fill needs of its instrument: the units, and the bounds of {@link PositionBook}. The units of an instrument
+ * All that a fill needs of its instrument: the units, and the bounds of {@link OverflowGuard}. The units of an instrument
  * that {@link #hasRows} never change, so any thread may read them.
  *
  * <p>Every bound includes an <em>allowance</em> from the start, which all instruments share. Small amounts are subtracted

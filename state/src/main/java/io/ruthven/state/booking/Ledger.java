@@ -17,7 +17,7 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.catalog.Catalogs;
-import io.ruthven.state.catalog.Closure;
+import io.ruthven.state.catalog.ClosedDates;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.position.PositionStore;
 import java.util.ArrayList;
@@ -49,7 +49,7 @@ public final class Ledger {
             List<SourceStatistics> statistics) {
         Genesis genesis = catalogs.getLog().getGenesis();
         long hashSeed = genesis == null ? 0 : genesis.hashSeed();
-        PositionBook book = new PositionBook(positions, hashSeed);
+        OverflowGuard book = new OverflowGuard(positions, hashSeed);
         catalogs.getReference().getAccounts().forEach(book::defineAccount);
         catalogs.getReference().getInstruments().forEach(book.getInstruments()::defineInstrument);
         book.recomputeBounds();
@@ -64,35 +64,35 @@ public final class Ledger {
     }
 
     /**
-     * Gives each repeat in a resolved run its early result. The future completes on the sequencer, perhaps at once,
+     * Gives each repeat in a resolved batch its early result. The future completes on the sequencer, perhaps at once,
      * after the last. It fails if a lookup did, which leaves that command to apply. Includes {@link #preloadChains}.
      */
-    public CompletableFuture<Void> findRepeats(PreparedRun run) {
-        CompletableFuture<Void> repeats = RepeatFinder.findRepeats(context, run);
-        return run.isWhollyPlain() ? repeats : CompletableFuture.allOf(repeats, preloadChains(run));
+    public CompletableFuture<Void> findDuplicates(PreparedBatch batch) {
+        CompletableFuture<Void> repeats = DuplicateDetector.findDuplicates(context, batch);
+        return batch.hasOnlyFills() ? repeats : CompletableFuture.allOf(repeats, preloadChains(batch));
     }
 
-    /** Starts the disk reads that the amendments of a parsed run need. The future completes on the sequencer. */
-    public CompletableFuture<Void> preloadChains(PreparedRun run) {
-        return preloader.preloadChains(run);
+    /** Starts the disk reads that the amendments of a parsed batch need. The future completes on the sequencer. */
+    public CompletableFuture<Void> preloadChains(PreparedBatch batch) {
+        return preloader.preloadChains(batch);
     }
 
-    /** Loads the memory that {@link #applySpan} and {@link #tryApplyPlain} need for a resolved run. */
-    public void prefetchRun(PreparedRun run) {
-        fastPath.prefetchRun(run);
+    /** Loads the memory that {@link #applySpan} and {@link #tryApplyFills} need for a resolved batch. */
+    public void prefetchBatch(PreparedBatch batch) {
+        fastPath.prefetchBatch(batch);
     }
 
     /**
-     * Applies the ordinary commands of a resolved run from {@code startIndex} on, as far as they certainly succeed, and
+     * Applies the batch-eligible commands of a resolved batch from {@code startIndex} on, as far as they certainly succeed, and
      * advances the log position. Returns their number.
      */
-    public int applySpan(PreparedRun run, int startIndex) {
-        return fastPath.applySpan(run, startIndex);
+    public int applySpan(PreparedBatch batch, int startIndex) {
+        return fastPath.applySpan(batch, startIndex);
     }
 
-    /** Applies the command at {@code index} of a resolved run if it is plain and certainly succeeds. */
-    public boolean tryApplyPlain(PreparedRun run, int index) {
-        return fastPath.tryApplyCommand(run, index);
+    /** Applies the command at {@code index} of a resolved batch if it has only fills and certainly succeeds. */
+    public boolean tryApplyFills(PreparedBatch batch, int index) {
+        return fastPath.tryApplyCommand(batch, index);
     }
 
     /**
@@ -118,7 +118,7 @@ public final class Ledger {
         for (Booking booking : bookings) {
             originals.add(Optional.ofNullable(context.recorder().findBooking(booking.id())));
         }
-        Result result = IdentityCheck.findResult(bookings, originals, catalogs.getClosure());
+        Result result = IdentityCheck.findResult(bookings, originals, catalogs.getClosedDates());
         if (result == null) {
             result = applyNewBookings(bookings, principal);
         }
@@ -155,10 +155,10 @@ public final class Ledger {
         return true;
     }
 
-    public void closeDates(Closure closure) {
-        catalogs.setClosure(closure);
-        context.counters().removeDatesBefore(closure.firstOpenEpochDay());
-        context.history().closeDatesBefore(closure.firstOpenEpochDay());
+    public void closeDates(ClosedDates closedDates) {
+        catalogs.setClosedDates(closedDates);
+        context.counters().removeDatesBefore(closedDates.firstOpenEpochDay());
+        context.history().closeDatesBefore(closedDates.firstOpenEpochDay());
     }
 
     public List<SourceStatistics> getSourceStatistics() {
@@ -180,7 +180,7 @@ public final class Ledger {
         }
     }
 
-    PositionBook getBook() {
+    OverflowGuard getBook() {
         return context.book();
     }
 

@@ -149,7 +149,7 @@ final class Transaction {
     }
 
     private void rejectIfClosed(FillId id) {
-        rejectIf(catalogs.getClosure().isClosed(id.getEpochDay()), Reason.ORIGINAL_DATE_CLOSED);
+        rejectIf(catalogs.getClosedDates().isClosed(id.getEpochDay()), Reason.ORIGINAL_DATE_CLOSED);
     }
 
     private void rejectIfSuperseded(Chain chain, @Nullable Execution contents) {

@@ -1,5 +1,5 @@
 /**
- * Decides and applies the commands that change positions. Any thread may prepare a {@code PreparedRun}; the rest runs on
+ * Decides and applies the commands that change positions. Any thread may prepare a {@code PreparedBatch}; the rest runs on
  * the sequencer. {@code Transaction} and {@code CorporateActionPlan} hold every rule in plain decimal arithmetic. {@code
  * FillFastPath} applies the fills that certainly succeed and decides nothing else.
  */

@@ -23,7 +23,7 @@ public final class Catalogs {
     private final CutCatalog cuts;
     private final CheckpointCatalog checkpoints;
     private final List<ChecksumReport> reports = new ArrayList<>();
-    private Closure closure = Closure.NONE;
+    private ClosedDates closedDates = ClosedDates.NONE;
     private PendingAmendments pending = PendingAmendments.EMPTY;
 
     public Catalogs() {
@@ -63,12 +63,12 @@ public final class Catalogs {
         return checkpoints;
     }
 
-    public Closure getClosure() {
-        return closure;
+    public ClosedDates getClosedDates() {
+        return closedDates;
     }
 
-    public void setClosure(Closure closure) {
-        this.closure = closure;
+    public void setClosedDates(ClosedDates closedDates) {
+        this.closedDates = closedDates;
     }
 
     public PendingAmendments getPending() {
@@ -88,7 +88,7 @@ public final class Catalogs {
     }
 
     public List<HistorySegment> getRetainedSegments() {
-        return checkpoints.getRetainedSegments(cuts, closure);
+        return checkpoints.getRetainedSegments(cuts, closedDates);
     }
 
     /** Returns the confirmed checksum, an empty string while unconfirmed, or null if the subject is not retained. */
@@ -128,7 +128,7 @@ public final class Catalogs {
     public Catalogs copy() {
         Catalogs copy = new Catalogs(log.copy(), reference.copy(), marks.copy(), cuts.copy(), checkpoints.copy());
         copy.reports.addAll(reports);
-        copy.closure = closure;
+        copy.closedDates = closedDates;
         copy.pending = pending;
         return copy;
     }
@@ -140,7 +140,7 @@ public final class Catalogs {
         cuts.encode(writer);
         checkpoints.encode(writer);
         writer.writeList(reports, ChecksumReport::encodeBody);
-        closure.encode(writer);
+        closedDates.encode(writer);
         pending.encode(writer);
     }
 
@@ -153,7 +153,7 @@ public final class Catalogs {
                 CheckpointCatalog.decode(reader));
         catalogs.reports.addAll(
                 reader.readList(input -> (ChecksumReport) CommandType.CHECKSUM_REPORT.decodeBody(input)));
-        catalogs.closure = Closure.decode(reader);
+        catalogs.closedDates = ClosedDates.decode(reader);
         catalogs.pending = PendingAmendments.decode(reader);
         return catalogs;
     }

@@ -39,11 +39,11 @@ public final class CheckpointCatalog {
     private PersistentMap<Long, Entry> entries = new PersistentMap<>();
 
     /** Adds a checkpoint and forgets those that nothing needs. The previous one stays, for late checksum reports. */
-    public void addCheckpoint(long position, int maxEpochDay, CutCatalog cuts, Closure closure) {
+    public void addCheckpoint(long position, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates) {
         long previousPosition = getBaseCheckpoint(position);
         Set<Long> retainedPositions = new HashSet<>(getRetainedCheckpoints(cuts));
         for (Entry entry : entries.values()) {
-            if (!retainedPositions.contains(entry.position()) && !isSegmentRetained(entry, cuts, closure)) {
+            if (!retainedPositions.contains(entry.position()) && !isSegmentRetained(entry, cuts, closedDates)) {
                 entries = entries.remove(entry.position());
             }
         }
@@ -66,9 +66,9 @@ public final class CheckpointCatalog {
                 .toList();
     }
 
-    public List<HistorySegment> getRetainedSegments(CutCatalog cuts, Closure closure) {
+    public List<HistorySegment> getRetainedSegments(CutCatalog cuts, ClosedDates closedDates) {
         return entries.values().stream()
-                .filter(entry -> isSegmentRetained(entry, cuts, closure))
+                .filter(entry -> isSegmentRetained(entry, cuts, closedDates))
                 .map(entry -> new HistorySegment(entry.startPosition(), entry.position()))
                 .toList();
     }
@@ -104,9 +104,9 @@ public final class CheckpointCatalog {
         entries = entries.put(entry.position(), entry);
     }
 
-    private static boolean isSegmentRetained(Entry entry, CutCatalog cuts, Closure closure) {
-        return entry.maxEpochDay() >= closure.firstOpenEpochDay()
-                || entry.position() > closure.archivedPosition()
+    private static boolean isSegmentRetained(Entry entry, CutCatalog cuts, ClosedDates closedDates) {
+        return entry.maxEpochDay() >= closedDates.firstOpenEpochDay()
+                || entry.position() > closedDates.archivedPosition()
                 || cuts.hasCutBetween(entry.startPosition() + 1, entry.position());
     }
 }

@@ -1,14 +1,14 @@
 package io.ruthven.benchmarks.aeron;
 
 import io.ruthven.benchmarks.aeron.AeronProcesses.Tuning;
-import io.ruthven.cli.bench.FiguresCommand;
+import io.ruthven.cli.bench.BenchmarkCommand;
 import io.ruthven.cli.bench.JobOptions;
 import io.ruthven.cli.bench.ReportOptions;
 import io.ruthven.cli.bench.TemporaryDirectory;
-import io.ruthven.cli.frame.Durations;
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.Durations;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.ClientSettings;
-import io.ruthven.loadgen.report.Figures;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.JobSettings;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.scenario.LatencyScenarios;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 
 /** The equivalent of {@code ruthven bench} for a temporary Aeron cluster. */
 @Command(name = "benchmarks/aeron/run bench", mixinStandardHelpOptions = true)
-public final class AeronBench extends FiguresCommand {
+public final class AeronBench extends BenchmarkCommand {
     /** Aeron Cluster sequences and logs each ingress message on its own, so its gateways must batch. */
     private static final Duration SEND_INTERVAL = Duration.ofNanos(100_000);
 
@@ -56,8 +56,8 @@ public final class AeronBench extends FiguresCommand {
     }
 
     @Override
-    protected Figures runBenchmark() throws IOException {
-        Function<MainJob, Figures> scenario = chooseScenario();
+    protected BenchmarkResults runBenchmark() throws IOException {
+        Function<MainJob, BenchmarkResults> scenario = chooseScenario();
         if (!hosts.isEmpty() && jobOptions.getFault().isPresent()) {
             throw new UsageException("--fault cannot signal the members of --hosts");
         }
@@ -69,7 +69,7 @@ public final class AeronBench extends FiguresCommand {
         pretouchHeap(settings);
         try (TemporaryDirectory sharedMemory = AeronProcesses.createSharedMemoryDirectory();
                 TemporaryDirectory data = AeronProcesses.createDirectory(jobOptions.getParentDirectory())) {
-            Figures machine = ReportOptions.measureMachine(data.getPath());
+            BenchmarkResults machine = ReportOptions.measureMachine(data.getPath());
             AeronProcesses processes = new AeronProcesses(data, sharedMemory);
             if (hosts.isEmpty()) {
                 printMessage("Starting an Aeron cluster in " + data.getPath());
@@ -85,7 +85,7 @@ public final class AeronBench extends FiguresCommand {
         }
     }
 
-    private Function<MainJob, Figures> chooseScenario() {
+    private Function<MainJob, BenchmarkResults> chooseScenario() {
         return switch (jobOptions.getScenario()) {
             case MAIN -> job -> LatencyScenarios.runMainJob(job, jobOptions.getFault());
             case MAX_RATE -> ThroughputScenarios::searchHighestRate;

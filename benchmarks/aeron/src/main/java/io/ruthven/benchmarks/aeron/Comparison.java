@@ -2,11 +2,11 @@ package io.ruthven.benchmarks.aeron;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.ruthven.cli.frame.BaseCommand;
-import io.ruthven.cli.frame.CommandFailedException;
-import io.ruthven.cli.frame.ErrorReporter;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.JsonObject;
+import io.ruthven.cli.framework.BaseCommand;
+import io.ruthven.cli.framework.CommandFailedException;
+import io.ruthven.cli.framework.ErrorReporter;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.JsonObject;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.util.ArrayList;

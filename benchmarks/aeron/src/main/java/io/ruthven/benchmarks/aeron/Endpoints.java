@@ -1,6 +1,6 @@
 package io.ruthven.benchmarks.aeron;
 
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.UsageException;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -1,11 +1,11 @@
 package io.ruthven.benchmarks.aeron;
 
 import io.ruthven.cli.bench.TemporaryDirectory;
-import io.ruthven.cli.frame.BaseCommand;
-import io.ruthven.cli.frame.CommandFailedException;
-import io.ruthven.cli.frame.ErrorReporter;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.UsageException;
+import io.ruthven.cli.framework.BaseCommand;
+import io.ruthven.cli.framework.CommandFailedException;
+import io.ruthven.cli.framework.ErrorReporter;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.UsageException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.ruthven.cli.frame;
+package io.ruthven.cli.framework;
 
 /** A failed operation. Ends the command with {@link ExitStatus#FAILURE}. */
 public final class CommandFailedException extends RuntimeException {

@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.random.RandomGenerator;
 
 /** Proposes the commands that no client sends: the genesis, and a checkpoint whenever one is due. */
-final class LeaderDuties {
+final class InternalCommandProposer {
     private final RaftNode raft;
     private final SegmentedLog log;
     private final Applier applier;
@@ -22,7 +22,8 @@ final class LeaderDuties {
     private long proposedTerm;
     private long proposedIndex;
 
-    LeaderDuties(RaftNode raft, SegmentedLog log, Applier applier, SequencerSettings settings, RandomGenerator random) {
+    InternalCommandProposer(
+            RaftNode raft, SegmentedLog log, Applier applier, SequencerSettings settings, RandomGenerator random) {
         this.raft = raft;
         this.log = log;
         this.applier = applier;

@@ -11,11 +11,11 @@ import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 
 /** Named results in insertion order. A value is a number, a boolean, a string, nested figures or a list of these. */
-public final class Figures {
+public final class BenchmarkResults {
     private final Map<String, Object> values = new LinkedHashMap<>();
 
-    public static Figures ofLatency(Latency latency) {
-        return new Figures()
+    public static BenchmarkResults ofLatency(Latency latency) {
+        return new BenchmarkResults()
                 .put("p50", latency.p50())
                 .put("p99", latency.p99())
                 .put("p999", latency.p999())
@@ -23,25 +23,25 @@ public final class Figures {
     }
 
     /** Returns the count, median and maximum of a few durations, in milliseconds. */
-    public static Figures ofDurations(List<Interval> intervals) {
+    public static BenchmarkResults ofDurations(List<Interval> intervals) {
         return ofSamples(intervals.stream().mapToDouble(interval -> interval.getDurationNs() / 1e6));
     }
 
-    public static Figures ofSamples(DoubleStream samples) {
+    public static BenchmarkResults ofSamples(DoubleStream samples) {
         double[] sorted = samples.sorted().toArray();
-        return new Figures()
+        return new BenchmarkResults()
                 .put("count", sorted.length)
                 .put("p50", sorted.length == 0 ? 0 : sorted[sorted.length / 2])
                 .put("max", sorted.length == 0 ? 0 : sorted[sorted.length - 1]);
     }
 
     /** Sets a figure. A double is rounded to three decimals. */
-    public Figures put(String name, Object value) {
+    public BenchmarkResults put(String name, Object value) {
         values.put(name, value instanceof Double number ? (Object) (Math.round(number * 1e3) / 1e3) : value);
         return this;
     }
 
-    public Figures putAll(Figures other) {
+    public BenchmarkResults putAll(BenchmarkResults other) {
         values.putAll(other.values);
         return this;
     }
@@ -62,15 +62,15 @@ public final class Figures {
     }
 
     private static String formatValue(Object value) {
-        if (value instanceof Figures nested) {
-            return nested.values.values().stream().anyMatch(Figures.class::isInstance)
+        if (value instanceof BenchmarkResults nested) {
+            return nested.values.values().stream().anyMatch(BenchmarkResults.class::isInstance)
                     ? nested.formatText().stripTrailing()
                     : nested.values.entrySet().stream()
                             .map(entry -> entry.getKey() + "=" + formatValue(entry.getValue()))
                             .collect(Collectors.joining("  "));
         }
         if (value instanceof List<?> elements) {
-            return elements.stream().map(Figures::formatValue).collect(Collectors.joining("\n"));
+            return elements.stream().map(BenchmarkResults::formatValue).collect(Collectors.joining("\n"));
         }
         return value instanceof Number
                 ? new BigDecimal(value.toString()).stripTrailingZeros().toPlainString()

@@ -1,4 +1,4 @@
-package io.ruthven.cli.frame;
+package io.ruthven.cli.framework;
 
 import java.math.BigDecimal;
 import java.time.Duration;

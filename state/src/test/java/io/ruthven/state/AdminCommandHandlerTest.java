@@ -36,7 +36,7 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
-class AdministrationTest {
+class AdminCommandHandlerTest {
     private final StateFixture state = new StateFixture();
 
     @Test

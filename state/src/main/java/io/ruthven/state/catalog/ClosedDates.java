@@ -8,8 +8,8 @@ import io.ruthven.protocol.ByteWriter;
  *
  * @param archivedPosition the log position up to which end of day has archived the history
  */
-public record Closure(int firstOpenEpochDay, long position, long archivedPosition) {
-    static final Closure NONE = new Closure(0, 0, 0);
+public record ClosedDates(int firstOpenEpochDay, long position, long archivedPosition) {
+    static final ClosedDates NONE = new ClosedDates(0, 0, 0);
 
     public boolean isClosed(int epochDay) {
         return epochDay < firstOpenEpochDay;
@@ -19,7 +19,7 @@ public record Closure(int firstOpenEpochDay, long position, long archivedPositio
         writer.writeShort(firstOpenEpochDay).writeVarLong(position).writeVarLong(archivedPosition);
     }
 
-    static Closure decode(ByteReader reader) {
-        return new Closure(reader.readUnsignedShort(), reader.readVarLong(), reader.readVarLong());
+    static ClosedDates decode(ByteReader reader) {
+        return new ClosedDates(reader.readUnsignedShort(), reader.readVarLong(), reader.readVarLong());
     }
 }

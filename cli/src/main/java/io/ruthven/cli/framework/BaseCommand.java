@@ -1,4 +1,4 @@
-package io.ruthven.cli.frame;
+package io.ruthven.cli.framework;
 
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;

@@ -22,7 +22,7 @@ import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.state.booking.Ledger;
 import io.ruthven.state.catalog.Catalogs;
-import io.ruthven.state.catalog.Closure;
+import io.ruthven.state.catalog.ClosedDates;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
 import java.time.LocalDate;
@@ -32,14 +32,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides and applies the commands that are not bookings. */
-final class Administration {
+final class AdminCommandHandler {
     private final ReplicatedState state;
     private final Catalogs catalogs;
     private final LogState log;
     private final CutCatalog cuts;
     private final int requiredReportCount;
 
-    Administration(ReplicatedState state, int requiredReportCount) {
+    AdminCommandHandler(ReplicatedState state, int requiredReportCount) {
         this.state = state;
         this.catalogs = state.getCatalogs();
         this.log = catalogs.getLog();
@@ -116,7 +116,7 @@ final class Administration {
         if (latest != null && !pin.restate()) {
             return Result.ofDuplicate(latest.position());
         }
-        if (catalogs.getClosure().isClosed((int) pin.tradeDate().toEpochDay())) {
+        if (catalogs.getClosedDates().isClosed((int) pin.tradeDate().toEpochDay())) {
             return Result.ofRejected(Reason.DATE_CLOSED);
         }
         long fillCount = selectStatistics(pin.tradeDate()::equals)
@@ -138,7 +138,7 @@ final class Administration {
 
     private Result closeDates(CloseDates close) {
         LocalDate tradeDate = close.tradeDate();
-        Closure current = catalogs.getClosure();
+        ClosedDates current = catalogs.getClosedDates();
         if (tradeDate.toEpochDay() <= current.firstOpenEpochDay()) {
             return Result.ofDuplicate(current.position());
         }
@@ -154,7 +154,8 @@ final class Administration {
             return Result.ofRejected(Reason.ARCHIVE_INCOMPLETE);
         }
         long archivedPosition = Math.max(current.archivedPosition(), close.archivedPosition());
-        state.getLedger().closeDates(new Closure((int) tradeDate.toEpochDay(), log.getPosition(), archivedPosition));
+        state.getLedger()
+                .closeDates(new ClosedDates((int) tradeDate.toEpochDay(), log.getPosition(), archivedPosition));
         catalogs.getMarks().unloadVersionsBefore(cuts.getEndOfDayPositionBefore(tradeDate));
         return Result.ofApplied(log.getPosition());
     }
@@ -174,7 +175,8 @@ final class Administration {
     private void addCheckpoint() {
         cuts.releaseExpiredCuts(log.getTimestampMicros());
         catalogs.getCheckpoints()
-                .addCheckpoint(log.getPosition(), state.getRecorder().pollMaxEpochDay(), cuts, catalogs.getClosure());
+                .addCheckpoint(
+                        log.getPosition(), state.getRecorder().pollMaxEpochDay(), cuts, catalogs.getClosedDates());
     }
 
     private Result addReport(ChecksumReport report) {

@@ -8,8 +8,8 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.state.StateMachine;
-import io.ruthven.state.booking.PreparedRun;
-import io.ruthven.state.booking.RunParser;
+import io.ruthven.state.booking.BatchParser;
+import io.ruthven.state.booking.PreparedBatch;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Consecutive commands of one submission that enter the same log entry: the unit of fairness between connections. A
  * command whose result is known beforehand, because it is invalid or already applied, is left out of the entry.
  */
-final class CommandRun {
+final class SubmittedBatch {
     final Submission submission;
-    final PreparedRun commands;
+    final PreparedBatch commands;
     final int length;
 
     private boolean addsData;
@@ -29,15 +29,15 @@ final class CommandRun {
     private boolean endsEntry;
     private @Nullable CompletableFuture<Void> repeatCheck;
 
-    /** Takes the next run from {@code input} and parses it into {@code commands}. */
-    CommandRun(Submission submission, ByteReader input, RunParser parser, PreparedRun commands) {
+    /** Takes the next batch from {@code input} and parses it into {@code commands}. */
+    SubmittedBatch(Submission submission, ByteReader input, BatchParser parser, PreparedBatch commands) {
         this.submission = submission;
         this.commands = commands;
         CommandPermissions permissions = submission.queue.permissions;
         int offset = input.getOffset();
         commands.reset(input.getArray(), offset);
         for (int index = 0;
-                index < PreparedRun.MAX_COMMAND_COUNT && input.hasRemaining() && !endsEntry && !hasCut;
+                index < PreparedBatch.MAX_COMMAND_COUNT && input.hasRemaining() && !endsEntry && !hasCut;
                 index++) {
             CommandType type = parser.parseCommand(input, commands);
             if (index > 0 && type != null && type.isCorporateAction()) {
@@ -87,7 +87,7 @@ final class CommandRun {
 
     /** Starts to give each repeat its early result. */
     void checkRepeats(StateMachine state) {
-        repeatCheck = state.findRepeats(commands);
+        repeatCheck = state.findDuplicates(commands);
     }
 
     /** A failed check counts too: it leaves the command to apply, which looks it up again. */
@@ -95,17 +95,17 @@ final class CommandRun {
         return repeatCheck != null && repeatCheck.isDone();
     }
 
-    /** Reports the run as decided, which answers its submission if it is the last. */
+    /** Reports the batch as decided, which answers its submission if it is the last. */
     void complete(Watermark applied, long nowNs, ReplicaListener listener) {
-        int ordinaryCount = commands.getCommandCount();
-        for (int index = commands.findSpecialCommand(0);
+        int batchEligibleCount = commands.getCommandCount();
+        for (int index = commands.findSingleApplyCommand(0);
                 index < commands.getCommandCount();
-                index = commands.findSpecialCommand(index + 1)) {
+                index = commands.findSingleApplyCommand(index + 1)) {
             listener.onResults(commands.getStatus(index), 1);
-            ordinaryCount--;
+            batchEligibleCount--;
         }
-        listener.onResults(Status.APPLIED, ordinaryCount);
-        if (submission.completeRun(applied)) {
+        listener.onResults(Status.APPLIED, batchEligibleCount);
+        if (submission.completeBatch(applied)) {
             listener.onSubmissionAnswered(submission.getCommandCount(), nowNs - submission.arrivalNs);
         }
     }

@@ -8,55 +8,55 @@ import io.ruthven.protocol.command.FillView;
 import io.ruthven.protocol.command.Group;
 import org.jspecify.annotations.Nullable;
 
-/** The first stage of the pipeline, which needs no state. Allocates nothing for plain commands. Not thread-safe. */
-public final class RunParser {
+/** The first stage of the pipeline, which needs no state. Allocates nothing for commands that have only fills. Not thread-safe. */
+public final class BatchParser {
     private final ByteReader body = new ByteReader(new byte[0]);
     private final FillView fill = new FillView();
 
     /**
-     * Replaces the contents of {@code run} with the next of {@code commands}. Accepts any bytes: a broken length prefix
+     * Replaces the contents of {@code batch} with the next of {@code commands}. Accepts any bytes: a broken length prefix
      * makes the remainder one malformed command.
      */
-    public void parseRun(ByteReader commands, PreparedRun run) {
-        run.reset(commands.getArray(), commands.getOffset());
+    public void parseBatch(ByteReader commands, PreparedBatch batch) {
+        batch.reset(commands.getArray(), commands.getOffset());
         try {
-            while (commands.hasRemaining() && run.getCommandCount() < PreparedRun.MAX_COMMAND_COUNT) {
-                parseCommand(commands, run);
+            while (commands.hasRemaining() && batch.getCommandCount() < PreparedBatch.MAX_COMMAND_COUNT) {
+                parseCommand(commands, batch);
             }
         } catch (MalformedDataException e) {
             commands.skip(commands.getRemaining());
-            run.addCommand(commands.getOffset(), null);
+            batch.addCommand(commands.getOffset(), null);
         }
     }
 
     /**
-     * Appends one length-prefixed command to {@code run}. Returns its type, or null if it is malformed.
+     * Appends one length-prefixed command to {@code batch}. Returns its type, or null if it is malformed.
      *
      * @throws MalformedDataException if the length prefix is invalid, so that the next command cannot be located
      */
-    public @Nullable CommandType parseCommand(ByteReader commands, PreparedRun run) {
+    public @Nullable CommandType parseCommand(ByteReader commands, PreparedBatch batch) {
         int length = commands.readVarInt(commands.getRemaining());
         int typeOffset = commands.skip(length);
-        int firstFill = run.fills.getCount();
+        int firstFill = batch.fills.getCount();
         Command command;
         try {
             body.wrap(commands.getArray(), typeOffset, length);
             CommandType type = CommandType.fromCode(body.readUnsignedByte());
-            if (tryParsePlain(type, run.fills)) {
+            if (tryParseFills(type, batch.fills)) {
                 body.requireEnd();
-                run.addCommand(commands.getOffset(), null);
+                batch.addCommand(commands.getOffset(), null);
                 return type;
             }
             command = Command.decodeUnframed(commands.getArray(), typeOffset, length);
         } catch (MalformedDataException e) {
             command = null;
         }
-        run.fills.truncate(firstFill);
-        run.addCommand(commands.getOffset(), command);
+        batch.fills.truncate(firstFill);
+        batch.addCommand(commands.getOffset(), command);
         return command == null ? null : command.getType();
     }
 
-    private boolean tryParsePlain(CommandType type, FillList fills) {
+    private boolean tryParseFills(CommandType type, FillList fills) {
         if (type == CommandType.FILL) {
             parseFill(fills);
             return true;

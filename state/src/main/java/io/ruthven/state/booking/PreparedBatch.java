@@ -14,19 +14,19 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive commands on their way through the pipeline, with what each stage has found out: {@link RunParser} and
- * {@link FillResolver} on any thread, then {@link RepeatFinder} and apply on the sequencer. One thread uses it at a time.
+ * Consecutive commands on their way through the pipeline, with what each stage has found out: {@link BatchParser} and
+ * {@link FillResolver} on any thread, then {@link DuplicateDetector} and apply on the sequencer. One thread uses it at a time.
  *
- * <p>A <em>plain</em> command is a fill or a group of fills. It is never decoded into objects unless it fails or repeats.
- * An <em>ordinary</em> command is a single fill about which no stage has found anything. Consecutive ones form a
- * <em>span</em>, which the sequencer handles as a whole. All other commands are <em>special</em>.
+ * <p>A command that has only fills, alone or as a group, is never decoded into objects unless it fails or repeats.
+ * A <em>batch-eligible</em> command is a single fill about which no stage has found anything. Consecutive ones form a
+ * <em>span</em>, which the sequencer handles as a whole. All other commands are applied singly.
  */
-public final class PreparedRun {
+public final class PreparedBatch {
     public static final int MAX_COMMAND_COUNT = 128;
 
     private static final byte[] NO_BYTES = {};
 
-    /** What is known about a command, unless it is plain and simply applies. */
+    /** What is known about a command, unless it has only fills and simply applies. */
     private static final class Detail {
         @Nullable
         Command command;
@@ -54,27 +54,27 @@ public final class PreparedRun {
 
     private byte[] buffer = NO_BYTES;
 
-    /** For each command and for the end of the run: the offset in {@link #buffer}, and the index in {@link #fills}. */
+    /** For each command and for the end of the batch: the offset in {@link #buffer}, and the index in {@link #fills}. */
     private int[] starts = new int[8];
 
     private int commandCount;
 
-    /** One bit for each special command. Fields, unlike an array, cross cores in the same cache line as the others. */
-    private long lowSpecialBits;
+    /** One bit for each single-apply command. Fields, unlike an array, cross cores in the same cache line as the others. */
+    private long lowSingleApplyBits;
 
-    private long highSpecialBits;
-    private boolean isWhollyPlain;
+    private long highSingleApplyBits;
+    private boolean hasOnlyFills;
     private @Nullable Detail @Nullable [] details;
     private long firstPosition;
 
-    /** Empties the run, whose first command will be at {@code offset}. */
+    /** Empties the batch, whose first command will be at {@code offset}. */
     public void reset(byte[] newBuffer, int offset) {
         buffer = newBuffer;
         starts[0] = offset;
         commandCount = 0;
-        lowSpecialBits = 0;
-        highSpecialBits = 0;
-        isWhollyPlain = true;
+        lowSingleApplyBits = 0;
+        highSingleApplyBits = 0;
+        hasOnlyFills = true;
         fills.clear();
         effectCount = 0;
         details = null;
@@ -82,7 +82,7 @@ public final class PreparedRun {
         uncheckedKeys = null;
     }
 
-    /** Drops every reference, so that an idle run retains neither its buffer nor a discarded state. */
+    /** Drops every reference, so that an idle batch retains neither its buffer nor a discarded state. */
     public void clear() {
         reset(NO_BYTES, 0);
     }
@@ -101,39 +101,39 @@ public final class PreparedRun {
         return commandCount;
     }
 
-    public boolean isPlain(int index) {
+    public boolean hasOnlyFills(int index) {
         return getFirstFill(index) < getFirstFill(index + 1);
     }
 
-    /** Returns the index of the first special command from {@code startIndex} on, or else the command count. */
-    public int findSpecialCommand(int startIndex) {
-        if (startIndex < Long.SIZE && lowSpecialBits >>> startIndex != 0) {
-            return Math.min(commandCount, startIndex + Long.numberOfTrailingZeros(lowSpecialBits >>> startIndex));
+    /** Returns the index of the first single-apply command from {@code startIndex} on, or else the command count. */
+    public int findSingleApplyCommand(int startIndex) {
+        if (startIndex < Long.SIZE && lowSingleApplyBits >>> startIndex != 0) {
+            return Math.min(commandCount, startIndex + Long.numberOfTrailingZeros(lowSingleApplyBits >>> startIndex));
         }
         int index = Math.max(startIndex, Long.SIZE);
-        return Math.min(commandCount, index + Long.numberOfTrailingZeros(highSpecialBits >>> index));
+        return Math.min(commandCount, index + Long.numberOfTrailingZeros(highSingleApplyBits >>> index));
     }
 
-    void markSpecial(int index) {
+    void markForSingleApply(int index) {
         if (index < Long.SIZE) {
-            lowSpecialBits |= 1L << index;
+            lowSingleApplyBits |= 1L << index;
         } else {
-            highSpecialBits |= 1L << index;
+            highSingleApplyBits |= 1L << index;
         }
     }
 
-    /** Returns whether a resolved run seems to repeat old fills, judging by its first and last. Affects only speed. */
+    /** Returns whether a resolved batch seems to repeat old fills, judging by its first and last. Affects only speed. */
     public boolean isLikelyReplay() {
         return fills.getCount() > 1 && fills.mayBeOld(0) && fills.mayBeOld(fills.getCount() - 1);
     }
 
-    boolean isWhollyPlain() {
-        return isWhollyPlain;
+    boolean hasOnlyFills() {
+        return hasOnlyFills;
     }
 
-    /** Returns the command, or null if it is malformed. Decodes it if it is plain. */
+    /** Returns the command, or null if it is malformed. Decodes it if it has only fills. */
     public @Nullable Command getCommand(int index) {
-        if (isPlain(index)) {
+        if (hasOnlyFills(index)) {
             return Command.decode(new ByteReader(buffer, getOffset(index), getOffset(index + 1) - getOffset(index)));
         }
         Detail detail = findDetail(index);
@@ -143,7 +143,7 @@ public final class PreparedRun {
     /** Returns {@link Reason#NONE}, {@link Reason#MALFORMED} or {@link Reason#FORBIDDEN}. */
     public Reason validateCommand(int index, CommandPermissions permissions) {
         boolean isAllowed = true;
-        if (isPlain(index)) {
+        if (hasOnlyFills(index)) {
             for (int fill = getFirstFill(index); fill < getFirstFill(index + 1); fill++) {
                 isAllowed &= permissions.allowsTrade(fills.getSource(fill));
             }
@@ -172,7 +172,7 @@ public final class PreparedRun {
     /** Copies the commands that have no early result. */
     public void copyLoggedCommands(ByteWriter target) {
         int start = getOffset(0);
-        for (int index = findSpecialCommand(0); index < commandCount; index = findSpecialCommand(index + 1)) {
+        for (int index = findSingleApplyCommand(0); index < commandCount; index = findSingleApplyCommand(index + 1)) {
             if (hasEarlyResult(index)) {
                 target.writeRaw(buffer, start, getOffset(index) - start);
                 start = getOffset(index + 1);
@@ -191,13 +191,13 @@ public final class PreparedRun {
         getOrAddDetail(index).result = result;
     }
 
-    /** Requires that the run has been applied. */
+    /** Requires that the batch has been applied. */
     public Status getStatus(int index) {
         Result result = findResult(index);
         return result == null ? Status.APPLIED : result.status();
     }
 
-    /** Passes the result of every command to {@code sink}, in order. Requires that the run has been applied. */
+    /** Passes the result of every command to {@code sink}, in order. Requires that the batch has been applied. */
     public void emitResults(ResultSink sink) {
         long position = firstPosition;
         for (int index = 0; index < commandCount; index++) {
@@ -240,8 +240,8 @@ public final class PreparedRun {
         starts[next] = endOffset;
         starts[next + 1] = fills.getCount();
         if (fills.getCount() != getFirstFill(commandCount - 1) + 1) {
-            markSpecial(commandCount - 1);
-            isWhollyPlain &= isPlain(commandCount - 1);
+            markForSingleApply(commandCount - 1);
+            hasOnlyFills &= hasOnlyFills(commandCount - 1);
         }
     }
 
@@ -266,7 +266,7 @@ public final class PreparedRun {
         if (detail == null) {
             detail = new Detail();
             details[index] = detail;
-            markSpecial(index);
+            markForSingleApply(index);
         }
         return detail;
     }

@@ -1,4 +1,4 @@
-package io.ruthven.cli.frame;
+package io.ruthven.cli.framework;
 
 /** Wrong usage or unreadable input. Ends the command with {@link ExitStatus#USAGE}. */
 public final class UsageException extends RuntimeException {

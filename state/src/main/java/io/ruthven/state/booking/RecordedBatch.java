@@ -10,7 +10,7 @@ import io.ruthven.state.history.HistoryRecord;
 import java.util.function.Consumer;
 
 /** Consecutive history records, which one thread reads and resolves and another replays. Reusable. */
-public final class RecordedRun {
+public final class RecordedBatch {
     /** The lookups of this many fills are prefetched together. */
     private static final int MAX_RECORD_COUNT = 128;
 
@@ -52,7 +52,7 @@ public final class RecordedRun {
 
     /** Looks up accounts and instruments, on any thread. {@link #replayRecords} repeats the lookups that fail. */
     public void resolveFills(Ledger ledger) {
-        PositionBook book = ledger.getBook();
+        OverflowGuard book = ledger.getBook();
         prefetchSink = book.prefetchIds(fills);
         for (int index = 0; index < fills.getCount(); index++) {
             fills.setHints(

@@ -13,15 +13,15 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers the retries of applied bookings in one run before it enters the log, without blocking for the disk. Applied
+ * Answers the retries of applied bookings in one batch before it enters the log, without blocking for the disk. Applied
  * state is committed, so these answers are final. Every other command is logged, and apply checks its identity again.
  */
-final class RepeatFinder {
+final class DuplicateDetector {
     private static final CompletableFuture<Void> COMPLETED = CompletableFuture.allOf();
 
     private final BookingContext context;
     private final FillHistory history;
-    private final PreparedRun run;
+    private final PreparedBatch batch;
     private final List<CompletableFuture<Void>> lookups = new ArrayList<>();
 
     /** Consecutive fills that wait for the same read share one callback, which keeps them in order. */
@@ -29,44 +29,44 @@ final class RepeatFinder {
 
     private @Nullable CompletableFuture<?> lastRead;
 
-    private RepeatFinder(BookingContext context, PreparedRun run) {
+    private DuplicateDetector(BookingContext context, PreparedBatch batch) {
         this.context = context;
         this.history = context.history();
-        this.run = run;
+        this.batch = batch;
     }
 
-    /** Implements {@link Ledger#findRepeats}. Allocates nothing if every command is plain and new. */
-    static CompletableFuture<Void> findRepeats(BookingContext context, PreparedRun run) {
-        context.prefetchKeys(run);
-        RepeatFinder finder = null;
-        int index = context.countUnbookedFills(run, 0);
-        while (index < run.getCommandCount()) {
+    /** Implements {@link Ledger#findDuplicates}. Allocates nothing if every command has only new fills. */
+    static CompletableFuture<Void> findDuplicates(BookingContext context, PreparedBatch batch) {
+        context.prefetchKeys(batch);
+        DuplicateDetector finder = null;
+        int index = context.countUnbookedFills(batch, 0);
+        while (index < batch.getCommandCount()) {
             // A forbidden command has its result already, and so never learns whether its identity is booked.
-            if (mayRepeat(context, run, index) && !run.hasEarlyResult(index)) {
-                finder = finder == null ? new RepeatFinder(context, run) : finder;
+            if (mayRepeat(context, batch, index) && !batch.hasEarlyResult(index)) {
+                finder = finder == null ? new DuplicateDetector(context, batch) : finder;
                 finder.startLookup(index);
             }
-            index += 1 + context.countUnbookedFills(run, index + 1);
+            index += 1 + context.countUnbookedFills(batch, index + 1);
         }
         return finder == null ? COMPLETED : finder.joinLookups();
     }
 
-    private static boolean mayRepeat(BookingContext context, PreparedRun run, int commandIndex) {
-        for (int index = run.getFirstFill(commandIndex); index < run.getFirstFill(commandIndex + 1); index++) {
-            if (context.mayBeBooked(run, index)) {
+    private static boolean mayRepeat(BookingContext context, PreparedBatch batch, int commandIndex) {
+        for (int index = batch.getFirstFill(commandIndex); index < batch.getFirstFill(commandIndex + 1); index++) {
+            if (context.mayBeBooked(batch, index)) {
                 return true;
             }
         }
-        return !run.isPlain(commandIndex);
+        return !batch.hasOnlyFills(commandIndex);
     }
 
     private void startLookup(int commandIndex) {
-        int fillIndex = run.getFirstFill(commandIndex);
-        if (run.getFirstFill(commandIndex + 1) != fillIndex + 1) {
+        int fillIndex = batch.getFirstFill(commandIndex);
+        if (batch.getFirstFill(commandIndex + 1) != fillIndex + 1) {
             addLookup(resolveCommand(commandIndex));
             return;
         }
-        CompletableFuture<?> read = history.loadIntoCache(run.fills.getHash(fillIndex));
+        CompletableFuture<?> read = history.loadIntoCache(batch.fills.getHash(fillIndex));
         if (read.isDone()) {
             addLookup(resolveFill(commandIndex));
             return;
@@ -91,21 +91,21 @@ final class RepeatFinder {
     }
 
     private CompletableFuture<Void> resolveFills(List<Integer> commandIndexes) {
-        RepeatFinder continuation = new RepeatFinder(context, run);
+        DuplicateDetector continuation = new DuplicateDetector(context, batch);
         commandIndexes.forEach(commandIndex -> continuation.addLookup(resolveFill(commandIndex)));
         return continuation.joinLookups();
     }
 
     /** A retry normally has the bytes of its original, so neither is decoded. */
     private CompletableFuture<Void> resolveFill(int commandIndex) {
-        FillList fills = run.fills;
-        int index = run.getFirstFill(commandIndex);
+        FillList fills = batch.fills;
+        int index = batch.getFirstFill(commandIndex);
         HistoryRecord original = history.findCached(
-                fills.getHash(index), run.getBuffer(), fills.getKeyOffset(index), fills.getKeyLength(index));
+                fills.getHash(index), batch.getBuffer(), fills.getKeyOffset(index), fills.getKeyLength(index));
         if (original == null || !startsWithBody(original, fills.getKeyOffset(index), fills.getBodyLength(index))) {
             return resolveCommand(commandIndex);
         }
-        run.setEarlyResult(commandIndex, Result.ofDuplicate(original.getPosition()));
+        batch.setEarlyResult(commandIndex, Result.ofDuplicate(original.getPosition()));
         return COMPLETED;
     }
 
@@ -113,7 +113,7 @@ final class RepeatFinder {
     private boolean startsWithBody(HistoryRecord record, int bodyOffset, int bodyLength) {
         return bodyLength <= record.getKeyLength() + record.getValueLength()
                 && Arrays.equals(
-                        run.getBuffer(),
+                        batch.getBuffer(),
                         bodyOffset,
                         bodyOffset + bodyLength,
                         record.getBuffer(),
@@ -122,7 +122,7 @@ final class RepeatFinder {
     }
 
     private CompletableFuture<Void> resolveCommand(int commandIndex) {
-        List<? extends Booking> bookings = IdentityCheck.getBookings(run.getCommand(commandIndex));
+        List<? extends Booking> bookings = IdentityCheck.getBookings(batch.getCommand(commandIndex));
         if (bookings.isEmpty()) {
             return COMPLETED;
         }
@@ -137,9 +137,9 @@ final class RepeatFinder {
                         originals.add(records.get(index).join().map(HistoryRecorder::decodeEntry));
                     }
                     Result result = IdentityCheck.findResult(
-                            bookings, originals, context.catalogs().getClosure());
+                            bookings, originals, context.catalogs().getClosedDates());
                     if (result != null) {
-                        run.setEarlyResult(commandIndex, result);
+                        batch.setEarlyResult(commandIndex, result);
                     }
                 });
     }

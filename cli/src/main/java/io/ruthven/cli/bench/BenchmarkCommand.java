@@ -1,10 +1,10 @@
 package io.ruthven.cli.bench;
 
-import io.ruthven.cli.frame.BaseCommand;
-import io.ruthven.cli.frame.ErrorReporter;
-import io.ruthven.cli.frame.ExitStatus;
-import io.ruthven.cli.frame.JsonObject;
-import io.ruthven.loadgen.report.Figures;
+import io.ruthven.cli.framework.BaseCommand;
+import io.ruthven.cli.framework.ErrorReporter;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.JobSettings;
 import io.ruthven.loadgen.verify.VerificationException;
 import io.ruthven.runtime.nio.HeapPretouch;
@@ -13,13 +13,13 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 
 /** A command that runs a benchmark and prints its figures, or {@code verified: false} if an answer is wrong or missing. */
-public abstract class FiguresCommand extends BaseCommand {
+public abstract class BenchmarkCommand extends BaseCommand {
     private static final long PRETOUCH_BASE_BYTES = 768 << 20;
 
     /** The book, the reference model and two cuts. */
     private static final long PRETOUCH_BYTES_PER_ROW = 64;
 
-    protected abstract Figures runBenchmark() throws IOException;
+    protected abstract BenchmarkResults runBenchmark() throws IOException;
 
     /** Shortens the collection pauses of a polling generator, which count as latency of the measured system. */
     protected static void pretouchHeap(JobSettings settings) {
@@ -33,19 +33,19 @@ public abstract class FiguresCommand extends BaseCommand {
     @Override
     protected final ExitStatus runCommand() throws IOException {
         try {
-            printFigures(runBenchmark());
+            printResults(runBenchmark());
             return ExitStatus.SUCCESS;
         } catch (VerificationException | CompletionException e) {
-            printFigures(new Figures().put("verified", false).put("error", ErrorReporter.describeFailure(e)));
+            printResults(new BenchmarkResults().put("verified", false).put("error", ErrorReporter.describeFailure(e)));
             throw e;
         }
     }
 
-    private void printFigures(Figures figures) {
+    private void printResults(BenchmarkResults figures) {
         printResult(toJson(figures), out -> out.print(figures.formatText()));
     }
 
-    private static JsonObject toJson(Figures figures) {
+    private static JsonObject toJson(BenchmarkResults figures) {
         JsonObject json = new JsonObject();
         figures.getValues().forEach((name, value) -> json.put(name, convertValue(value)));
         return json;
@@ -53,8 +53,8 @@ public abstract class FiguresCommand extends BaseCommand {
 
     private static Object convertValue(Object value) {
         if (value instanceof List<?> elements) {
-            return elements.stream().map(FiguresCommand::convertValue).toList();
+            return elements.stream().map(BenchmarkCommand::convertValue).toList();
         }
-        return value instanceof Figures nested ? toJson(nested) : value;
+        return value instanceof BenchmarkResults nested ? toJson(nested) : value;
     }
 }

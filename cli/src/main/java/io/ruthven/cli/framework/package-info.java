@@ -3,6 +3,6 @@
  * command's thread unless a class says otherwise.
  */
 @NullMarked
-package io.ruthven.cli.frame;
+package io.ruthven.cli.framework;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,4 @@
-package io.ruthven.cli.frame;
+package io.ruthven.cli.framework;
 
 /** The exit status of the process. */
 public enum ExitStatus {

@@ -22,7 +22,7 @@ import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.state.booking.PreparedRun;
+import io.ruthven.state.booking.PreparedBatch;
 import io.ruthven.state.history.InMemoryFillHistory;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
@@ -34,32 +34,32 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The state changes between the preparation of a run and its apply. */
-class PreparedRunTest {
+/** The state changes between the preparation of a batch and its apply. */
+class PreparedBatchTest {
     private static final Fill FILL = createFill("a", "2", "3");
 
     private final StateFixture state = new StateFixture();
 
     @Test
     void fillUsesTheInstrumentAsDefinedAtApply() {
-        PreparedRun run = prepareRun(FILL, createFill(createId("b"), 99, "1", "5"));
+        PreparedBatch batch = prepareBatch(FILL, createFill(createId("b"), 99, "1", "5"));
         state.requireApplied(
                 new PutInstrument(new Instrument(STOCK, "STOCK", BigDecimal.TEN)),
                 new PutInstrument(new Instrument(99, "NEW", BigDecimal.ONE)));
 
-        assertThat(applyRun(run)).allMatch(Result::isSuccess);
+        assertThat(applyBatch(batch)).allMatch(Result::isSuccess);
         assertThat(state.getRows()).containsExactlyInAnyOrder(createRow(STOCK, "2", "-60"), createRow(99, "1", "-5"));
     }
 
     @Test
-    void longRunKeepsNoEffectOfAnInstrumentThatCanStillChange() {
+    void longBatchKeepsNoEffectOfAnInstrumentThatCanStillChange() {
         state.requireApplied(FILL, new PutInstrument(new Instrument(99, "NEW", BigDecimal.ONE)));
-        PreparedRun run = prepareRun(IntStream.range(0, 20)
+        PreparedBatch batch = prepareBatch(IntStream.range(0, 20)
                 .mapToObj(index -> createFill(createId("f" + index), index == 10 ? 99 : STOCK, "1", "3"))
                 .toArray(Command[]::new));
         state.requireApplied(new PutInstrument(new Instrument(99, "NEW", BigDecimal.TEN)));
 
-        assertThat(applyRun(run)).allMatch(Result::isSuccess);
+        assertThat(applyBatch(batch)).allMatch(Result::isSuccess);
         assertThat(state.getRows()).containsExactlyInAnyOrder(createRow(STOCK, "21", "-63"), createRow(99, "1", "-30"));
     }
 
@@ -70,11 +70,11 @@ class PreparedRunTest {
         if (restarts) {
             state.restartMachine(1);
         }
-        PreparedRun run = prepareRun(IntStream.range(0, 20)
+        PreparedBatch batch = prepareBatch(IntStream.range(0, 20)
                 .mapToObj(index -> createFill("f" + index, "1", "0"))
                 .toArray(Command[]::new));
 
-        List<Result> results = applyRun(run);
+        List<Result> results = applyBatch(batch);
 
         assertThat(results.subList(0, 12)).allMatch(Result::isSuccess);
         assertThat(results.subList(12, 20)).containsOnly(Result.ofRejected(Reason.OVERFLOW));
@@ -83,19 +83,19 @@ class PreparedRunTest {
     @Test
     void runOfADiscardedStateIsResolvedAgain() {
         state.requireApplied(new PutInstrument(new Instrument(2, "LATE", BigDecimal.TEN)));
-        PreparedRun run = prepareRun(createFill(createId("a"), 2, "1", "1"));
+        PreparedBatch batch = prepareBatch(createFill(createId("a"), 2, "1", "1"));
         state.restartMachine(1);
 
-        applyRun(run);
+        applyBatch(batch);
 
         assertThat(state.getRows()).containsExactly(createRow(2, "1", "-10"));
     }
 
     @Test
-    void fillAfterTheGenesisOfItsRunIsHashedWithTheNewSeed() {
+    void fillAfterTheGenesisOfItsBatchIsHashedWithTheNewSeed() {
         state.machine = new StateMachine(
                 new InMemoryFillHistory(), new PositionStore(PositionSettings.createSmall(1), Runnable::run), 1);
-        applyRun(prepareRun(
+        applyBatch(prepareBatch(
                 new Genesis(new UUID(1, 1), 42, StateMachine.VERSION),
                 new PutAccount(new Account(1, "A", "")),
                 new PutInstrument(Commands.INSTRUMENTS.get(0)),
@@ -110,14 +110,14 @@ class PreparedRunTest {
         Fill first = createFill("b", "1", "1");
         Fill invalid = createFill("c", "0", "1");
         Group last = Group.of(createFill("d", "1", "1"), createFill("e", "1", "1"));
-        PreparedRun run = prepareRun(first, FILL, invalid, last);
+        PreparedBatch batch = prepareBatch(first, FILL, invalid, last);
 
-        state.machine.findRepeats(run).join();
+        state.machine.findDuplicates(batch).join();
         ByteWriter logged = new ByteWriter();
-        run.copyLoggedCommands(logged);
+        batch.copyLoggedCommands(logged);
 
         assertThat(logged.toByteArray()).isEqualTo(encodeCommands(first, invalid, last));
-        assertThat(applyRun(run))
+        assertThat(applyBatch(batch))
                 .containsExactly(
                         Result.ofApplied(position + 1),
                         Result.ofDuplicate(position),
@@ -138,25 +138,26 @@ class PreparedRunTest {
         CommandPermissions permissions =
                 new CommandPermissions(category -> category == Category.TRADE, source -> source == 1);
         Fill forbidden = createFill(new FillId(DATE, 2, "a"), STOCK, "1", "1");
-        PreparedRun run = prepareRun(FILL, Group.of(FILL), forbidden, Group.of(forbidden, FILL), new Checkpoint());
+        PreparedBatch batch =
+                prepareBatch(FILL, Group.of(FILL), forbidden, Group.of(forbidden, FILL), new Checkpoint());
 
-        assertThat(IntStream.range(0, 5).mapToObj(index -> run.validateCommand(index, permissions)))
+        assertThat(IntStream.range(0, 5).mapToObj(index -> batch.validateCommand(index, permissions)))
                 .containsExactly(Reason.NONE, Reason.NONE, Reason.FORBIDDEN, Reason.FORBIDDEN, Reason.FORBIDDEN);
-        assertThat(run.validateCommand(0, new CommandPermissions(category -> false, source -> true)))
+        assertThat(batch.validateCommand(0, new CommandPermissions(category -> false, source -> true)))
                 .isEqualTo(Reason.FORBIDDEN);
-        assertThat(StateFixture.parseRun(new byte[] {2, 1, 0}).validateCommand(0, permissions))
+        assertThat(StateFixture.parseBatch(new byte[] {2, 1, 0}).validateCommand(0, permissions))
                 .isEqualTo(Reason.MALFORMED);
     }
 
-    private PreparedRun prepareRun(Command... commands) {
-        PreparedRun run = StateFixture.parseRun(encodeCommands(commands));
-        state.machine.createResolver().resolveRun(run);
-        return run;
+    private PreparedBatch prepareBatch(Command... commands) {
+        PreparedBatch batch = StateFixture.parseBatch(encodeCommands(commands));
+        state.machine.createResolver().resolveBatch(batch);
+        return batch;
     }
 
-    private List<Result> applyRun(PreparedRun run) {
-        state.machine.applyRun(run, StateFixture.PRINCIPAL);
-        return StateFixture.getResults(run);
+    private List<Result> applyBatch(PreparedBatch batch) {
+        state.machine.applyBatch(batch, StateFixture.PRINCIPAL);
+        return StateFixture.getResults(batch);
     }
 
     private static byte[] encodeCommands(Command... commands) {

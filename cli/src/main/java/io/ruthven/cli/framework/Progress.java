@@ -1,4 +1,4 @@
-package io.ruthven.cli.frame;
+package io.ruthven.cli.framework;
 
 import java.util.Locale;
 import java.util.function.Consumer;

@@ -1,4 +1,4 @@
-package io.ruthven.cli.frame;
+package io.ruthven.cli.framework;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Result;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * and cash of any row, and reads a row only when a bound could overflow. A bound selects the method of the check, never
  * its outcome, so replicas may hold different bounds: a restore recomputes them from the rows.
  */
-final class PositionBook {
+final class OverflowGuard {
     private final PositionStore positions;
     private final KeyIndexer accountIds;
     private final InstrumentTable instruments;
@@ -39,7 +39,7 @@ final class PositionBook {
         }
     }
 
-    PositionBook(PositionStore positions, long hashSeed) {
+    OverflowGuard(PositionStore positions, long hashSeed) {
         this.positions = positions;
         this.accountIds = new KeyIndexer(hashSeed);
         this.instruments = new InstrumentTable(hashSeed);

@@ -1,4 +1,4 @@
-package io.ruthven.cli.frame;
+package io.ruthven.cli.framework;
 
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.risk.export.OrderedPipeline;

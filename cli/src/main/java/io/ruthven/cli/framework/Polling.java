@@ -1,4 +1,4 @@
-package io.ruthven.cli.frame;
+package io.ruthven.cli.framework;
 
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
