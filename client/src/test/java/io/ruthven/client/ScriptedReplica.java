@@ -122,7 +122,7 @@ final class ScriptedReplica {
                 sendToClient(new HandshakeMessage.Challenge(nonce, token.computeServerProof(hello, nonce)).encode());
             } else {
                 isAuthenticated = true;
-                sendToClient(new HandshakeMessage.Welcome(clusterId).encode());
+                sendToClient(new HandshakeMessage.Welcome(clusterId, HandshakeMessage.PROTOCOL_VERSION).encode());
                 sendResponse(Frame.NOTICE_ID, notice);
             }
         }

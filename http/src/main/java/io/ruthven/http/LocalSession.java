@@ -2,6 +2,7 @@ package io.ruthven.http;
 
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.handshake.HandshakeMessage;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.Request;
@@ -28,7 +29,8 @@ final class LocalSession implements AutoCloseable {
 
     LocalSession(Acceptor.Route route) {
         loop = route.loop();
-        loop.execute(() -> replicaEnd.handler = route.handlerFactory().apply(replicaEnd));
+        loop.execute(() -> replicaEnd.handler =
+                route.handlerFactory().createHandler(replicaEnd, HandshakeMessage.PROTOCOL_VERSION));
     }
 
     /** Returns the response, with the fragments of an answer joined, or throws {@link ApiException}. */

@@ -127,14 +127,16 @@ public final class Replica {
     public synchronized Acceptor.Route routeConnection(Purpose purpose, Principal principal) {
         if (purpose == Purpose.CONSENSUS && peerIds.contains(principal.getReplicaId())) {
             return new Acceptor.Route(
-                    sequencer.getLoop(), connection -> sequencer.acceptPeer(principal.getReplicaId(), connection));
+                    sequencer.getLoop(),
+                    (connection, protocolVersion) -> sequencer.acceptPeer(principal.getReplicaId(), connection));
         }
         boolean isSession = purpose == Purpose.SESSION;
         Queue<SessionLoop> loops = isSession ? sessionLoops : bulkLoops;
         SessionLoop next = loops.remove();
         loops.add(next);
         return new Acceptor.Route(
-                next.getEventLoop(), connection -> next.openSession(connection, principal, isSession));
+                next.getEventLoop(),
+                (connection, protocolVersion) -> next.openSession(connection, principal, protocolVersion, isSession));
     }
 
     private @Nullable UUID getClusterId() {

@@ -15,6 +15,7 @@ import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.settings.ThreadSettings;
+import io.ruthven.state.StateMachine;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -106,6 +107,7 @@ class ConcurrentRetryTest {
                 small.cuts(),
                 small.maxConnections(),
                 0,
-                0);
+                0,
+                StateMachine.VERSION);
     }
 }

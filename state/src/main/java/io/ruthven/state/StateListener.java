@@ -8,6 +8,12 @@ public interface StateListener {
     /** Discards every event. */
     StateListener NONE = new StateListener() {};
 
+    /** The commands that follow have the rules and formats of {@code version}. */
+    default void onVersionActivated(int version) {}
+
+    /** A replica must throw: others may be able to apply the command, so skipping it would diverge. */
+    default void onUndecodableCommand(long position) {}
+
     /** The receiver must render or discard {@code cut}. */
     default void onCut(CutSource cut) {
         cut.discard();

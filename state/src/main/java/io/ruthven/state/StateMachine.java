@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
  * count, on how commands are batched, or on whether the state was restored. One thread owns an instance.
  */
 public final class StateMachine {
-    /** The version of the rules, which {@link Genesis} logs. */
-    public static final int VERSION = 1;
+    /** The newest version of the rules and formats. It takes effect once a {@link Genesis} logs it. */
+    public static final int VERSION = 2;
 
     private final ReplicatedState state;
     private final Catalogs catalogs;
@@ -159,6 +159,11 @@ public final class StateMachine {
         return log.getPosition();
     }
 
+    /** Returns the active version, at most {@link #VERSION}. */
+    public int getVersion() {
+        return log.getVersion();
+    }
+
     /** Returns the term of the entry that holds an applied {@code position}, or 0 for position 0. */
     public long getTermAt(long position) {
         return log.getTermAt(position);
@@ -232,10 +237,14 @@ public final class StateMachine {
 
     private Result applyCommand(@Nullable Command command, String principal) {
         if (command == null) {
+            listener.onUndecodableCommand(log.getPosition());
             return Result.ofRejected(Reason.MALFORMED);
         }
         if (log.getGenesis() == null && !(command instanceof Genesis)) {
             return Result.ofRejected(Reason.NOT_BOOTSTRAPPED);
+        }
+        if (command.getMinVersion() > log.getVersion()) {
+            return Result.ofRejected(Reason.VERSION_NOT_ACTIVE);
         }
         if (command instanceof Booking || command instanceof Group) {
             return state.getLedger().applyBookings(command, principal);
@@ -249,6 +258,9 @@ public final class StateMachine {
     }
 
     private void notifyListener(Command command) {
+        if (command instanceof Genesis) {
+            listener.onVersionActivated(log.getVersion());
+        }
         if (command instanceof CreateCut || command instanceof PinEndOfDay) {
             listener.onCut(state.createCutSource());
         }

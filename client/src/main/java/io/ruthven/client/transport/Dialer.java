@@ -46,21 +46,15 @@ public final class Dialer {
     }
 
     /**
-     * Starts to connect; must be called on {@code loop}. Until {@link DialHandler#onAuthenticated}, the result may only
-     * be closed.
+     * Starts to connect; must be called on {@code loop}. {@link DialHandler#onAuthenticated} receives the connection.
      *
      * @param clusterId makes a replica of any other cluster refuse the connection; null accepts any cluster
      */
-    public Connection connect(
+    public Attempt connect(
             EventLoop loop, int replicaId, Purpose purpose, @Nullable UUID clusterId, DialHandler handler) {
-        Token token = config.getToken();
-        UUID nonce =
-                new UUID(platform.getRandom().nextLong(), platform.getRandom().nextLong());
-        Hello hello = new Hello(purpose, replicaId, clusterId, token == null ? "" : token.computeFingerprint(), nonce);
-        Handshake handshake = new Handshake(loop, hello, token, handler);
-        handshake.sendMessage(hello);
-        loop.schedule(HANDSHAKE_TIMEOUT_NS, handshake::closeIfIncomplete);
-        return handshake.connection;
+        Attempt attempt = new Attempt(loop, replicaId, purpose, clusterId, handler);
+        attempt.startHandshake(HandshakeMessage.PROTOCOL_VERSION);
+        return attempt;
     }
 
     /** Returns true if the subject's common name is {@code replica-K} for this {@code replicaId}. */
@@ -75,7 +69,45 @@ public final class Dialer {
         }
     }
 
+    /** One call of {@link #connect}. It takes a second socket if the replica supports only protocol version 1. */
+    public final class Attempt {
+        private final EventLoop loop;
+        private final int replicaId;
+        private final Purpose purpose;
+        private final @Nullable UUID clusterId;
+        private final DialHandler handler;
+        private @Nullable Connection connection;
+
+        private Attempt(EventLoop loop, int replicaId, Purpose purpose, @Nullable UUID clusterId, DialHandler handler) {
+            this.loop = loop;
+            this.replicaId = replicaId;
+            this.purpose = purpose;
+            this.clusterId = clusterId;
+            this.handler = handler;
+        }
+
+        /** Closes the connection, authenticated or not, without a call to the handler. */
+        public void close() {
+            if (connection != null) {
+                connection.close();
+            }
+        }
+
+        private void startHandshake(int protocolVersion) {
+            Token token = config.getToken();
+            UUID nonce = new UUID(
+                    platform.getRandom().nextLong(), platform.getRandom().nextLong());
+            String fingerprint = token == null ? "" : token.computeFingerprint();
+            Hello hello = new Hello(protocolVersion, purpose, replicaId, clusterId, fingerprint, nonce);
+            Handshake handshake = new Handshake(this, hello, token);
+            connection = handshake.connection;
+            handshake.sendMessage(hello);
+            loop.schedule(HANDSHAKE_TIMEOUT_NS, handshake::closeIfIncomplete);
+        }
+    }
+
     private final class Handshake implements ConnectionHandler {
+        private final Attempt attempt;
         private final EventLoop loop;
         private final Hello hello;
         private final @Nullable Token token;
@@ -84,11 +116,12 @@ public final class Dialer {
         private boolean hasServerProof;
         private boolean isAuthenticated;
 
-        Handshake(EventLoop loop, Hello hello, @Nullable Token token, DialHandler handler) {
-            this.loop = loop;
+        Handshake(Attempt attempt, Hello hello, @Nullable Token token) {
+            this.attempt = attempt;
+            this.loop = attempt.loop;
             this.hello = hello;
             this.token = token;
-            this.handler = handler;
+            this.handler = attempt.handler;
             this.connection = loop.connect(config.getAddress(hello.replicaId()), this);
             connection.setFrameLimit(HandshakeMessage.MAX_FRAME_BYTES);
         }
@@ -172,7 +205,11 @@ public final class Dialer {
 
         private void abortHandshake(Refusal refusal) {
             connection.close();
-            handler.onRefused(refusal);
+            if (refusal.cause() == Cause.PROTOCOL_ERROR && hello.protocolVersion() > 1) {
+                attempt.startHandshake(1);
+            } else {
+                handler.onRefused(refusal);
+            }
         }
 
         private void sendMessage(HandshakeMessage message) {

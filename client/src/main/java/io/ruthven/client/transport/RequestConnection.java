@@ -38,18 +38,21 @@ public final class RequestConnection {
         default void onClosed(Failure failure) {}
     }
 
+    private record QueuedFrame(Frame frame, byte[] trailer) {}
+
     private static final byte[] NO_BYTES = {};
 
     private final EventLoop loop;
     private final int replicaId;
     private final Observer observer;
-    private final Connection connection;
+    private final Dialer.Attempt attempt;
     private final ByteWriter writer = new ByteWriter();
     private final Map<Long, Consumer<Response>> pendingRequests = new LinkedHashMap<>();
-    private final List<byte[]> framesBeforeWelcome = new ArrayList<>();
+    private final List<QueuedFrame> framesBeforeWelcome = new ArrayList<>();
     private long lastRequestId;
     private long receivedFrameCount;
-    private boolean isAuthenticated;
+    private @Nullable Connection connection;
+    private int protocolVersion;
     private @Nullable Failure closeCause;
 
     public RequestConnection(Dialer dialer, EventLoop loop, int replicaId, Purpose purpose, @Nullable UUID clusterId) {
@@ -66,7 +69,7 @@ public final class RequestConnection {
         this.loop = loop;
         this.replicaId = replicaId;
         this.observer = observer;
-        this.connection = dialer.connect(loop, replicaId, purpose, clusterId, new Handler());
+        this.attempt = dialer.connect(loop, replicaId, purpose, clusterId, new Handler());
     }
 
     /** Sends {@code request}. {@code consumer} runs later: once, or once for each fragment of an answer. */
@@ -82,12 +85,11 @@ public final class RequestConnection {
             return;
         }
         pendingRequests.put(++lastRequestId, consumer);
-        new Frame(lastRequestId, request).encode(writer);
-        writer.writeRaw(trailer, 0, length);
-        if (isAuthenticated) {
-            connection.send(writer.getArray(), 0, writer.getLength());
+        Frame frame = new Frame(lastRequestId, request);
+        if (connection != null) {
+            sendFrame(connection, frame, trailer, length);
         } else {
-            framesBeforeWelcome.add(writer.toByteArray());
+            framesBeforeWelcome.add(new QueuedFrame(frame, Arrays.copyOf(trailer, length)));
         }
     }
 
@@ -140,12 +142,18 @@ public final class RequestConnection {
         }
         Failure failure = createFailure(code, reason);
         closeCause = failure;
-        connection.close();
+        attempt.close();
         observer.onClosed(failure);
         // No lambda: its first use would take milliseconds to link, in the middle of a failover.
         for (Long requestId : List.copyOf(pendingRequests.keySet())) {
             deliverResponse(requestId, failure);
         }
+    }
+
+    private void sendFrame(Connection authenticated, Frame frame, byte[] trailer, int length) {
+        frame.downgradeTo(protocolVersion).encode(writer);
+        writer.writeRaw(trailer, 0, length);
+        authenticated.send(writer.getArray(), 0, writer.getLength());
     }
 
     private void deliverResponse(long requestId, Response response) {
@@ -163,8 +171,10 @@ public final class RequestConnection {
     private final class Handler implements DialHandler {
         @Override
         public void onAuthenticated(Connection authenticated, Welcome welcome) {
-            isAuthenticated = true;
-            framesBeforeWelcome.forEach(frame -> authenticated.send(frame, 0, frame.length));
+            connection = authenticated;
+            protocolVersion = welcome.protocolVersion();
+            framesBeforeWelcome.forEach(
+                    queued -> sendFrame(authenticated, queued.frame, queued.trailer, queued.trailer.length));
             framesBeforeWelcome.clear();
             observer.onWelcome(welcome);
         }

@@ -24,6 +24,11 @@ public sealed interface Command
 
     void encodeBody(ByteWriter writer);
 
+    /** Returns the first state machine version whose replicas can decode this command. */
+    default int getMinVersion() {
+        return getType().getMinVersion();
+    }
+
     default void encode(ByteWriter writer) {
         int start = CommandFraming.beginCommand(writer, getType());
         encodeBody(writer);

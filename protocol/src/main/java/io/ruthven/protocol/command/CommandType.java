@@ -2,31 +2,32 @@ package io.ruthven.protocol.command;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /** The type byte of a command. */
 public enum CommandType {
-    FILL(1, Category.TRADE),
-    CANCEL(2, Category.TRADE),
-    CORRECTION(3, Category.TRADE),
-    GROUP(4, Category.TRADE),
-    OPENING_POSITION(5, Category.ADMINISTRATION),
-    ADJUSTMENT(6, Category.ADMINISTRATION),
-    TRANSFER(7, Category.ADMINISTRATION),
-    EXPIRY(8, Category.ADMINISTRATION),
-    SPLIT(9, Category.ADMINISTRATION),
-    PUT_INSTRUMENT(10, Category.ADMINISTRATION),
-    PUT_ACCOUNT(11, Category.ADMINISTRATION),
-    MARKS_CHUNK(12, Category.ADMINISTRATION),
-    COMMIT_MARKS(13, Category.ADMINISTRATION),
-    CREATE_CUT(14, Category.CUT),
-    RELEASE_CUT(15, Category.ADMINISTRATION),
-    SET_RETENTION(16, Category.ADMINISTRATION),
-    PIN_END_OF_DAY(17, Category.ADMINISTRATION),
-    CLOSE_DATES(18, Category.ADMINISTRATION),
-    DISMISS_PENDING(19, Category.ADMINISTRATION),
-    GENESIS(20, Category.INTERNAL),
-    CHECKPOINT(21, Category.ADMINISTRATION),
-    CHECKSUM_REPORT(22, Category.INTERNAL);
+    FILL(1, Category.TRADE, 1),
+    CANCEL(2, Category.TRADE, 1),
+    CORRECTION(3, Category.TRADE, 1),
+    GROUP(4, Category.TRADE, 1),
+    OPENING_POSITION(5, Category.ADMINISTRATION, 1),
+    ADJUSTMENT(6, Category.ADMINISTRATION, 1),
+    TRANSFER(7, Category.ADMINISTRATION, 1),
+    EXPIRY(8, Category.ADMINISTRATION, 1),
+    SPLIT(9, Category.ADMINISTRATION, 1),
+    PUT_INSTRUMENT(10, Category.ADMINISTRATION, 1),
+    PUT_ACCOUNT(11, Category.ADMINISTRATION, 1),
+    MARKS_CHUNK(12, Category.ADMINISTRATION, 1),
+    COMMIT_MARKS(13, Category.ADMINISTRATION, 1),
+    CREATE_CUT(14, Category.CUT, 1),
+    RELEASE_CUT(15, Category.ADMINISTRATION, 1),
+    SET_RETENTION(16, Category.ADMINISTRATION, 1),
+    PIN_END_OF_DAY(17, Category.ADMINISTRATION, 1),
+    CLOSE_DATES(18, Category.ADMINISTRATION, 1),
+    DISMISS_PENDING(19, Category.ADMINISTRATION, 1),
+    GENESIS(20, Category.INTERNAL, 1),
+    CHECKPOINT(21, Category.ADMINISTRATION, 1),
+    CHECKSUM_REPORT(22, Category.INTERNAL, 1);
 
     /** The unit of authorization. */
     public enum Category {
@@ -40,21 +41,30 @@ public enum CommandType {
         INTERNAL
     }
 
-    private static final CommandType[] VALUES = values();
+    private static final @Nullable CommandType[] TYPES_BY_CODE = new CommandType[256];
+
+    static {
+        for (CommandType type : values()) {
+            TYPES_BY_CODE[type.code] = type;
+        }
+    }
 
     private final int code;
     private final Category category;
+    private final int minVersion;
 
-    CommandType(int code, Category category) {
+    CommandType(int code, Category category, int minVersion) {
         this.code = code;
         this.category = category;
+        this.minVersion = minVersion;
     }
 
     public static CommandType fromCode(int code) {
-        if (code < 1 || code > VALUES.length) {
+        CommandType type = code < 0 || code >= TYPES_BY_CODE.length ? null : TYPES_BY_CODE[code];
+        if (type == null) {
             throw new MalformedDataException("unknown command type " + code);
         }
-        return VALUES[code - 1];
+        return type;
     }
 
     public int getCode() {
@@ -63,6 +73,11 @@ public enum CommandType {
 
     public Category getCategory() {
         return category;
+    }
+
+    /** Returns the first state machine version that has this type. */
+    public int getMinVersion() {
+        return minVersion;
     }
 
     /** Returns whether a command of this type may take a checkpoint, and so must be the last of its log entry. */

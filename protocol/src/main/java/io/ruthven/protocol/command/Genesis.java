@@ -4,7 +4,10 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import java.util.UUID;
 
-/** Starts a cluster, or renames it after a restore. Only the first {@code hashSeed} takes effect. */
+/**
+ * Starts a cluster, renames it after a restore, or activates a state machine version. Only the first {@code hashSeed}
+ * takes effect, and the version never decreases.
+ */
 public record Genesis(UUID clusterId, long hashSeed, int stateMachineVersion) implements Command {
 
     public Genesis {

@@ -40,14 +40,24 @@ public enum Reason {
     END_OF_DAY_NOT_PINNED("the trade date has no pinned cut"),
     ARCHIVE_INCOMPLETE("a date to be closed has a booking after the archived position"),
     NOT_BOOTSTRAPPED("the log has no genesis command yet"),
-    HISTORY_CONFLICT("the cluster is not the one, or lacks a log position, that this client has seen");
+    HISTORY_CONFLICT("the cluster is not the one, or lacks a log position, that this client has seen"),
+    VERSION_NOT_ACTIVE("the command needs a newer state machine version; upgrade every voter", UNSUPPORTED_VERSION),
+    ;
 
     private static final Reason[] VALUES = values();
 
     private final String description;
+    private final Reason version1Substitute;
 
     Reason(String description) {
         this.description = description;
+        this.version1Substitute = this;
+    }
+
+    /** Creates a reason that clients of protocol version 1 cannot decode. */
+    Reason(String description, Reason version1Substitute) {
+        this.description = description;
+        this.version1Substitute = version1Substitute;
     }
 
     public static Reason fromCode(int code) {
@@ -65,6 +75,11 @@ public enum Reason {
     /** Returns the name used in JSON and CSV output, which is empty for {@link #NONE}. */
     public String getLabel() {
         return this == NONE ? "" : name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns the closest reason that a client of {@code protocolVersion} can decode. */
+    public Reason downgradeTo(int protocolVersion) {
+        return protocolVersion == 1 ? version1Substitute : this;
     }
 
     public String getDescription() {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Refusal in place of any of its messages, and then closes the connection.
  */
 public sealed interface HandshakeMessage {
-    int PROTOCOL_VERSION = 1;
+    int PROTOCOL_VERSION = 2;
     int MAX_FRAME_BYTES = 1024;
 
     byte[] encode();
@@ -19,17 +19,24 @@ public sealed interface HandshakeMessage {
     /**
      * The first frame of every connection.
      *
+     * @param protocolVersion the highest version that the initiator supports
      * @param replicaId the replica that the initiator expects at this address
      * @param clusterId the cluster that the initiator has pinned, if any
      * @param tokenFingerprint names the initiator's token; empty with TLS
      */
-    record Hello(Purpose purpose, int replicaId, @Nullable UUID clusterId, String tokenFingerprint, UUID nonce)
+    record Hello(
+            int protocolVersion,
+            Purpose purpose,
+            int replicaId,
+            @Nullable UUID clusterId,
+            String tokenFingerprint,
+            UUID nonce)
             implements HandshakeMessage {
         private static final int TYPE = 'H';
 
         @Override
         public byte[] encode() {
-            ByteWriter writer = new ByteWriter().writeByte(TYPE).writeVarLong(PROTOCOL_VERSION);
+            ByteWriter writer = new ByteWriter().writeByte(TYPE).writeVarLong(protocolVersion);
             writer.writeEnum(purpose).writeVarLong(replicaId);
             return writeOptionalUuid(writer, clusterId)
                     .writeString(tokenFingerprint)
@@ -38,12 +45,13 @@ public sealed interface HandshakeMessage {
         }
 
         private static Hello read(ByteReader reader) {
-            long version = reader.readVarLong();
-            if (version != PROTOCOL_VERSION) {
+            int version = reader.readVarInt(Integer.MAX_VALUE);
+            if (version == 0 || version > PROTOCOL_VERSION) {
                 throw new MalformedDataException(
-                        "protocol version " + version + " is not supported; expected " + PROTOCOL_VERSION);
+                        "protocol version " + version + " is not supported; expected 1 to " + PROTOCOL_VERSION);
             }
             return new Hello(
+                    version,
                     reader.readEnum(Purpose.values()),
                     reader.readVarInt(Integer.MAX_VALUE),
                     readOptionalUuid(reader),
@@ -76,13 +84,16 @@ public sealed interface HandshakeMessage {
     }
 
     /** Ends the handshake. {@code clusterId} is null before bootstrap and on an empty disk. */
-    record Welcome(@Nullable UUID clusterId) implements HandshakeMessage {
+    record Welcome(@Nullable UUID clusterId, int protocolVersion) implements HandshakeMessage {
         private static final int TYPE = 'W';
 
         @Override
         public byte[] encode() {
-            return writeOptionalUuid(new ByteWriter().writeByte(TYPE), clusterId)
-                    .toByteArray();
+            ByteWriter writer = writeOptionalUuid(new ByteWriter().writeByte(TYPE), clusterId);
+            if (protocolVersion > 1) {
+                writer.writeVarLong(protocolVersion);
+            }
+            return writer.toByteArray();
         }
     }
 
@@ -116,7 +127,8 @@ public sealed interface HandshakeMessage {
             case Hello.TYPE -> Hello.read(reader);
             case Challenge.TYPE -> new Challenge(reader.readUuid(), reader.readBytes());
             case Proof.TYPE -> new Proof(reader.readBytes());
-            case Welcome.TYPE -> new Welcome(readOptionalUuid(reader));
+            case Welcome.TYPE ->
+                new Welcome(readOptionalUuid(reader), reader.hasRemaining() ? reader.readVarInt(PROTOCOL_VERSION) : 1);
             case Refusal.TYPE -> new Refusal(reader.readEnum(Refusal.Cause.values()), reader.readString());
             default -> throw new MalformedDataException("unknown handshake frame type " + type);
         };

@@ -3,6 +3,7 @@ package io.ruthven.protocol.wire;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.handshake.HandshakeMessage;
 import io.ruthven.protocol.wire.Request.Bootstrap;
 import io.ruthven.protocol.wire.Request.FetchFile;
 import io.ruthven.protocol.wire.Request.ForceQuorum;
@@ -53,6 +54,13 @@ public record Frame(long requestId, Message message) {
                 in -> new LeaderNotice(in.readVarLong(), in.readUnsignedByte(), in.readBoolean())),
         new Type(71, ReplicaStatus.class, ReplicaStatus::decode),
     };
+
+    /** Returns the frame to send on a connection that has negotiated {@code protocolVersion}. */
+    public Frame downgradeTo(int protocolVersion) {
+        return protocolVersion == HandshakeMessage.PROTOCOL_VERSION
+                ? this
+                : new Frame(requestId, message.downgradeTo(protocolVersion));
+    }
 
     /** Replaces the contents of {@code writer} with this frame. */
     public void encode(ByteWriter writer) {

@@ -1,6 +1,8 @@
 package io.ruthven.protocol.wire;
 
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Result;
 
 /** A message from a replica. */
 public sealed interface Response extends Message
@@ -22,6 +24,17 @@ public sealed interface Response extends Message
         public void encodeFields(ByteWriter writer) {
             watermark.encode(writer);
             writer.writeRaw(results, 0, results.length);
+        }
+
+        @Override
+        public Results downgradeTo(int protocolVersion) {
+            ByteWriter writer = new ByteWriter();
+            for (ByteReader reader = new ByteReader(results); reader.hasRemaining(); ) {
+                Result result = Result.decode(reader);
+                new Result(result.status(), result.position(), result.reason().downgradeTo(protocolVersion))
+                        .encode(writer);
+            }
+            return new Results(watermark, writer.toByteArray());
         }
     }
 

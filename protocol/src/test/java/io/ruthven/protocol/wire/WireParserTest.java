@@ -48,10 +48,10 @@ class WireParserTest {
             new ReplicaStatus(1, ID, ID, ReplicaStatus.Role.LEADER, false, 2, 1, 5, 4, 300, 200, "text"));
 
     private static final List<HandshakeMessage> HANDSHAKE_MESSAGES = List.of(
-            new HandshakeMessage.Hello(Purpose.BULK, 2, ID, "fingerprint", ID),
+            new HandshakeMessage.Hello(2, Purpose.BULK, 2, ID, "fingerprint", ID),
             new HandshakeMessage.Challenge(ID, PAYLOAD),
             new HandshakeMessage.Proof(PAYLOAD),
-            new HandshakeMessage.Welcome(null),
+            new HandshakeMessage.Welcome(null, 2),
             new HandshakeMessage.Refusal(HandshakeMessage.Refusal.Cause.WRONG_CLUSTER, "text"));
 
     @Test
@@ -78,8 +78,8 @@ class WireParserTest {
 
     @Test
     void refusesNewerProtocolVersionByNumber() {
-        assertThatThrownBy(() -> HandshakeMessage.decode(new byte[] {'H', 2}, 0, 2))
-                .hasMessage("protocol version 2 is not supported; expected 1");
+        assertThatThrownBy(() -> HandshakeMessage.decode(new byte[] {'H', 3}, 0, 2))
+                .hasMessage("protocol version 3 is not supported; expected 1");
     }
 
     @Property(seed = "1", tries = 20_000)

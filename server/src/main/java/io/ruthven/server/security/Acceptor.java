@@ -22,7 +22,6 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,7 +39,13 @@ public final class Acceptor {
     private static final int MAX_PENDING_HANDSHAKES = 1024;
 
     /** The loop and handler of an authenticated connection. */
-    public record Route(EventLoop loop, Function<Connection, ConnectionHandler> handlerFactory) {}
+    public record Route(EventLoop loop, HandlerFactory handlerFactory) {}
+
+    /** Runs on the loop of a {@link Route}. */
+    @FunctionalInterface
+    public interface HandlerFactory {
+        ConnectionHandler createHandler(Connection connection, int protocolVersion);
+    }
 
     private final Platform platform;
     private final EventLoop loop;
@@ -235,17 +240,19 @@ public final class Acceptor {
                         Cause.TOO_MANY_CONNECTIONS,
                         "the replica has reached its limit of " + maxConnections + " connections");
             } else {
-                sendMessage(new Welcome(ownClusterId));
-                moveConnection(router.apply(hello.purpose(), credential.principal()), credential);
+
+                sendMessage(new Welcome(ownClusterId, hello.protocolVersion()));
+                moveConnection(
+                        router.apply(hello.purpose(), credential.principal()), credential, hello.protocolVersion());
             }
         }
 
-        private void moveConnection(Route route, Credential credential) {
+        private void moveConnection(Route route, Credential credential, int protocolVersion) {
             pendingHandshakes.remove(this);
             connectionCount.incrementAndGet();
             connection.setFrameLimit(Connection.MAX_FRAME_BYTES);
             connection.moveTo(route.loop(), moved -> {
-                ConnectionHandler handler = route.handlerFactory().apply(moved);
+                ConnectionHandler handler = route.handlerFactory().createHandler(moved, protocolVersion);
                 scheduleRevocationCheck(route.loop(), moved, handler, credential);
                 return handler;
             });

@@ -51,15 +51,17 @@ public final class EntryPayload {
                     ? (CorporateAction) Command.decodeUnframed(payload, typeOffset, length)
                     : null;
         } catch (MalformedDataException e) {
-            // Apply rejects the command.
+            // Apply stops the replica at the command.
             return null;
         }
     }
 
-    /** Encodes a command of a replica. Its timestamp of 0 leaves the log's time unchanged. */
-    static byte[] encodeInternal(Command command) {
+    /** Encodes commands of a replica. The timestamp of 0 leaves the log's time unchanged. */
+    static byte[] encodeInternal(Command... commands) {
         EntryPayload payload = new EntryPayload();
-        command.encode(payload.openSection(""));
+        for (Command command : commands) {
+            command.encode(payload.openSection(""));
+        }
         return payload.finishEntry(0);
     }
 

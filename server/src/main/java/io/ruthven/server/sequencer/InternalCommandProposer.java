@@ -10,7 +10,7 @@ import io.ruthven.storage.log.SegmentedLog;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 
-/** Proposes the commands that no client sends: the genesis, and a checkpoint whenever one is due. */
+/** Proposes the commands that no client sends: the genesis, a new version, and a checkpoint whenever one is due. */
 final class InternalCommandProposer {
     private final RaftNode raft;
     private final SegmentedLog log;
@@ -41,22 +41,34 @@ final class InternalCommandProposer {
         return checkpointPosition;
     }
 
-    void proposeIfDue() {
+    /** {@code commonVersion} is the highest state machine version that every voter accepts. */
+    void proposeIfDue(int commonVersion) {
         boolean isOutstanding = proposedTerm == raft.getTerm() && proposedIndex > raft.getAppliedIndex();
         if (isOutstanding || !applier.isCurrentLeader()) {
             return;
         }
-        if (!applier.isReadyToLead()) {
-            proposeCommand(
-                    new Genesis(Objects.requireNonNull(raft.getClusterId()), random.nextLong(), StateMachine.VERSION));
+        if (!applier.isReadyToLead() || commonVersion > applier.getState().getVersion()) {
+            proposeGenesis(commonVersion);
         } else if (applier.getWatermark().position() - checkpointPosition >= settings.checkpointCommandCount()
                 || log.getBytesAfter(checkpointIndex) >= settings.checkpointLogBytes()) {
-            proposeCommand(new Checkpoint());
+            proposeCommands(new Checkpoint());
         }
     }
 
-    private void proposeCommand(Command command) {
+    /** A checkpoint follows an upgrade in the same entry, so no history segment has commands of two versions. */
+    private void proposeGenesis(int commonVersion) {
+        StateMachine state = applier.getState();
+        int version = Math.max(commonVersion, state.getVersion());
+        Genesis genesis = new Genesis(Objects.requireNonNull(raft.getClusterId()), random.nextLong(), version);
+        if (state.getClusterId() != null && version > state.getVersion()) {
+            proposeCommands(genesis, new Checkpoint());
+        } else {
+            proposeCommands(genesis);
+        }
+    }
+
+    private void proposeCommands(Command... commands) {
         proposedTerm = raft.getTerm();
-        proposedIndex = raft.propose(EntryPayload.encodeInternal(command));
+        proposedIndex = raft.propose(EntryPayload.encodeInternal(commands));
     }
 }

@@ -37,6 +37,7 @@ final class PeerLink implements DialHandler {
     private static final int MAX_UNSENT_BYTES = 32 << 20;
 
     private final int peerId;
+    private final int ownSupportedVersion;
     private final RaftNode raft;
     private final EventLoop loop;
     private final @Nullable Dialer dialer;
@@ -44,21 +45,24 @@ final class PeerLink implements DialHandler {
     private final ByteWriter frame = new ByteWriter();
     private final ByteReader reader = new ByteReader(new byte[0]);
 
+    private Dialer.@Nullable Attempt dialAttempt;
     private @Nullable Connection connection;
-    private boolean isAuthenticated;
     private boolean hasPeerStatus;
     private int silentTickCount;
     private ResourcePressure peerPressure = ResourcePressure.NONE;
+    private int supportedVersion;
     private String lastCloseReason = "";
 
     /** {@code dialer} is null on the side that accepts the connection. */
     PeerLink(
             int peerId,
+            int ownSupportedVersion,
             RaftNode raft,
             EventLoop loop,
             @Nullable Dialer dialer,
             Supplier<ResourcePressure> ownPressure) {
         this.peerId = peerId;
+        this.ownSupportedVersion = ownSupportedVersion;
         this.raft = raft;
         this.loop = loop;
         this.dialer = dialer;
@@ -73,17 +77,22 @@ final class PeerLink implements DialHandler {
         return peerPressure;
     }
 
+    /** Returns the highest state machine version that the connected incarnation accepts, or 1 if none is connected. */
+    int getSupportedVersion() {
+        return hasPeerStatus ? supportedVersion : 1;
+    }
+
     boolean isConnected() {
         return hasPeerStatus;
     }
 
     /** Dials, or sends a peer status, now and after every interval. */
     void maintainConnection() {
-        if (connection != null && ++silentTickCount > MAX_SILENT_TICKS) {
+        if (isOpen() && ++silentTickCount > MAX_SILENT_TICKS) {
             onClosed("no frame for " + MAX_SILENT_TICKS * TICK_INTERVAL_NS / 1_000_000 + " ms");
         }
-        if (connection == null && dialer != null) {
-            connection = dialer.connect(loop, peerId, Purpose.CONSENSUS, raft.getFinalClusterId(), this);
+        if (!isOpen() && dialer != null) {
+            dialAttempt = dialer.connect(loop, peerId, Purpose.CONSENSUS, raft.getFinalClusterId(), this);
         }
         sendPeerStatus();
         loop.schedule(TICK_INTERVAL_NS, this::maintainConnection);
@@ -130,6 +139,8 @@ final class PeerLink implements DialHandler {
             } else if (type == PEER_STATUS_FRAME) {
                 onPeerStatus(reader.readUuid(), reader.readEnum(ResourcePressure.values()));
                 raft.setPeerServing(peerId, reader.readBoolean());
+                // The status of release 0.1.0 ends here, and that release ignores further bytes.
+                supportedVersion = reader.hasRemaining() ? reader.readVarInt(Integer.MAX_VALUE) : 1;
             } else {
                 throw new MalformedDataException("unexpected frame type " + type);
             }
@@ -140,16 +151,21 @@ final class PeerLink implements DialHandler {
 
     @Override
     public void onClosed(String reason) {
-        if (connection == null) {
+        if (!isOpen()) {
             return;
         }
         if (!reason.equals(lastCloseReason)) {
             LOG.warn("No connection to replica {}: {}", peerId, reason);
             lastCloseReason = reason;
         }
-        connection.close();
+        if (dialAttempt != null) {
+            dialAttempt.close();
+        }
+        if (connection != null) {
+            connection.close();
+        }
+        dialAttempt = null;
         connection = null;
-        isAuthenticated = false;
         silentTickCount = 0;
         peerPressure = ResourcePressure.NONE;
         if (hasPeerStatus) {
@@ -158,9 +174,13 @@ final class PeerLink implements DialHandler {
         }
     }
 
+    private boolean isOpen() {
+        return dialAttempt != null || connection != null;
+    }
+
     private void startConnection(Connection authenticated) {
+        dialAttempt = null;
         connection = authenticated;
-        isAuthenticated = true;
         sendPeerStatus();
     }
 
@@ -177,12 +197,12 @@ final class PeerLink implements DialHandler {
     void sendPeerStatus() {
         frame.clear();
         frame.writeByte(PEER_STATUS_FRAME).writeUuid(raft.getIncarnation()).writeEnum(ownPressure.get());
-        frame.writeBoolean(raft.isServing());
+        frame.writeBoolean(raft.isServing()).writeVarLong(ownSupportedVersion);
         sendFrame(frame.getArray(), 0, frame.getLength());
     }
 
     private void sendFrame(byte[] buffer, int offset, int length) {
-        if (connection != null && isAuthenticated && connection.getUnsentBytes() < MAX_UNSENT_BYTES) {
+        if (connection != null && connection.getUnsentBytes() < MAX_UNSENT_BYTES) {
             connection.send(buffer, offset, length);
         }
     }

@@ -7,14 +7,21 @@ import java.util.function.Supplier;
 /** The links to the other voters. */
 final class Peers {
     private final int ownId;
+    private final int ownSupportedVersion;
     private final PeerLink[] links;
 
     Peers(Sequencer.Environment environment, RaftNode raft, Supplier<ResourcePressure> ownPressure) {
         this.ownId = environment.replicaId();
+        this.ownSupportedVersion = environment.settings().maxStateMachineVersion();
         links = environment.voterIds().stream()
                 .filter(id -> id != ownId)
                 .map(id -> new PeerLink(
-                        id, raft, environment.loop(), ownId < id ? environment.dialer() : null, ownPressure))
+                        id,
+                        ownSupportedVersion,
+                        raft,
+                        environment.loop(),
+                        ownId < id ? environment.dialer() : null,
+                        ownPressure))
                 .toArray(PeerLink[]::new);
     }
 
@@ -43,6 +50,15 @@ final class Peers {
         for (PeerLink link : links) {
             link.sendPeerStatus();
         }
+    }
+
+    /** Returns the highest state machine version that every voter is known to accept. */
+    int getCommonVersion() {
+        int version = ownSupportedVersion;
+        for (PeerLink link : links) {
+            version = Math.min(version, link.getSupportedVersion());
+        }
+        return version;
     }
 
     List<PeerLink> getLinks() {

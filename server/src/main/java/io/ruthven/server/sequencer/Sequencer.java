@@ -24,6 +24,7 @@ import io.ruthven.server.store.LoadedState;
 import io.ruthven.server.store.StateStore;
 import io.ruthven.server.store.StoreHost;
 import io.ruthven.state.StateListener;
+import io.ruthven.state.StateMachine;
 import io.ruthven.state.StateSnapshot;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.storage.log.SegmentedLog;
@@ -210,7 +211,7 @@ public final class Sequencer {
     /** Also ensures that an idle loop polls often enough for Raft's timeouts. */
     private void tickPeriodically() {
         barriers.handleTimeouts(clock.getMonotonicNs());
-        internalCommands.proposeIfDue();
+        internalCommands.proposeIfDue(peers.getCommonVersion());
         resources.transferLeadershipIfLimited();
         activity = new ReplicaActivity(
                 raft.isServing(),
@@ -293,6 +294,7 @@ public final class Sequencer {
 
         private void onStateLoaded(LoadedState state) {
             state.stateMachine().setListener(this);
+            environment.log.raiseFormatVersion(state.stateMachine().getVersion());
             applier.installState(state);
             internalCommands.recordCheckpoint();
             if (!state.checksum().isEmpty()) {
@@ -330,6 +332,18 @@ public final class Sequencer {
         @Override
         public void requestCheckpoint() {
             raft.forwardProposal(EntryPayload.encodeInternal(new Checkpoint()));
+        }
+
+        @Override
+        public void onVersionActivated(int version) {
+            LOG.info("State machine version {} is active", version);
+            environment.log.raiseFormatVersion(version);
+        }
+
+        @Override
+        public void onUndecodableCommand(long position) {
+            throw new UnsupportedOperationException("cannot decode the committed command at position " + position
+                    + "; it needs a release with a state machine version above " + StateMachine.VERSION);
         }
 
         @Override

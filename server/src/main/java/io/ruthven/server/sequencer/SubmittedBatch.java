@@ -85,8 +85,9 @@ final class SubmittedBatch {
         return needsPrincipal ? submission.queue.principal : "";
     }
 
-    /** Starts to give each repeat its early result. */
+    /** Rejects the commands of a version that is not active, and starts to give each repeat its early result. */
     void checkRepeats(StateMachine state) {
+        commands.rejectCommandsAbove(state.getVersion());
         repeatCheck = state.findDuplicates(commands);
     }
 

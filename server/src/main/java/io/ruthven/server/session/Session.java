@@ -48,17 +48,19 @@ final class Session implements ConnectionHandler {
     private final Sequencer sequencer;
     private final Connection connection;
     private final Principal principal;
+    private final int protocolVersion;
     private final SubmissionQueue submissions;
     private final Queue<Runnable> fragmentSenders = new ArrayDeque<>();
     private int outstandingCost;
     private int submissionCost;
     private boolean isReading = true;
 
-    Session(SessionLoop owner, Connection connection, Principal principal) {
+    Session(SessionLoop owner, Connection connection, Principal principal, int protocolVersion) {
         this.owner = owner;
         this.sequencer = owner.sequencer;
         this.connection = connection;
         this.principal = principal;
+        this.protocolVersion = protocolVersion;
         CommandPermissions permissions = new CommandPermissions(
                 category -> AccessRules.allowsCategory(principal.role(), category), principal::maySubmitFor);
         submissions = new SubmissionQueue(principal.name(), permissions);
@@ -80,7 +82,7 @@ final class Session implements ConnectionHandler {
             // Later frames could overtake this one, so the connection cannot continue.
             sendResponse(requestId, new Failure(ErrorCode.MALFORMED_REQUEST, "malformed frame: " + e.getMessage()));
             connection.close();
-            owner.removeConnection(connection);
+            owner.removeSession(this);
         }
     }
 
@@ -94,7 +96,7 @@ final class Session implements ConnectionHandler {
 
     @Override
     public void onClosed(String reason) {
-        owner.removeConnection(connection);
+        owner.removeSession(this);
     }
 
     private void handleRequest(long requestId, Request request, int cost) {
@@ -178,8 +180,8 @@ final class Session implements ConnectionHandler {
         }
     }
 
-    private void sendResponse(long requestId, Response response) {
-        owner.sendFrame(connection, new Frame(requestId, response));
+    void sendResponse(long requestId, Response response) {
+        owner.sendFrame(connection, new Frame(requestId, response).downgradeTo(protocolVersion));
     }
 
     private void updateReadInterest() {

@@ -26,7 +26,7 @@ public final class SessionLoop {
     long submissionCost;
 
     private final ByteWriter frameWriter = new ByteWriter();
-    private final Set<Connection> noticeReceivers = new LinkedHashSet<>();
+    private final Set<Session> noticeReceivers = new LinkedHashSet<>();
     private LeaderNotice notice = new LeaderNotice(0, 0, false);
 
     public SessionLoop(EventLoop loop, Clock clock, Sequencer sequencer) {
@@ -46,12 +46,14 @@ public final class SessionLoop {
     }
 
     /** Starts to serve an authenticated connection of this loop. */
-    public ConnectionHandler openSession(Connection connection, Principal principal, boolean receivesNotices) {
+    public ConnectionHandler openSession(
+            Connection connection, Principal principal, int protocolVersion, boolean receivesNotices) {
+        Session session = new Session(this, connection, principal, protocolVersion);
         if (receivesNotices) {
-            noticeReceivers.add(connection);
-            sendFrame(connection, new Frame(Frame.NOTICE_ID, notice));
+            noticeReceivers.add(session);
+            session.sendResponse(Frame.NOTICE_ID, notice);
         }
-        return new Session(this, connection, principal);
+        return session;
     }
 
     void sendFrame(Connection connection, Frame frame) {
@@ -59,12 +61,12 @@ public final class SessionLoop {
         connection.send(frameWriter.getArray(), 0, frameWriter.getLength());
     }
 
-    void removeConnection(Connection connection) {
-        noticeReceivers.remove(connection);
+    void removeSession(Session session) {
+        noticeReceivers.remove(session);
     }
 
     private void broadcastNotice(LeaderNotice current) {
         notice = current;
-        noticeReceivers.forEach(connection -> sendFrame(connection, new Frame(Frame.NOTICE_ID, current)));
+        noticeReceivers.forEach(session -> session.sendResponse(Frame.NOTICE_ID, current));
     }
 }

@@ -10,6 +10,7 @@ import io.ruthven.history.HistorySettings;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.cut.CutSettings;
 import io.ruthven.server.store.StoreSettings;
+import io.ruthven.state.StateMachine;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.storage.log.LogSettings;
 import java.util.Map;
@@ -26,7 +27,8 @@ public record ReplicaSettings(
         CutSettings cuts,
         int maxConnections,
         long pretouchBytes,
-        int warmUpRoundCount) {
+        int warmUpRoundCount,
+        int maxStateMachineVersion) {
 
     /** Returns the defaults for {@code coreCount} cores, changed by the {@code server.*} entries of the configuration. */
     public static ReplicaSettings parse(Map<String, String> entries, int coreCount) {
@@ -50,7 +52,8 @@ public record ReplicaSettings(
                 CutSettings.createDefault(values.takeInt("render_threads", clamp(coreCount / 4, 1, 4), 1, 64)),
                 values.takeInt("max_connections", 4096, 1, 1_000_000),
                 values.takeMebibytes("pretouch_mb", hasSpareCores ? 1280 : 0, 0),
-                values.takeInt("warm_up_rounds", hasSpareCores ? 3 : 0, 0, 20));
+                values.takeInt("warm_up_rounds", hasSpareCores ? 3 : 0, 0, 20),
+                values.takeInt("max_state_machine_version", StateMachine.VERSION, 1, StateMachine.VERSION));
         values.refuseRemaining();
         return settings;
     }
@@ -68,7 +71,24 @@ public record ReplicaSettings(
                 CutSettings.createSmall(),
                 256,
                 0,
-                0);
+                0,
+                StateMachine.VERSION);
+    }
+
+    public ReplicaSettings withMaxStateMachineVersion(int version) {
+        return new ReplicaSettings(
+                raft,
+                sequencer,
+                threads,
+                log,
+                store,
+                history,
+                positions,
+                cuts,
+                maxConnections,
+                pretouchBytes,
+                warmUpRoundCount,
+                version);
     }
 
     private static RaftSettings parseRaft(SettingValues values) {

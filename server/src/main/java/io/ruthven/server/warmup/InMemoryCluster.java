@@ -165,6 +165,7 @@ final class InMemoryCluster implements AutoCloseable {
                 CutSettings.createSmall(),
                 256,
                 0,
-                0);
+                0,
+                settings.maxStateMachineVersion());
     }
 }

@@ -241,7 +241,8 @@ class AcceptorTest {
                 MAX_CONNECTIONS,
                 (purpose, principal) -> {
                     admitted.add(principal);
-                    return new Acceptor.Route(sessionLoop, EchoHandler::new);
+                    return new Acceptor.Route(
+                            sessionLoop, (connection, protocolVersion) -> new EchoHandler(connection));
                 });
         while (true) {
             String address = "127.0.0.1:" + new Random().nextInt(20_000, 32_000);
@@ -309,7 +310,7 @@ class AcceptorTest {
         }
 
         Peer dial(Purpose purpose, UUID clusterId) {
-            loop.execute(() -> connection = dialer.connect(loop, 1, purpose, clusterId, this));
+            loop.execute(() -> dialer.connect(loop, 1, purpose, clusterId, this));
             return this;
         }
 
@@ -324,6 +325,7 @@ class AcceptorTest {
 
         @Override
         public void onAuthenticated(Connection authenticated, Welcome welcome) {
+            connection = authenticated;
             events.add(AUTHENTICATED);
         }
 

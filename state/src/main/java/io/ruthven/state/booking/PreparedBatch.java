@@ -164,6 +164,19 @@ public final class PreparedBatch {
         detail.isResultEarly = true;
     }
 
+    /** Keeps the commands out of the log that a replica of {@code activeVersion} could not decode. */
+    public void rejectCommandsAbove(int activeVersion) {
+        for (int index = findSingleApplyCommand(0); index < commandCount; index = findSingleApplyCommand(index + 1)) {
+            Detail detail = findDetail(index);
+            if (detail != null
+                    && !detail.isResultEarly
+                    && detail.command != null
+                    && detail.command.getMinVersion() > activeVersion) {
+                setEarlyResult(index, Result.ofRejected(Reason.VERSION_NOT_ACTIVE));
+            }
+        }
+    }
+
     public boolean hasEarlyResult(int index) {
         Detail detail = findDetail(index);
         return detail != null && detail.isResultEarly;

@@ -58,10 +58,16 @@ public final class LogState {
         return genesis;
     }
 
-    /** Adopts the cluster ID and version of {@code next}. The first hash seed stays, because indexes depend on it. */
+    /** Returns the state machine version, which selects every rule and format. It is 1 before the first genesis. */
+    public int getVersion() {
+        return genesis == null ? 1 : Math.max(1, genesis.stateMachineVersion());
+    }
+
+    /** Adopts the cluster ID and any higher version of {@code next}. The first hash seed stays: indexes depend on it. */
     public void setGenesis(Genesis next) {
-        genesis =
-                genesis == null ? next : new Genesis(next.clusterId(), genesis.hashSeed(), next.stateMachineVersion());
+        genesis = genesis == null
+                ? next
+                : new Genesis(next.clusterId(), genesis.hashSeed(), Math.max(getVersion(), next.stateMachineVersion()));
     }
 
     LogState copy() {

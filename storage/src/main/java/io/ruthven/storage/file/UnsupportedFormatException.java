@@ -5,7 +5,7 @@ public final class UnsupportedFormatException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     public UnsupportedFormatException(String fileName, int version, int supportedVersion) {
-        super("file " + fileName + " has format version " + version + "; this release reads version "
+        super("file " + fileName + " has format version " + version + "; this release reads versions up to "
                 + supportedVersion);
     }
 }

@@ -25,6 +25,7 @@ final class HardStateFile {
     private final byte[] buffer = new byte[BLOCK_COUNT * BLOCK_BYTES];
     private final DataFile file;
     private long generation;
+    private int formatVersion = 1;
     private @Nullable HardState hardState;
 
     HardStateFile(DataDirectory directory) {
@@ -45,13 +46,20 @@ final class HardStateFile {
         return hardState;
     }
 
-    void saveHardState(HardState newHardState) {
+    int getFormatVersion() {
+        return formatVersion;
+    }
+
+    /** A release that does not support {@code newFormatVersion} refuses the data directory from then on. */
+    void saveHardState(HardState newHardState, int newFormatVersion) {
+        formatVersion = newFormatVersion;
         ByteWriter writer = new ByteWriter().writeLong(++generation);
         newHardState.encode(writer);
         long firstBlock = generation % 2 * COPY_COUNT;
         for (int i = 0; i < COPY_COUNT; i++) {
             System.arraycopy(writer.getArray(), 0, buffer, i * BLOCK_BYTES, writer.getLength());
-            Blocks.writeTrailer(buffer, i * BLOCK_BYTES, writer.getLength(), Blocks.HARD_STATE, firstBlock + i);
+            Blocks.writeTrailer(
+                    buffer, i * BLOCK_BYTES, writer.getLength(), Blocks.HARD_STATE, firstBlock + i, formatVersion);
         }
         file.write(firstBlock * BLOCK_BYTES, buffer, 0, COPY_COUNT * BLOCK_BYTES);
         file.sync();
@@ -66,6 +74,7 @@ final class HardStateFile {
                     && Bytes.getLong(buffer, offset) > generation) {
                 ByteReader reader = new ByteReader(buffer, offset, Blocks.getPayloadLength(buffer, offset));
                 generation = reader.readLong();
+                formatVersion = Blocks.getFormatVersion(buffer, offset);
                 hardState = HardState.decode(reader);
             }
         }

@@ -23,7 +23,7 @@ final class LogWriter {
 
     record Reset(long index, long term) implements Operation {}
 
-    record SaveHardState(HardState hardState) implements Operation {}
+    record SaveHardState(HardState hardState, int formatVersion) implements Operation {}
 
     /** The durable end of the log after the first {@code operationCount} operations. */
     record Progress(long operationCount, long lastIndex, long lastTerm) {}
@@ -93,12 +93,12 @@ final class LogWriter {
 
     private Progress performNextGroup() {
         if (operations.peek() instanceof SaveHardState first) {
-            HardState newest = first.hardState;
+            SaveHardState newest = first;
             while (operations.peek() instanceof SaveHardState save) {
-                newest = save.hardState;
+                newest = save;
                 takeOperation();
             }
-            hardStateFile.saveHardState(newest);
+            hardStateFile.saveHardState(newest.hardState, newest.formatVersion);
             return new Progress(takenCount, progress.lastIndex, progress.lastTerm);
         }
         if (operations.peek() instanceof Reset reset) {

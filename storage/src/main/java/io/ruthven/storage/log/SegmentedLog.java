@@ -25,6 +25,7 @@ public final class SegmentedLog implements RaftLog {
     private final ColdReader coldReader;
     private TailCache tailCache;
     private @Nullable HardState hardState;
+    private int formatVersion;
     private long baseIndex;
     private long operationCount;
     private long lastHardStateOperation;
@@ -39,13 +40,14 @@ public final class SegmentedLog implements RaftLog {
         HardStateFile hardStateFile = new HardStateFile(directory);
         LogRecovery recovery = new LogRecovery(directory, termIndex, extentIndex);
         hardState = hardStateFile.getHardState();
+        formatVersion = hardStateFile.getFormatVersion();
         if (hardState != null && recovery.getCorruption() != null) {
             LOG.error(
                     "The disk is damaged: {}. Entries above index {} must come from peers",
                     recovery.getCorruption(),
                     termIndex.getLastIndex());
             hardState = hardState.withDamaged(true);
-            hardStateFile.saveHardState(hardState);
+            hardStateFile.saveHardState(hardState, formatVersion);
         }
         allocator = new SegmentAllocator(directory, settings, executors.allocator(), pacer, recovery);
         writer = new LogWriter(settings, executors, hardStateFile, allocator, extentIndex);
@@ -73,7 +75,17 @@ public final class SegmentedLog implements RaftLog {
     @Override
     public void saveHardState(HardState newHardState) {
         hardState = newHardState;
-        lastHardStateOperation = submitOperation(new LogWriter.SaveHardState(newHardState));
+        lastHardStateOperation = submitOperation(new LogWriter.SaveHardState(newHardState, formatVersion));
+    }
+
+    /** Makes every release that does not support {@code version} refuse this data directory. */
+    public void raiseFormatVersion(int version) {
+        if (version > formatVersion) {
+            formatVersion = version;
+            if (hardState != null) {
+                saveHardState(hardState);
+            }
+        }
     }
 
     @Override

@@ -20,7 +20,7 @@ public final class Blocks {
     public static final byte LOG = 3;
     public static final byte HARD_STATE = 4;
 
-    private static final byte FORMAT_VERSION = 1;
+    private static final int MAX_FORMAT_VERSION = 2;
     private static final int LENGTH_OFFSET = PAYLOAD_BYTES;
     private static final int TYPE_OFFSET = PAYLOAD_BYTES + 2;
     private static final int VERSION_OFFSET = PAYLOAD_BYTES + 3;
@@ -33,28 +33,37 @@ public final class Blocks {
         return Bytes.getUnsignedShort(buffer, offset + LENGTH_OFFSET);
     }
 
+    public static int getFormatVersion(byte[] buffer, int offset) {
+        return Byte.toUnsignedInt(buffer[offset + VERSION_OFFSET]);
+    }
+
     /** Completes the block at {@code offset}, whose payload is already in {@code buffer}. */
     public static void writeTrailer(byte[] buffer, int offset, int payloadLength, byte type, long blockIndex) {
+        writeTrailer(buffer, offset, payloadLength, type, blockIndex, 1);
+    }
+
+    public static void writeTrailer(
+            byte[] buffer, int offset, int payloadLength, byte type, long blockIndex, int formatVersion) {
         Arrays.fill(buffer, offset + payloadLength, offset + PAYLOAD_BYTES, (byte) 0);
         Bytes.putShort(buffer, offset + LENGTH_OFFSET, payloadLength);
         buffer[offset + TYPE_OFFSET] = type;
-        buffer[offset + VERSION_OFFSET] = FORMAT_VERSION;
+        buffer[offset + VERSION_OFFSET] = (byte) formatVersion;
         Bytes.putInt(buffer, offset + CHECKSUM_OFFSET, computeChecksum(buffer, offset, blockIndex));
     }
 
     /**
      * Returns whether the block at {@code offset} is intact and has the given type and index.
      *
-     * @throws UnsupportedFormatException if it is intact and has another format version
+     * @throws UnsupportedFormatException if it is intact and has a newer format version
      */
     public static boolean isValid(byte[] buffer, int offset, byte type, long blockIndex, String fileName) {
-        int version = Byte.toUnsignedInt(buffer[offset + VERSION_OFFSET]);
+        int version = getFormatVersion(buffer, offset);
         if (version == 0
                 || Bytes.getInt(buffer, offset + CHECKSUM_OFFSET) != computeChecksum(buffer, offset, blockIndex)) {
             return false;
         }
-        if (version != FORMAT_VERSION) {
-            throw new UnsupportedFormatException(fileName, version, FORMAT_VERSION);
+        if (version > MAX_FORMAT_VERSION) {
+            throw new UnsupportedFormatException(fileName, version, MAX_FORMAT_VERSION);
         }
         return buffer[offset + TYPE_OFFSET] == type && getPayloadLength(buffer, offset) <= PAYLOAD_BYTES;
     }
