@@ -10,6 +10,7 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.server.sequencer.EntryPayload;
+import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.state.StateMachine;
 import io.ruthven.storage.sealed.Blocks;

@@ -79,7 +79,7 @@ class WireParserTest {
     @Test
     void refusesNewerProtocolVersionByNumber() {
         assertThatThrownBy(() -> HandshakeMessage.decode(new byte[] {'H', 3}, 0, 2))
-                .hasMessage("protocol version 3 is not supported; expected 1");
+                .hasMessage("protocol version 3 is not supported; expected 1 to 2");
     }
 
     @Property(seed = "1", tries = 20_000)

@@ -149,7 +149,7 @@ class AcceptorTest {
         Peer peer = new Peer(config);
         peer.loop.execute(() -> peer.connection = peer.loop.connect(config.getAddress(1), peer));
         peer.sendFrame(new HandshakeMessage.Hello(
-                        Purpose.SESSION, 1, null, config.getToken().computeFingerprint(), CLUSTER_ID)
+                        1, Purpose.SESSION, 1, null, config.getToken().computeFingerprint(), CLUSTER_ID)
                 .encode());
         var challenge = (HandshakeMessage.Challenge) peer.takeHandshakeMessage();
         peer.sendFrame(new HandshakeMessage.Proof(challenge.proof()).encode());
