@@ -7,9 +7,14 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>ruthven-csv</artifactId>
-  <description>The reader behind every CSV input</description>
+  <description>The reader behind every CSV input, and the meaning of a booking's fields</description>
 
   <dependencies>
+    <dependency>
+      <groupId>io.ruthven</groupId>
+      <artifactId>ruthven-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>

@@ -10,11 +10,13 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.util.Locale;
-import java.util.Map;
-import java.util.TreeSet;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** One column's value in the current row of a {@link CsvInput}. Every getter refuses an empty value. */
-public final class CsvField {
+public final class CsvField implements InputField {
     private static final int MAX_QUOTED_LENGTH = 80;
     private static final int MAX_FAST_INT_DIGITS = 9;
 
@@ -27,44 +29,113 @@ public final class CsvField {
             .toFormatter(Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
 
+    private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d{1,3}");
+    private static final Predicate<String> IS_FLOAT_INTEGER =
+            Pattern.compile("\\d+[.,]00?").asMatchPredicate();
+    private static final Predicate<String> IS_FLOAT_INTEGER_OR_TOTAL = IS_FLOAT_INTEGER.or(RowStructure::isTotalLabel);
+    /** Treasuries are quoted in 32nds and their options in 64ths, with an optional digit for a further fraction. */
+    private static final Pattern FRACTIONAL_PRICE =
+            Pattern.compile("[-+(\u2212]?\\d{1,3}['\u2019-]([0-5]\\d|6[0-3])[\\d+]?[-)]?");
+
+    private static final int MAX_KEYWORD_LENGTH = 24;
+
     private final CsvInput input;
+    private final ColumnSelection.Source source;
+    private final CsvColumn.Type type;
+    private final @Nullable CsvField synonym;
+    private final RowBuffer row;
     private final int index;
-    private final String name;
     private final String normalizedName;
     private final NumberParser numberParser;
-    private final DateParser dateParser;
+    private @Nullable DateParser dateParser;
+    private String keyword = "";
+    private long keywordLineNumber;
 
-    CsvField(CsvInput input, int index, String name, NumberParser numberParser, DateParser dateParser) {
+    CsvField(CsvInput input, ColumnSelection.Source source, CsvColumn.Type type, @Nullable CsvField synonym) {
         this.input = input;
-        this.index = index;
-        this.name = name;
-        this.normalizedName = CsvColumn.normalizeName(name);
-        this.numberParser = numberParser;
-        this.dateParser = dateParser;
+        this.source = source;
+        this.type = type;
+        this.synonym = synonym;
+        normalizedName = CsvColumn.normalizeName(source.name());
+        String constant = source.constant();
+        row = constant == null ? input.getRow() : RowBuffer.ofValue(constant);
+        index = constant == null ? source.index() : 0;
+        // A constant is no evidence of the file's decimal separator.
+        numberParser = constant == null ? input.getNumberParser() : new NumberParser(null, true, Optional::empty);
     }
 
-    /** Returns whether the file has this column. */
+    @Override
     public boolean isPresent() {
         return index != Header.ABSENT;
     }
 
-    /** Returns the header's name for this column, in lower case and without spaces or punctuation. */
+    @Override
     public String getNormalizedName() {
         return normalizedName;
     }
 
-    /** Returns the index in {@link CsvInput#getColumnNames} of a column that is present. */
-    public int getIndex() {
-        return index;
+    @Override
+    public @Nullable CsvField getSynonym() {
+        return synonym;
     }
 
+    @Override
+    public boolean hasExactIds() {
+        return input.getOptions().exactIds();
+    }
+
+    /** Returns the index in {@link CsvInput#getColumnNames}, or a negative number for an absent column or a constant. */
+    public int getIndex() {
+        return source.index();
+    }
+
+    public String getQuotedHeader() {
+        return quoteValue(getHeader());
+    }
+
+    @Override
     public boolean isEmpty() {
-        return input.getRow().getLength(index) == 0;
+        return row.getLength(index) == 0;
+    }
+
+    /** Returns the first letters of the value in lower case, up to its first digit: "Sold 5 ACME" gives "sold". */
+    public String getKeyword() {
+        if (keywordLineNumber != getLineNumber()) {
+            keywordLineNumber = getLineNumber();
+            keyword = isEmpty() || Character.isDigit(row.getCharacters()[row.getOffset(index)]) ? "" : extractKeyword();
+        }
+        return keyword;
+    }
+
+    /** Returns the fraction of the whole column's non-empty values that match. It scans once per {@code predicate} instance. */
+    public double computeShare(Predicate<String> predicate) {
+        return input.getScanner().computeShare(source.index(), predicate);
+    }
+
+    @Override
+    public String getIdText() {
+        String text = getText();
+        if (text.indexOf('+') >= 0
+                && !hasExactIds()
+                && SCIENTIFIC_NOTATION.matcher(text).matches()) {
+            throw createError("a spreadsheet has rounded this ID; format the column as text and export it again");
+        }
+        if (text.endsWith("0")
+                && (text.indexOf('.') > 0 || text.indexOf(',') > 0)
+                && !hasExactIds()
+                && IS_FLOAT_INTEGER.test(text)
+                && computeShare(IS_FLOAT_INTEGER_OR_TOTAL) == 1) {
+            throw createError(
+                    "every ID of this column has a zero fraction, as after a conversion to floating point; export the column as text, or pass --exact-ids if the IDs are spelled that way");
+        }
+        return text;
     }
 
     /** Returns the trimmed text in Unicode normalization form C, with no-break spaces as spaces. Refuses control characters and invalid UTF-8. */
+    @Override
     public String getText() {
-        String text = getNonEmptyRow().getString(index);
+        requireValue();
+        String text = row.getString(index);
         boolean ascii = true;
         for (int i = 0; i < text.length(); i++) {
             char character = text.charAt(i);
@@ -81,15 +152,15 @@ public final class CsvField {
         return ascii ? text : Normalizer.normalize(text.replace('\u00a0', ' '), Normalizer.Form.NFC);
     }
 
+    @Override
     public BigDecimal getDecimal() {
-        RowBuffer row = getNonEmptyRow();
-        try {
-            return numberParser.parseNumber(row.getCharacters(), row.getOffset(index), row.getLength(index));
-        } catch (IllegalArgumentException e) {
-            throw createError(e);
-        }
+        requireValue();
+        BigDecimal value =
+                numberParser.parsePlainNumber(row.getCharacters(), row.getOffset(index), row.getLength(index));
+        return value != null ? value : parseFormattedNumber(row.getString(index));
     }
 
+    @Override
     public int getInt(int minimum, int maximum) {
         int digits = parseDigits();
         if (digits >= 0 && digits >= minimum && digits <= maximum) {
@@ -104,13 +175,25 @@ public final class CsvField {
         return value.intValue();
     }
 
-    /** Returns whether the value is spelled as a number, under either decimal separator. */
-    public boolean isNumber() {
-        return parseDigits() >= 0 || NumberParser.isNumber(input.getRow().getString(index));
+    /** Returns whether a currency sign or code accompanies the number. */
+    public boolean hasCurrencySign() {
+        requireValue();
+        return numberParser.parsePlainNumber(row.getCharacters(), row.getOffset(index), row.getLength(index)) == null
+                && CurrencySign.findSign(row.getString(index)).isPresent();
     }
 
+    /** Returns whether the value is spelled as a number, under either decimal separator. */
+    @Override
+    public boolean isNumber() {
+        return parseDigits() >= 0 || NumberParser.isNumber(row.getString(index));
+    }
+
+    @Override
     public LocalDate getDate() {
-        RowBuffer row = getNonEmptyRow();
+        requireValue();
+        if (dateParser == null) {
+            dateParser = input.createDateParser(source.index());
+        }
         try {
             return dateParser.parseDate(row.getCharacters(), row.getOffset(index), row.getLength(index));
         } catch (IllegalArgumentException e) {
@@ -119,6 +202,7 @@ public final class CsvField {
     }
 
     /** Returns an ISO 8601 time. It must have a UTC offset, because a local time is ambiguous. */
+    @Override
     public Instant getInstant() {
         try {
             return OffsetDateTime.parse(getText().replace(' ', 'T'), TIME_FORMAT)
@@ -128,19 +212,11 @@ public final class CsvField {
         }
     }
 
-    /** Looks the value up without regard to letter case; the keys of {@code choices} are in lower case. */
-    public <T> T getChoice(Map<String, T> choices) {
-        T choice = choices.get(getText().toLowerCase(Locale.ROOT));
-        if (choice == null) {
-            throw createError("expected one of: " + String.join(", ", new TreeSet<>(choices.keySet())));
-        }
-        return choice;
-    }
-
     /** Creates an error that names the file, the line, this field and its value. */
+    @Override
     public CsvException createError(String problem) {
-        return new CsvException(input.getFileName() + ", line " + input.getLineNumber() + ", field " + name + ", value "
-                + quoteValue(input.getRow().getString(index)) + ": " + problem);
+        return new CsvException(input.getFileName() + ", line " + input.getLineNumber() + ", field " + getHeader()
+                + ", value " + quoteValue(row.getString(index)) + ": " + problem);
     }
 
     /** Like {@link #createError(String)}, with the message of a failed validation. */
@@ -166,7 +242,7 @@ public final class CsvField {
 
     /** Returns the value if it consists of up to nine ASCII digits, else -1. */
     private int parseDigits() {
-        RowBuffer row = getNonEmptyRow();
+        requireValue();
         int length = row.getLength(index);
         if (length > MAX_FAST_INT_DIGITS) {
             return -1;
@@ -182,11 +258,45 @@ public final class CsvField {
         return value;
     }
 
-    private RowBuffer getNonEmptyRow() {
+    private String getHeader() {
+        return source.index() == Header.ABSENT
+                ? source.name()
+                : input.getColumnNames().get(source.index());
+    }
+
+    private String extractKeyword() {
+        StringBuilder letters = new StringBuilder(MAX_KEYWORD_LENGTH);
+        char[] characters = row.getCharacters();
+        int end = row.getOffset(index) + Math.min(MAX_KEYWORD_LENGTH, row.getLength(index));
+        for (int i = row.getOffset(index); i < end && !Character.isDigit(characters[i]); i++) {
+            if (Character.isLetter(characters[i])) {
+                letters.append(Character.toLowerCase(characters[i]));
+            }
+        }
+        return letters.toString();
+    }
+
+    private BigDecimal parseFormattedNumber(String text) {
+        String sign = CurrencySign.findSign(text).orElse(null);
+        if (sign != null && !input.acceptsCurrencySign(sign)) {
+            throw createError("the currency " + sign + " is not that of the row's instrument");
+        }
+        String number = sign == null ? text : CurrencySign.removeSign(text);
+        if (type != CsvColumn.Type.AMOUNT && FRACTIONAL_PRICE.matcher(number).matches()) {
+            throw createError(
+                    "this may be a price in 32nds or 64ths; write it as a decimal without a thousands separator, such as 110.5 for 110'160");
+        }
+        try {
+            return numberParser.parseNumber(number);
+        } catch (IllegalArgumentException e) {
+            throw createError(e);
+        }
+    }
+
+    private void requireValue() {
         if (isEmpty()) {
             throw createError(
                     isPresent() ? "a value is required" : "this row needs the column, which the header lacks");
         }
-        return input.getRow();
     }
 }

@@ -1,13 +1,19 @@
 package io.ruthven.csv;
 
+import io.ruthven.csv.CsvOptions.DateOrder;
 import java.nio.file.Path;
-import java.util.BitSet;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Function;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cursor over the data rows of a CSV file. Memory use does not depend on the number of rows.
@@ -25,31 +31,54 @@ import java.util.function.Supplier;
  * so callers read the whole file before they act on any row.
  */
 public final class CsvInput implements AutoCloseable {
+    private static final int MAX_LISTED_COLUMNS = 100;
+
     private final SourceFile file;
     private final boolean ownsFile;
+    private final boolean isFirstSegment;
     private final CsvOptions options;
     private final Header header;
-    private final BitSet numericIndexes = new BitSet();
+    private final List<CsvColumn> columns;
+    private final ColumnSelection selection;
+    private final ColumnScanner scanner;
     private final NumberParser numberParser;
+    private final Map<Integer, AtomicReference<@Nullable DateOrder>> dateOrders;
     private final RowReader rows;
+    private final Map<String, CsvField> requestedFields = new HashMap<>();
+    private final List<Runnable> rowChecks = new ArrayList<>();
+    private final List<Consumer<CsvField>> ignoredFieldChecks = new ArrayList<>();
+    private List<CsvField> ignoredFields = List.of();
+    private Predicate<String> currencySignCheck = sign -> false;
+    /** Null until the first row, when the reader has selected all of its columns. */
+    private @Nullable RowStructure structure;
 
-    private CsvInput(SourceFile file, CsvOptions options, Header header) {
+    private CsvInput(SourceFile file, CsvOptions options, List<CsvColumn> columns) {
         this.file = file;
         this.ownsFile = true;
+        this.isFirstSegment = true;
         this.options = options;
-        this.header = header;
-        this.rows = header.openDataRows(file, FileSegment.WHOLE_FILE);
-        this.numberParser = new NumberParser(
+        this.columns = new ArrayList<>(columns);
+        header = Header.findHeader(file, columns, options.overrides());
+        selection = new ColumnSelection(file, header);
+        scanner = new ColumnScanner(file, header);
+        dateOrders = new ConcurrentHashMap<>();
+        rows = header.openDataRows(file, FileSegment.WHOLE_FILE);
+        numberParser = new NumberParser(
                 options.decimalSeparator(),
                 header.separator() == ',',
-                () -> inferFormat(numericIndexes.stream().toArray(), NumberParser::findImpliedSeparator));
+                () -> scanner.inferFormat(selection.getNumericIndexes(), NumberParser::findImpliedSeparator));
     }
 
     private CsvInput(CsvInput parent, FileSegment segment) {
         file = parent.file;
         ownsFile = false;
+        isFirstSegment = segment.start() == 0;
         options = parent.options;
+        columns = new ArrayList<>(parent.columns);
         header = parent.header;
+        selection = new ColumnSelection(file, header);
+        scanner = parent.scanner;
+        dateOrders = parent.dateOrders;
         rows = header.openDataRows(file, segment);
         numberParser = parent.numberParser;
     }
@@ -58,34 +87,68 @@ public final class CsvInput implements AutoCloseable {
     public static CsvInput open(Path path, CsvOptions options, List<CsvColumn> columns) {
         SourceFile file = new SourceFile(path);
         try {
-            return new CsvInput(file, options, Header.findHeader(file, columns));
+            return new CsvInput(file, options, columns);
         } catch (CsvException e) {
             file.close();
             throw e;
         }
     }
 
+    /** Requires further columns, for a reader whose needs depend on the header. */
+    public void requireColumns(List<CsvColumn> required) {
+        List<CsvColumn> missing = required.stream()
+                .filter(column -> !getField(column).isPresent())
+                .toList();
+        if (!missing.isEmpty()) {
+            throw header.createMissingColumnsError(file, missing);
+        }
+        columns.addAll(required);
+    }
+
+    /** Refuses a name in {@code --column} or {@code --value} that the reader has not asked for. */
+    public void requireOverridesUsed() {
+        List<String> names = selection.listUnusedOverrides();
+        if (!names.isEmpty()) {
+            throw new CsvException(describeUnusedOverrides(names));
+        }
+    }
+
     /** Returns the accessor of {@code column}. If the file lacks that column, the field is empty in every row. */
     public CsvField getField(CsvColumn column) {
-        int index = header.findIndex(column);
-        if (index == Header.ABSENT) {
-            return createField(index, column.names().get(0));
-        }
-        List<String> names = header.normalizedNames();
-        int lastIndex = names.lastIndexOf(names.get(index));
-        if (lastIndex != index) {
-            throw createHeaderError("columns " + (index + 1) + " and " + (lastIndex + 1) + " are both named "
-                    + CsvField.quoteValue(header.names().get(index)));
-        }
-        return column.numeric()
-                ? getNumberField(index)
-                : createField(index, header.names().get(index));
+        CsvField field = createField(selection.selectColumn(column), column.type());
+        requestedFields.put(column.names().get(0), field);
+        return field;
+    }
+
+    /** Returns the field that the reader has requested under the first name of {@code column}, if it is present. */
+    public Optional<CsvField> findRequestedField(CsvColumn column) {
+        return Optional.ofNullable(requestedFields.get(column.names().get(0))).filter(CsvField::isPresent);
     }
 
     /** Returns the accessor of the numeric column at {@code index} of {@link #getColumnNames}. */
     public CsvField getNumberField(int index) {
-        numericIndexes.set(index);
-        return createField(index, header.names().get(index));
+        selection.selectIndex(index, CsvColumn.Type.NUMBER);
+        return createField(index, CsvColumn.Type.NUMBER);
+    }
+
+    /** Runs {@code check} on each row before {@link #nextRow} returns it. */
+    public void addRowCheck(Runnable check) {
+        rowChecks.add(check);
+    }
+
+    /** Runs {@code check} on each non-empty field that is neither read nor named by {@code --ignore-column}. */
+    public void addIgnoredFieldCheck(Consumer<CsvField> check) {
+        ignoredFieldChecks.add(check);
+    }
+
+    /** Lets numbers carry a currency sign or code that {@code check} accepts for the current row. */
+    public void acceptCurrencySigns(Predicate<String> check) {
+        currencySignCheck = check;
+    }
+
+    /** Returns the upper rows of a multi-row header, whose last row names only the first column; otherwise none. */
+    public List<List<String>> getUpperHeaderRows() {
+        return header.upperRows();
     }
 
     /** Returns the header's names as the file spells them. */
@@ -107,23 +170,27 @@ public final class CsvInput implements AutoCloseable {
                 .toList();
     }
 
-    /** Advances to the next row that is not empty; returns false at the end of the file. */
+    /** Advances to the next row that is neither empty nor a total; returns false at the end of the file. */
     public boolean nextRow() {
-        if (!rows.nextRow()) {
-            return false;
+        if (structure == null) {
+            structure = new RowStructure(header, rows, scanner, columns, selection.getNumericIndexes());
+            ignoredFields = selection
+                    .getIgnoredIndexes()
+                    .mapToObj(index -> createField(index, CsvColumn.Type.TEXT))
+                    .toList();
+            if (isFirstSegment) {
+                reportUnusedColumns();
+            }
         }
-
-        RowBuffer row = rows.getRow();
-        if (row.getWidth() > header.names().size()) {
-            throw createError("the row has " + row.getWidth() + " fields but the header has "
-                    + header.names().size()
-                    + "; the last is " + CsvField.quoteValue(row.getString(row.getWidth() - 1))
-                    + ". Put quotation marks around a value that contains the field separator");
+        while (rows.nextRow()) {
+            structure.checkFields();
+            if (!structure.isTotalRow()) {
+                runRowChecks();
+                return true;
+            }
+            options.notices().accept(file + ", line " + getLineNumber() + ": skipping a total row");
         }
-        if (row.hasQuotedField()) {
-            checkQuotesClosed(row);
-        }
-        return true;
+        return false;
     }
 
     public long getLineNumber() {
@@ -137,7 +204,7 @@ public final class CsvInput implements AutoCloseable {
 
     /** Creates an error that names the file and the header's line. */
     public CsvException createHeaderError(String problem) {
-        return new CsvException(file + ", line " + header.lineNumber() + ": " + problem);
+        return selection.createError(problem);
     }
 
     /** Returns the file's path as the user gave it. */
@@ -157,41 +224,72 @@ public final class CsvInput implements AutoCloseable {
         return rows.getRow();
     }
 
-    private CsvField createField(int index, String name) {
-        DateParser dateParser =
-                new DateParser(options.dateOrder(), () -> inferFormat(new int[] {index}, DateParser::findImpliedOrder));
-        return new CsvField(this, index, name, numberParser, dateParser);
+    CsvOptions getOptions() {
+        return options;
     }
 
-    /** Scans whole columns and returns the format that their unambiguous values imply, if there is exactly one. */
-    private <T> Optional<T> inferFormat(int[] columnIndexes, Function<String, Optional<T>> findImpliedFormat) {
-        Set<T> formats = new HashSet<>();
-        try (RowReader scan = header.openDataRows(file, FileSegment.WHOLE_FILE)) {
-            while (formats.size() < 2 && scan.nextRow()) {
-                for (int index : columnIndexes) {
-                    findImpliedFormat.apply(scan.getRow().getString(index)).ifPresent(formats::add);
-                }
-            }
-        }
-        return formats.size() == 1 ? formats.stream().findFirst() : Optional.empty();
+    ColumnScanner getScanner() {
+        return scanner;
     }
 
-    /** An unclosed quotation mark turns the rows below it into one field, which an ignored column would hide. */
-    private void checkQuotesClosed(RowBuffer row) {
-        char[] characters = row.getCharacters();
-        int rowSeparatorCount = Math.max(1, header.names().size() - 1);
-        for (int index = 0; index < row.getWidth(); index++) {
-            int separatorCount = 0;
-            boolean multiline = false;
-            for (int i = row.getOffset(index), end = i + row.getLength(index); i < end; i++) {
-                if (characters[i] == '\n' || characters[i] == '\r') {
-                    multiline = true;
-                    separatorCount = 0;
-                } else if (multiline && characters[i] == header.separator() && ++separatorCount == rowSeparatorCount) {
-                    throw createField(index, header.names().get(index))
-                            .createError("the quotation mark is not closed, so the value includes the next row");
-                }
+    boolean acceptsCurrencySign(String sign) {
+        return currencySignCheck.test(sign);
+    }
+
+    NumberParser getNumberParser() {
+        return numberParser;
+    }
+
+    DateParser createDateParser(int index) {
+        return new DateParser(
+                options.dateOrder(),
+                dateOrders.computeIfAbsent(index, key -> new AtomicReference<>()),
+                () -> scanner.inferFormat(new int[] {index}, DateParser::findImpliedOrder));
+    }
+
+    private CsvField createField(int index, CsvColumn.Type type) {
+        return createField(new ColumnSelection.Source(index, header.names().get(index)), type);
+    }
+
+    private CsvField createField(ColumnSelection.Source source, CsvColumn.Type type) {
+        return new CsvField(
+                this,
+                source,
+                type,
+                source.synonymIndex() == Header.ABSENT ? null : createField(source.synonymIndex(), type));
+    }
+
+    /** Indexed loops, because an iterator per row would be the reader's only allocation. */
+    private void runRowChecks() {
+        for (int i = 0; i < rowChecks.size(); i++) {
+            rowChecks.get(i).run();
+        }
+        for (int i = 0; i < ignoredFields.size(); i++) {
+            CsvField field = ignoredFields.get(i);
+            for (int j = 0; j < ignoredFieldChecks.size() && !field.isEmpty(); j++) {
+                ignoredFieldChecks.get(j).accept(field);
             }
         }
+    }
+
+    private void reportUnusedColumns() {
+        if (!ignoredFields.isEmpty()) {
+            options.notices()
+                    .accept(file + ": ignoring the column" + (ignoredFields.size() == 1 ? " " : "s ")
+                            + ignoredFields.stream()
+                                    .limit(MAX_LISTED_COLUMNS)
+                                    .map(CsvField::getQuotedHeader)
+                                    .collect(Collectors.joining(", "))
+                            + (ignoredFields.size() > MAX_LISTED_COLUMNS ? ", ..." : ""));
+        }
+        List<String> names = selection.listUnusedOverrides();
+        if (!names.isEmpty()) {
+            options.notices().accept(describeUnusedOverrides(names));
+        }
+    }
+
+    private String describeUnusedOverrides(List<String> names) {
+        return file + ": --column or --value names " + String.join(", ", names)
+                + ", but this command reads no such column from the file";
     }
 }

@@ -1,12 +1,25 @@
 package io.ruthven.csv;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What the user states about a file. A null component must follow from the file's own values. */
+/**
+ * What the user states about a file. A null format must follow from the file's own values.
+ *
+ * @param exactIds whether ID columns hold only IDs, spelled as their issuer does, which disables two plausibility checks
+ * @param notices receives one line for each part of the file that is not read
+ */
 public record CsvOptions(
         @Nullable DecimalSeparator decimalSeparator,
-        @Nullable DateOrder dateOrder) {
+        @Nullable DateOrder dateOrder,
+        ColumnOverrides overrides,
+        boolean exactIds,
+        Consumer<String> notices) {
     public static final CsvOptions DEFAULT = new CsvOptions(null, null);
+
+    public CsvOptions(@Nullable DecimalSeparator decimalSeparator, @Nullable DateOrder dateOrder) {
+        this(decimalSeparator, dateOrder, ColumnOverrides.NONE, false, notice -> {});
+    }
 
     /** The character before the fraction. The other one may separate thousands. */
     public enum DecimalSeparator {

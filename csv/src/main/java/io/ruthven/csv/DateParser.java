@@ -7,7 +7,9 @@ import java.time.Month;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,15 +33,20 @@ final class DateParser {
     private static final Pattern YEAR_LAST_SYNTAX = compileSyntax(
             "(?<first>\\d{1,2})(?<separator>[-/.])(?<second>\\d{1,2})\\k<separator>(?<year>\\d{4}|\\d\\d)");
 
-    private final boolean orderStated;
+    private final @Nullable DateOrder statedOrder;
     private final Supplier<Optional<DateOrder>> columnScanner;
-    private @Nullable DateOrder order;
+    /** Shared by the parsers of all segments of the column. */
+    private final AtomicReference<@Nullable DateOrder> columnOrder;
+
     private char[] previousText = {};
     private LocalDate previousDate = LocalDate.EPOCH;
 
-    DateParser(@Nullable DateOrder order, Supplier<Optional<DateOrder>> columnScanner) {
-        this.order = order;
-        this.orderStated = order != null;
+    DateParser(
+            @Nullable DateOrder statedOrder,
+            AtomicReference<@Nullable DateOrder> columnOrder,
+            Supplier<Optional<DateOrder>> columnScanner) {
+        this.statedOrder = statedOrder;
+        this.columnOrder = columnOrder;
         this.columnScanner = columnScanner;
     }
 
@@ -91,13 +98,18 @@ final class DateParser {
     }
 
     private DateOrder resolveOrder(String text) {
+        if (statedOrder != null) {
+            return statedOrder;
+        }
         Optional<DateOrder> implied = findImpliedOrder(text);
+        DateOrder order = columnOrder.get();
         if (order == null) {
-            order = implied.or(columnScanner)
+            DateOrder inferred = implied.or(columnScanner)
                     .orElseThrow(() -> new IllegalArgumentException(
                             "ambiguous date: the order of day and month is unknown; " + REMEDY));
+            order = Objects.requireNonNullElse(columnOrder.compareAndExchange(null, inferred), inferred);
         }
-        if (!orderStated && implied.isPresent() && implied.get() != order) {
+        if (implied.isPresent() && implied.get() != order) {
             throw new IllegalArgumentException(
                     "the order of day and month differs from that of earlier rows; " + REMEDY);
         }

@@ -41,12 +41,7 @@ final class NumberParser {
     }
 
     /** Throws {@link IllegalArgumentException} for an invalid or ambiguous value. */
-    BigDecimal parseNumber(char[] characters, int offset, int length) {
-        BigDecimal value = parsePlainNumber(characters, offset, length);
-        if (value != null) {
-            return value;
-        }
-        String text = new String(characters, offset, length);
+    BigDecimal parseNumber(String text) {
         BigDecimal withPoint = parseWithSyntax(text, POINT_SYNTAX);
         BigDecimal withComma = parseWithSyntax(text, COMMA_SYNTAX);
         if (withPoint == null && withComma == null) {
@@ -59,7 +54,7 @@ final class NumberParser {
         DecimalSeparator resolved = resolveSeparator(text)
                 .orElseThrow(() -> new IllegalArgumentException("ambiguous number: " + withPoint
                         + " with a decimal point, " + withComma + " with a decimal comma; " + REMEDY));
-        value = resolved == POINT ? withPoint : withComma;
+        BigDecimal value = resolved == POINT ? withPoint : withComma;
         if (value == null) {
             throw new IllegalArgumentException(
                     "the file's decimal separator is a " + resolved.name().toLowerCase(Locale.ROOT)
@@ -78,8 +73,9 @@ final class NumberParser {
         if (text.indexOf('.') < 0 && text.indexOf(',') < 0) {
             return Optional.empty();
         }
-        boolean validWithPoint = matchSyntax(text, POINT_SYNTAX) != null;
-        boolean validWithComma = matchSyntax(text, COMMA_SYNTAX) != null;
+        String number = CurrencySign.removeSign(text);
+        boolean validWithPoint = matchSyntax(number, POINT_SYNTAX) != null;
+        boolean validWithComma = matchSyntax(number, COMMA_SYNTAX) != null;
         return validWithPoint == validWithComma ? Optional.empty() : Optional.of(validWithPoint ? POINT : COMMA);
     }
 
@@ -95,7 +91,8 @@ final class NumberParser {
     }
 
     /** The fast path: a minus sign, digits that fit a long, and the file's separator once that is known. */
-    private @Nullable BigDecimal parsePlainNumber(char[] characters, int offset, int length) {
+    @Nullable
+    BigDecimal parsePlainNumber(char[] characters, int offset, int length) {
         boolean negative = characters[offset] == '-';
         int start = negative ? offset + 1 : offset;
         int end = offset + length;

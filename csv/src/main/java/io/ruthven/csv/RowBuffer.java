@@ -2,6 +2,8 @@ package io.ruthven.csv;
 
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** The trimmed fields of the current row in one reused array, so that reading a row allocates nothing. */
 final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
@@ -21,6 +23,13 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
 
     RowBuffer(long precedingLineCount) {
         this.precedingLineCount = precedingLineCount;
+    }
+
+    /** Creates a row with one field. */
+    static RowBuffer ofValue(String value) {
+        RowBuffer row = new RowBuffer(0);
+        row.handleField(0, value.toCharArray(), 0, value.length(), false);
+        return row;
     }
 
     @Override
@@ -73,6 +82,15 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
     /** Returns the number of fields up to the last one that is not empty. */
     int getWidth() {
         return nonEmptyFieldCount;
+    }
+
+    /** Returns the number of fields, including empty ones at the end. */
+    int getWrittenWidth() {
+        return fieldCount;
+    }
+
+    List<String> toStrings() {
+        return IntStream.range(0, getWidth()).mapToObj(this::getString).toList();
     }
 
     boolean hasPaddedField() {

@@ -1,6 +1,9 @@
 package io.ruthven.csv;
 
+import java.io.BufferedOutputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -19,9 +22,11 @@ final class SourceFile implements AutoCloseable {
         this.readablePath = path;
         try {
             if (Files.readAttributes(path, BasicFileAttributes.class).isOther()) {
-                readablePath = Files.createTempFile("ruthven-input-", ".csv");
-                try (OutputStream copy = Files.newOutputStream(readablePath)) {
-                    Files.copy(path, copy);
+                readablePath = createTemporaryFile();
+                // Between two file streams, transferTo of JDK 21 seeks, which a pipe refuses. The buffer prevents that.
+                try (InputStream pipe = new FileInputStream(path.toFile());
+                        OutputStream copy = new BufferedOutputStream(Files.newOutputStream(readablePath))) {
+                    pipe.transferTo(copy);
                 }
             }
         } catch (IOException e) {
@@ -58,5 +63,18 @@ final class SourceFile implements AutoCloseable {
     @Override
     public String toString() {
         return path.toString();
+    }
+
+    private Path createTemporaryFile() {
+        try {
+            Path copy = Files.createTempFile("ruthven-input-", ".csv");
+            copy.toFile().deleteOnExit();
+            return copy;
+        } catch (IOException e) {
+            throw new CsvException(
+                    "cannot copy the pipe " + path + " to the temporary file " + e.getMessage()
+                            + "; set TMPDIR to a writable directory",
+                    e);
+        }
     }
 }

@@ -1,14 +1,15 @@
 package io.ruthven.cli.load;
 
-import static io.ruthven.cli.load.FillRowParser.PRICE;
-import static io.ruthven.cli.load.FillRowParser.QUANTITY;
-import static io.ruthven.cli.load.FillRowParser.TRADE_DATE;
-import static io.ruthven.risk.reference.ReferenceIndex.ACCOUNT_COLUMN;
-import static io.ruthven.risk.reference.ReferenceIndex.INSTRUMENT_COLUMN;
+import static io.ruthven.csv.booking.Columns.PRICE;
+import static io.ruthven.csv.booking.Columns.QUANTITY;
+import static io.ruthven.csv.booking.Columns.TRADE_DATE;
+import static io.ruthven.csv.booking.ReferenceIndex.ACCOUNT_COLUMN;
+import static io.ruthven.csv.booking.ReferenceIndex.INSTRUMENT_COLUMN;
 
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.FillId;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Command;
 
 /** The bookings of the back office. Each row has a trade date, an ID that makes it exactly-once, and a reason. */
 final class BackOfficeCommands {
-    static final CsvColumn CASH = CsvColumn.ofNumber("cash");
+    static final CsvColumn CASH = CsvColumn.ofAmount("cash");
     static final CsvColumn REASON = CsvColumn.ofText("reason");
     private static final CsvColumn ID = CsvColumn.ofText("booking_id", "id");
 
@@ -33,7 +34,7 @@ final class BackOfficeCommands {
         }
 
         FillId parseId() {
-            return FillId.ofBackOffice(tradeDate.getDate(), FillRowParser.parseIdText(id));
+            return FillId.ofBackOffice(tradeDate.getDate(), id.getIdText());
         }
     }
 

@@ -2,10 +2,11 @@ package io.ruthven.cli.load;
 
 import io.ruthven.csv.CsvException;
 import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.booking.RowRejectedException;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.Reason;
-import io.ruthven.protocol.command.Trade;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -61,15 +62,15 @@ final class CsvCommandReader {
         }
     }
 
-    private static InputCommand combineMembers(List<InputCommand> members) {
+    private InputCommand combineMembers(List<InputCommand> members) {
         long lineNumber = members.get(0).lineNumber();
-        List<Trade> trades = new ArrayList<>();
+        List<Command> commands = new ArrayList<>();
         for (InputCommand member : members) {
             if (member instanceof InputCommand.Rejected rejected) {
                 return new InputCommand.Rejected(lineNumber, members.size(), rejected.cause());
             }
-            trades.add((Trade) ((InputCommand.Valid) member).command());
+            commands.add(((InputCommand.Valid) member).command());
         }
-        return new InputCommand.Valid(lineNumber, members.size(), new Group(trades));
+        return new InputCommand.Valid(lineNumber, members.size(), parser.createGroup(commands));
     }
 }

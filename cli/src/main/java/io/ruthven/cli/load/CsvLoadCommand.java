@@ -10,6 +10,10 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.booking.ColumnChecks;
+import io.ruthven.csv.booking.Columns;
+import io.ruthven.csv.booking.FieldResolver;
+import io.ruthven.csv.booking.ReferenceIndex;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -52,6 +56,11 @@ abstract class CsvLoadCommand extends BaseCommand {
 
     abstract RowParser createParser(CsvInput input, FieldResolver resolver);
 
+    /** Returns whether the rows are definitions, which may differ from the cluster's. */
+    boolean definesReferenceData() {
+        return false;
+    }
+
     @Override
     protected final ExitStatus runCommand() throws IOException {
         checkOptions();
@@ -71,12 +80,13 @@ abstract class CsvLoadCommand extends BaseCommand {
         FieldResolver resolver =
                 new FieldResolver(ClusterReferences.indexAccounts(client), ClusterReferences.indexInstruments(client));
         try (CsvInput input = CsvInput.open(file, formatOptions.toCsvOptions(), getRequiredColumns())) {
-            int segmentCount = createParser(input, resolver).getMaxSegmentCount();
+            int segmentCount = createCheckedParser(input, resolver).getMaxSegmentCount();
+            input.requireOverridesUsed();
             List<CommandSource> segments = new ArrayList<>();
             for (Supplier<CsvInput> opener : input.splitRows(segmentCount, MIN_SEGMENT_BYTES)) {
                 segments.add(consumer -> {
                     try (CsvInput segment = opener.get()) {
-                        new CsvCommandReader(segment, createParser(segment, resolver)).readCommands(consumer);
+                        new CsvCommandReader(segment, createCheckedParser(segment, resolver)).readCommands(consumer);
                     }
                 });
             }
@@ -90,6 +100,17 @@ abstract class CsvLoadCommand extends BaseCommand {
             input.readSegments(segments, startProgress("lines checked"));
             return submitInput(clients, locationPrefix, input);
         }
+    }
+
+    /** Adds the checks that the parser's columns call for, so that no loader can omit them. */
+    private RowParser createCheckedParser(CsvInput input, FieldResolver resolver) {
+        RowParser parser = createParser(input, resolver);
+        input.findRequestedField(Columns.QUANTITY).ifPresent(quantity -> ColumnChecks.checkSides(input, quantity));
+        if (!definesReferenceData()) {
+            input.findRequestedField(ReferenceIndex.INSTRUMENT_COLUMN)
+                    .ifPresent(instrument -> ColumnChecks.checkInstrument(input, instrument, resolver.instruments()));
+        }
+        return parser;
     }
 
     private ExitStatus submitInput(List<RuthvenClient> clients, String locationPrefix, CheckedInput input)

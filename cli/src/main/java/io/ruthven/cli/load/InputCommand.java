@@ -1,5 +1,6 @@
 package io.ruthven.cli.load;
 
+import io.ruthven.csv.booking.RowRejectedException;
 import io.ruthven.protocol.command.Command;
 
 /** What consecutive input rows, starting at {@code lineNumber}, amount to. All of the rows get one result. */

@@ -2,6 +2,8 @@ package io.ruthven.cli.load;
 
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.booking.FieldResolver;
+import io.ruthven.csv.booking.FillParser;
 import java.util.List;
 import picocli.CommandLine.Command;
 
@@ -31,7 +33,7 @@ public final class LoadCommand {
     static final class Fills extends CsvLoadCommand {
         @Override
         List<CsvColumn> getRequiredColumns() {
-            return FillRowParser.REQUIRED_COLUMNS;
+            return FillParser.IDENTITY_COLUMNS;
         }
 
         @Override

@@ -1,15 +1,16 @@
 package io.ruthven.cli.load;
 
 import static io.ruthven.cli.load.BackOfficeCommands.CASH;
-import static io.ruthven.cli.load.FillRowParser.QUANTITY;
-import static io.ruthven.risk.reference.ReferenceIndex.ACCOUNT_COLUMN;
-import static io.ruthven.risk.reference.ReferenceIndex.INSTRUMENT_COLUMN;
+import static io.ruthven.csv.booking.Columns.QUANTITY;
+import static io.ruthven.csv.booking.ReferenceIndex.ACCOUNT_COLUMN;
+import static io.ruthven.csv.booking.ReferenceIndex.INSTRUMENT_COLUMN;
 
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.OpeningPosition;

@@ -1,17 +1,17 @@
 package io.ruthven.cli.load;
 
-import static io.ruthven.risk.reference.ReferenceIndex.INSTRUMENT_COLUMN;
+import static io.ruthven.csv.booking.ReferenceIndex.INSTRUMENT_COLUMN;
 
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.csv.KeyedRows;
+import io.ruthven.csv.booking.Currencies;
+import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.Mark;
-import io.ruthven.risk.reference.Currencies;
-import io.ruthven.risk.reference.ReferenceIndex;
 import java.nio.file.Path;
 import java.util.List;
 

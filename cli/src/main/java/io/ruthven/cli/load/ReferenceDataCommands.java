@@ -1,86 +1,168 @@
 package io.ruthven.cli.load;
 
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.KeyedRows;
+import io.ruthven.csv.booking.ColumnChecks;
+import io.ruthven.csv.booking.Columns;
+import io.ruthven.csv.booking.Currencies;
+import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.number.Decimals;
-import io.ruthven.risk.reference.Currencies;
+import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
-/** {@code load instruments} and {@code load accounts}. */
+/** {@code load instruments} and {@code load accounts}. A column that an update omits keeps its value. */
 final class ReferenceDataCommands {
     private ReferenceDataCommands() {}
+
+    /** Loads definitions of type {@code T}, with access to the cluster's current ones. */
+    abstract static class DefinitionCommand<T> extends CsvLoadCommand {
+        final Map<Integer, T> currentDefinitions = new LinkedHashMap<>();
+
+        abstract void fetchDefinitions(RuthvenClient client);
+
+        @Override
+        final ExitStatus loadFile(List<RuthvenClient> clients) throws IOException {
+            fetchDefinitions(clients.get(0));
+            return super.loadFile(clients);
+        }
+
+        @Override
+        final boolean definesReferenceData() {
+            return true;
+        }
+
+        /** Returns the property of {@code current} if the file lacks {@code field}; otherwise parses the field. */
+        final <V> V mergeField(
+                CsvField field, @Nullable T current, Function<T, V> property, Function<CsvField, V> parser) {
+            return current != null && !field.isPresent() ? property.apply(current) : parser.apply(field);
+        }
+    }
 
     @Command(
             name = "instruments",
             description = {
-                "Define or update instruments.",
+                "Define or update instruments. A column that an update omits keeps its value.",
                 "Columns: instrument_id, symbol, multiplier; optional currency (USD), price_scale (9), quantity_scale (0)."
             })
-    static final class Instruments extends CsvLoadCommand {
+    static final class Instruments extends DefinitionCommand<Instrument> {
         private static final CsvColumn ID = CsvColumn.ofText("instrument_id");
         private static final CsvColumn SYMBOL = CsvColumn.ofText("symbol", "ticker");
-        private static final CsvColumn MULTIPLIER = CsvColumn.ofNumber("multiplier");
+
+        @Override
+        void fetchDefinitions(RuthvenClient client) {
+            client.listInstruments()
+                    .join()
+                    .value()
+                    .forEach(instrument -> currentDefinitions.put(instrument.id(), instrument));
+        }
 
         @Override
         List<CsvColumn> getRequiredColumns() {
-            return List.of(ID, SYMBOL, MULTIPLIER);
+            return currentDefinitions.isEmpty() ? List.of(ID, SYMBOL, Columns.MULTIPLIER) : List.of(ID);
         }
 
         @Override
         RowParser createParser(CsvInput input, FieldResolver resolver) {
             CsvField id = input.getField(ID);
             CsvField symbol = input.getField(SYMBOL);
-            CsvField multiplier = input.getField(MULTIPLIER);
-            CsvField currency = input.getField(CsvColumn.ofText("currency", "ccy"));
+            CsvField multiplier = input.getField(Columns.MULTIPLIER);
+            CsvField currency = input.getField(Columns.CURRENCY);
             CsvField priceScale = input.getField(CsvColumn.ofText("price_scale"));
             CsvField quantityScale = input.getField(CsvColumn.ofText("quantity_scale"));
+            Supplier<Instrument> parser = () -> {
+                int instrumentId = id.getInt(1, Integer.MAX_VALUE);
+                Instrument current = currentDefinitions.get(instrumentId);
+                return new Instrument(
+                        instrumentId,
+                        mergeField(symbol, current, Instrument::symbol, CsvField::getIdText),
+                        mergeField(currency, current, Instrument::currency, Instruments::parseCurrency),
+                        mergeField(multiplier, current, Instrument::multiplier, CsvField::getDecimal),
+                        mergeField(
+                                priceScale,
+                                current,
+                                Instrument::priceScale,
+                                field -> parseScale(field, Instrument.DEFAULT_PRICE_SCALE)),
+                        mergeField(
+                                quantityScale,
+                                current,
+                                Instrument::quantityScale,
+                                field -> parseScale(field, Instrument.DEFAULT_QUANTITY_SCALE)));
+            };
+            if (currency.getIndex() < 0) {
+                ColumnChecks.checkCurrencies(
+                        input,
+                        () -> Optional.of(mergeField(
+                                currency,
+                                currentDefinitions.get(id.getInt(1, Integer.MAX_VALUE)),
+                                Instrument::currency,
+                                Instruments::parseCurrency)));
+            }
             KeyedRows<Integer, Instrument> instruments = new KeyedRows<>(id);
             return () -> {
-                Instrument instrument = new Instrument(
-                        id.getInt(1, Integer.MAX_VALUE),
-                        symbol.getText(),
-                        currency.isEmpty() ? Instrument.DEFAULT_CURRENCY : Currencies.parseCode(currency),
-                        multiplier.getDecimal(),
-                        getScale(priceScale, Instrument.DEFAULT_PRICE_SCALE),
-                        getScale(quantityScale, Instrument.DEFAULT_QUANTITY_SCALE));
+                Instrument instrument = parser.get();
                 instruments.addRow(instrument.id(), instrument);
                 return new PutInstrument(instrument);
             };
         }
 
-        private static int getScale(CsvField field, int defaultScale) {
+        private static String parseCurrency(CsvField field) {
+            return field.isEmpty() ? Instrument.DEFAULT_CURRENCY : Currencies.parseCode(field);
+        }
+
+        private static int parseScale(CsvField field, int defaultScale) {
             return field.isEmpty() ? defaultScale : field.getInt(0, Decimals.MAX_SCALE);
         }
     }
 
     @Command(
             name = "accounts",
-            description = {"Define or update accounts.", "Columns: account_id, name; optional desk."})
-    static final class Accounts extends CsvLoadCommand {
+            description = {
+                "Define or update accounts. A column that an update omits keeps its value.",
+                "Columns: account_id, name; optional desk."
+            })
+    static final class Accounts extends DefinitionCommand<Account> {
         private static final CsvColumn ID = CsvColumn.ofText("account_id");
         private static final CsvColumn NAME = CsvColumn.ofText("name", "account_name");
 
         @Override
+        void fetchDefinitions(RuthvenClient client) {
+            client.listAccounts().join().value().forEach(account -> currentDefinitions.put(account.id(), account));
+        }
+
+        @Override
         List<CsvColumn> getRequiredColumns() {
-            return List.of(ID, NAME);
+            return currentDefinitions.isEmpty() ? List.of(ID, NAME) : List.of(ID);
         }
 
         @Override
         RowParser createParser(CsvInput input, FieldResolver resolver) {
             CsvField id = input.getField(ID);
             CsvField name = input.getField(NAME);
-            CsvField desk = input.getField(CsvColumn.ofText("desk"));
+            CsvField desk = input.getField(CsvColumn.ofText("desk", "desk_name", "trading_desk"));
+            DeskNames desks = new DeskNames(currentDefinitions.values(), this::printMessage);
             KeyedRows<Integer, Account> accounts = new KeyedRows<>(id);
             return () -> {
+                int accountId = id.getInt(1, Integer.MAX_VALUE);
+                Account current = currentDefinitions.get(accountId);
                 Account account = new Account(
-                        id.getInt(1, Integer.MAX_VALUE), name.getText(), desk.isEmpty() ? "" : desk.getText());
+                        accountId,
+                        mergeField(name, current, Account::name, CsvField::getIdText),
+                        mergeField(desk, current, Account::desk, desks::parseDesk));
                 accounts.addRow(account.id(), account);
                 return new PutAccount(account);
             };

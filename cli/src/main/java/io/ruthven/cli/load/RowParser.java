@@ -1,6 +1,9 @@
 package io.ruthven.cli.load;
 
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.Trade;
+import java.util.List;
 
 /** Builds the command of a CSV input's current row. */
 @FunctionalInterface
@@ -10,6 +13,11 @@ interface RowParser {
     /** Returns the current row's group ID, or an empty string if the row stands alone. */
     default String getGroupId() {
         return "";
+    }
+
+    /** Combines the commands of consecutive rows with one group ID. */
+    default Command createGroup(List<Command> members) {
+        return new Group(members.stream().map(Trade.class::cast).toList());
     }
 
     /** Returns how many parsers may share the input; 1 if a row's meaning or validity depends on earlier rows. */

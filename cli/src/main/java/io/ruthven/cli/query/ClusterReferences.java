@@ -2,7 +2,7 @@ package io.ruthven.cli.query;
 
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.risk.reference.ReferenceIndex;
+import io.ruthven.csv.booking.ReferenceIndex;
 import java.math.BigInteger;
 
 /** Resolves names against the cluster's reference data, which is fetched only if a name occurs. */

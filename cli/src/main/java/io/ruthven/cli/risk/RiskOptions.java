@@ -2,7 +2,7 @@ package io.ruthven.cli.risk;
 
 import io.ruthven.cli.framework.CsvFormatOptions;
 import io.ruthven.cli.framework.UsageException;
-import io.ruthven.risk.reference.Currencies;
+import io.ruthven.csv.booking.Currencies;
 import io.ruthven.risk.report.RiskSettings;
 import io.ruthven.risk.scenario.MarketDataFiles;
 import java.math.BigDecimal;

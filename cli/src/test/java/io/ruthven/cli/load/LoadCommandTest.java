@@ -30,7 +30,7 @@ class LoadCommandTest {
         cluster = ClusterFixture.start(directory, ONE_REPLICA);
         cluster.loadCsv(
                         "instruments",
-                        "instrument_id,symbol,multiplier,price_scale\n1,ACME,1,2\n2,1,1,\n3,CALL,100,\n4,SPLIT,1,\n")
+                        "instrument_id,symbol,multiplier,price_scale\n1,ACME,1,2\n2,7203,1,\n3,CALL,100,\n4,SPLIT,1,\n")
                 .assertExitStatus(0);
         cluster.loadCsv("accounts", "account_id,name\n1,one\n2,two\n3,three\n4,four\n5,five\n6,six\n7,seven\n")
                 .assertExitStatus(0);
@@ -48,7 +48,7 @@ class LoadCommandTest {
 
                 Trade Date;Source;Fill ID;Account Name;Symbol;Side;Qty;Price
                 31.01.2024;1;a;ONE;acme;Buy;1.500;10,25
-                31.01.2024;1;b;one;1;SELL;3;2
+                31.01.2024;1;b;one;7203;SELL;3;2
                 ;;;;;;;
                 """).assertExitStatus(0);
         assertThat(readRows(cluster, "one")).containsExactly("1 1500 -15375", "2 -3 6");

@@ -5,7 +5,7 @@ import io.ruthven.csv.CsvException;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
-import io.ruthven.risk.reference.NameIndex;
+import io.ruthven.csv.booking.NameIndex;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;

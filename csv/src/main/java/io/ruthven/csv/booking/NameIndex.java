@@ -1,4 +1,4 @@
-package io.ruthven.risk.reference;
+package io.ruthven.csv.booking;
 
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,0 +1,74 @@
+package io.ruthven.csv;
+
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Answers questions about whole columns with a separate pass over the file. All segments share one. Thread-safe. */
+final class ColumnScanner {
+    private record Question(int columnIndex, Predicate<String> predicate) {}
+
+    private final SourceFile file;
+    private final Header header;
+    private final Map<Question, Double> shares = new ConcurrentHashMap<>();
+    private final Map<Integer, Boolean> trailingSeparatorsByFieldCount = new ConcurrentHashMap<>();
+
+    ColumnScanner(SourceFile file, Header header) {
+        this.file = file;
+        this.header = header;
+    }
+
+    /** Returns the format that the columns' unambiguous values imply, if there is exactly one. */
+    <T> Optional<T> inferFormat(int[] columnIndexes, Function<String, Optional<T>> findImpliedFormat) {
+        Set<T> formats = new HashSet<>();
+        try (RowReader scan = openRows()) {
+            while (formats.size() < 2 && scan.nextRow()) {
+                for (int index : columnIndexes) {
+                    findImpliedFormat.apply(scan.getRow().getString(index)).ifPresent(formats::add);
+                }
+            }
+        }
+        return formats.size() == 1 ? formats.stream().findFirst() : Optional.empty();
+    }
+
+    double computeShare(int columnIndex, Predicate<String> predicate) {
+        return shares.computeIfAbsent(new Question(columnIndex, predicate), question -> {
+            long valueCount = 0;
+            long matchCount = 0;
+            try (RowReader scan = openRows()) {
+                while (scan.nextRow()) {
+                    String value = scan.getRow().getString(columnIndex);
+                    if (!value.isEmpty()) {
+                        valueCount++;
+                        matchCount += predicate.test(value) ? 1 : 0;
+                    }
+                }
+            }
+            return (double) matchCount / Math.max(1, valueCount);
+        });
+    }
+
+    /** Returns whether every row has at least {@code fieldCount} fields, and one of them has no split number. */
+    boolean hasTrailingSeparators(int fieldCount, Predicate<RowBuffer> mayHaveSplitNumber) {
+        return trailingSeparatorsByFieldCount.computeIfAbsent(fieldCount, key -> {
+            boolean hasUnambiguousRow = false;
+            try (RowReader scan = openRows()) {
+                while (scan.nextRow()) {
+                    if (scan.getRow().getWrittenWidth() < fieldCount) {
+                        return false;
+                    }
+                    hasUnambiguousRow = hasUnambiguousRow || !mayHaveSplitNumber.test(scan.getRow());
+                }
+            }
+            return hasUnambiguousRow;
+        });
+    }
+
+    private RowReader openRows() {
+        return header.openDataRows(file, FileSegment.WHOLE_FILE);
+    }
+}

@@ -1,0 +1,58 @@
+package io.ruthven.csv;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One value of a CSV row or of a JSON object. Every getter refuses an empty or invalid value. */
+public interface InputField {
+    /** Returns whether the input has this field, possibly empty. */
+    boolean isPresent();
+
+    boolean isEmpty();
+
+    /** Returns the name under which the field was found, as {@link CsvColumn#normalizeName} spells it. */
+    String getNormalizedName();
+
+    /** Returns the field under a second name of the same column, such as {@code symbol} beside {@code instrument_id}. */
+    @Nullable
+    InputField getSynonym();
+
+    /** Returns whether a number in an ID field is known to be an ID rather than a numeric name. */
+    boolean hasExactIds();
+
+    boolean isNumber();
+
+    String getText();
+
+    /** Returns the text of an ID. One that was converted to floating point is refused: its booking would apply twice. */
+    String getIdText();
+
+    BigDecimal getDecimal();
+
+    int getInt(int minimum, int maximum);
+
+    LocalDate getDate();
+
+    Instant getInstant();
+
+    /** Creates an error that names the field, its location and its value. */
+    RuntimeException createError(String problem);
+
+    /** Looks the value up without regard to letter case and punctuation; the keys of {@code choices} are in lower case. */
+    default <T> T getChoice(Map<String, T> choices) {
+        T choice = choices.get(getText().toLowerCase(Locale.ROOT));
+        if (choice == null) {
+            choice = choices.get(CsvColumn.normalizeName(getText()));
+            // The sign of -1 is no punctuation.
+            if (choice == null || isNumber()) {
+                throw createError("expected one of: " + String.join(", ", new TreeSet<>(choices.keySet())));
+            }
+        }
+        return choice;
+    }
+}

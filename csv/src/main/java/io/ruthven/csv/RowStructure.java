@@ -1,0 +1,115 @@
+package io.ruthven.csv;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Recognizes rows that are not one record: totals, and rows whose fields have shifted or merged. */
+final class RowStructure {
+    private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(.+ |sub-?)?totals?( for .+)?:?");
+    private static final int MAX_LABEL_LENGTH = 200;
+    private static final String REMEDY = "Put quotation marks around a value that contains the field separator";
+
+    private final Header header;
+    private final RowReader rows;
+    private final RowBuffer row;
+    private final ColumnScanner scanner;
+    private final int[] numericIndexes;
+    private final int[] keyIndexes;
+    private final boolean isLastColumnRequired;
+
+    RowStructure(Header header, RowReader rows, ColumnScanner scanner, List<CsvColumn> columns, int[] numericIndexes) {
+        this.header = header;
+        this.rows = rows;
+        this.row = rows.getRow();
+        this.scanner = scanner;
+        this.numericIndexes = numericIndexes;
+        List<CsvColumn> required = columns.stream().filter(CsvColumn::required).toList();
+        keyIndexes = required.stream()
+                .filter(column -> column.type() == CsvColumn.Type.TEXT)
+                .mapToInt(header::findIndex)
+                .filter(index -> index != Header.ABSENT)
+                .toArray();
+        isLastColumnRequired = required.stream()
+                .anyMatch(column -> header.findIndex(column) == header.names().size() - 1);
+    }
+
+    /** A total starts with its label and has no other key. A row whose only key is the label may be a symbol's. */
+    boolean isTotalRow() {
+        int labelIndex = 0;
+        while (row.getLength(labelIndex) == 0) {
+            labelIndex++;
+        }
+        boolean lacksKey = false;
+        for (int index : keyIndexes) {
+            if (row.getLength(index) == 0) {
+                lacksKey = true;
+            } else if (index != labelIndex) {
+                return false;
+            }
+        }
+        return lacksKey && isTotalLabel(row.getString(labelIndex));
+    }
+
+    static boolean isTotalLabel(String text) {
+        return text.length() <= MAX_LABEL_LENGTH && TOTAL_LABEL.matcher(text).matches();
+    }
+
+    void checkFields() {
+        int columnCount = header.names().size();
+        if (row.getWidth() > columnCount) {
+            throw createWidthError(
+                    row.getWidth(), "the last is " + CsvField.quoteValue(row.getString(row.getWidth() - 1)));
+        }
+        // A comma in a number shifts the later fields, which the width does not show if the last one is empty.
+        if (row.getWrittenWidth() > header.fieldCount()
+                && header.separator() == ','
+                && !isLastColumnRequired
+                && !scanner.hasTrailingSeparators(row.getWrittenWidth(), other -> findSplitNumber(other) != null)) {
+            String number = findSplitNumber(row);
+            if (number != null) {
+                throw createWidthError(row.getWrittenWidth(), CsvField.quoteValue(number) + " may be one number");
+            }
+        }
+        if (row.hasQuotedField()) {
+            checkQuotesClosed();
+        }
+    }
+
+    private @Nullable String findSplitNumber(RowBuffer fields) {
+        for (int index : numericIndexes) {
+            String joined = fields.getString(index) + "," + fields.getString(index + 1);
+            if (fields.getLength(index) > 0
+                    && fields.getLength(index + 1) > 0
+                    && NumberParser.isNumber(CurrencySign.removeSign(joined))) {
+                return joined;
+            }
+        }
+        return null;
+    }
+
+    private CsvException createWidthError(int fieldCount, String detail) {
+        return rows.createError("the row has " + fieldCount + " fields but the header has "
+                + header.names().size() + "; " + detail + ". " + REMEDY);
+    }
+
+    /** An unclosed quotation mark turns the rows below it into one field, which an ignored column would hide. */
+    private void checkQuotesClosed() {
+        char[] characters = row.getCharacters();
+        int rowSeparatorCount = Math.max(1, header.names().size() - 1);
+        for (int index = 0; index < row.getWidth(); index++) {
+            int separatorCount = 0;
+            boolean multiline = false;
+            for (int i = row.getOffset(index), end = i + row.getLength(index); i < end; i++) {
+                if (characters[i] == '\n' || characters[i] == '\r') {
+                    multiline = true;
+                    separatorCount = 0;
+                } else if (multiline && characters[i] == header.separator() && ++separatorCount == rowSeparatorCount) {
+                    throw rows.createError("the quotation mark in field "
+                            + CsvField.quoteValue(header.names().get(index)) + " is not closed, so the value "
+                            + CsvField.quoteValue(row.getString(index)) + " includes the next row");
+                }
+            }
+        }
+    }
+}

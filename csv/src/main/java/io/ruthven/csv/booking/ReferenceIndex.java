@@ -1,0 +1,196 @@
+package io.ruthven.csv.booking;
+
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.InputField;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Instrument;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the ID of an instrument or account that a user gave by ID or by name. Loads its data on demand. Thread-safe. */
+public final class ReferenceIndex {
+    public static final int UNKNOWN = 0;
+    public static final CsvColumn ACCOUNT_COLUMN = CsvColumn.ofText(
+            "account_id",
+            "account",
+            "account_name",
+            "client_account_id",
+            "account_number",
+            "account_no",
+            "account_code",
+            "acct");
+    public static final CsvColumn INSTRUMENT_COLUMN =
+            CsvColumn.ofText("instrument_id", "symbol", "ticker", "instrument", "trading_symbol");
+
+    private static final Pattern DIGITS = Pattern.compile("\\d{1,10}");
+
+    private record Entry(int id, String name, @Nullable Instrument instrument) {}
+
+    private record Entries(Map<Integer, Entry> byId, NameIndex names) {}
+
+    private final class LazyEntries {
+        private final Supplier<Stream<Entry>> loader;
+        private volatile @Nullable Entries entries;
+
+        LazyEntries(Supplier<Stream<Entry>> loader) {
+            this.loader = loader;
+        }
+
+        Entries get() {
+            Entries loaded = entries;
+            return loaded != null ? loaded : load();
+        }
+
+        private synchronized Entries load() {
+            if (entries == null) {
+                Entries loaded = new Entries(new HashMap<>(), new NameIndex(kind));
+                loader.get().forEach(entry -> {
+                    loaded.byId().put(entry.id(), entry);
+                    loaded.names().addName(entry.name(), entry.id());
+                });
+                entries = loaded;
+            }
+            return entries;
+        }
+    }
+
+    private final String kind;
+    private final LazyEntries allEntries;
+    private final LazyEntries numericEntries;
+
+    private <T> ReferenceIndex(
+            String kind,
+            Supplier<? extends Collection<T>> loader,
+            Supplier<? extends Collection<T>> numericLoader,
+            Function<T, Entry> mapper) {
+        this.kind = kind;
+        allEntries = new LazyEntries(() -> loader.get().stream().map(mapper));
+        numericEntries = new LazyEntries(() -> numericLoader.get().stream()
+                .map(mapper)
+                .filter(entry -> DIGITS.matcher(entry.name()).matches()));
+    }
+
+    public static ReferenceIndex ofInstruments(Supplier<? extends Collection<Instrument>> loader) {
+        return ofInstruments(loader, loader);
+    }
+
+    /** {@code numericLoader} returns at least the instruments whose symbol is a number. A file of IDs needs no others. */
+    public static ReferenceIndex ofInstruments(
+            Supplier<? extends Collection<Instrument>> loader,
+            Supplier<? extends Collection<Instrument>> numericLoader) {
+        return new ReferenceIndex(
+                "instrument",
+                loader,
+                numericLoader,
+                (Instrument instrument) -> new Entry(instrument.id(), instrument.symbol(), instrument));
+    }
+
+    public static ReferenceIndex ofAccounts(Supplier<? extends Collection<Account>> loader) {
+        return ofAccounts(loader, loader);
+    }
+
+    /** {@code numericLoader} returns at least the accounts whose name is a number. */
+    public static ReferenceIndex ofAccounts(
+            Supplier<? extends Collection<Account>> loader, Supplier<? extends Collection<Account>> numericLoader) {
+        return new ReferenceIndex(
+                "account", loader, numericLoader, (Account account) -> new Entry(account.id(), account.name(), null));
+    }
+
+    /** Like {@link #findId(InputField)}, but an unknown ID or name is an input error. */
+    public int getId(InputField field) {
+        int id = findId(field);
+        if (!allEntries.get().byId().containsKey(id)) {
+            throw field.createError("the " + kind + " is not defined");
+        }
+        return id;
+    }
+
+    /**
+     * Returns the ID in {@code field}, or {@link #UNKNOWN}. The header decides what a number means: an ID, which need not
+     * be defined, under {@code account_id}; a name under {@code account_name} or {@code symbol}; either under {@code account}.
+     */
+    public int findId(InputField field) {
+        try {
+            InputField synonym = field.getSynonym();
+            if (synonym == null || synonym.isEmpty()) {
+                return findId(field, field.hasExactIds());
+            }
+            return field.isEmpty() ? findId(synonym) : findIdNamedTwice(field, synonym.getText());
+        } catch (IllegalArgumentException e) {
+            throw field.createError(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Returns the ID or {@link #UNKNOWN}. Throws {@link IllegalArgumentException} if {@code idOrName} is ambiguous. */
+    public int findId(String idOrName) {
+        int idOfName = findIdByName(idOrName);
+        long number = DIGITS.matcher(idOrName).matches() ? Long.parseLong(idOrName) : UNKNOWN;
+        if (number > Integer.MAX_VALUE || !allEntries.get().byId().containsKey((int) number)) {
+            return idOfName;
+        }
+        if (idOfName != UNKNOWN && idOfName != number) {
+            throw new IllegalArgumentException("'" + idOrName + "' is ambiguous: it is both the ID of one " + kind
+                    + " and the name of " + kind + " " + idOfName);
+        }
+        return (int) number;
+    }
+
+    /** Returns the definition of the instrument in {@code field}, unless it is empty or unknown. */
+    public Optional<Instrument> findInstrument(InputField field) {
+        return isStated(field)
+                ? Optional.ofNullable(allEntries.get().byId().get(findId(field)))
+                        .map(Entry::instrument)
+                : Optional.empty();
+    }
+
+    /** Returns whether the row has an ID or a name for {@code field}. */
+    static boolean isStated(InputField field) {
+        InputField synonym = field.getSynonym();
+        return !field.isEmpty() || (synonym != null && !synonym.isEmpty());
+    }
+
+    private int findId(InputField field, boolean isExactId) {
+        String header = field.getNormalizedName();
+        // A broker's ClientAccountID is its own number for the account.
+        if (!header.endsWith("id") || header.startsWith("client") || !field.isNumber()) {
+            return header.endsWith(kind) || header.endsWith("id")
+                    ? findId(field.getText())
+                    : findIdByName(field.getText());
+        }
+        if (isExactId
+                || numericEntries.get().byId().isEmpty()
+                || numericEntries.get().names().findNumber(field.getText()).isEmpty()) {
+            return field.getInt(1, Integer.MAX_VALUE);
+        }
+        try {
+            return findId(field.getText());
+        } catch (IllegalArgumentException e) {
+            throw field.createError(e.getMessage() + "; pass --exact-ids if the column holds IDs, or --column "
+                    + (kind.equals("account") ? "account_name" : "symbol") + "=HEADER if it holds names");
+        }
+    }
+
+    /** A name beside an ID may be outdated or the broker's own, but must not belong to another entry. */
+    private int findIdNamedTwice(InputField field, String name) {
+        Entry entry = allEntries.get().byId().get(findId(field, true));
+        if (entry != null && entry.name().equalsIgnoreCase(name)) {
+            return entry.id();
+        }
+        int idOfName = findIdByName(name);
+        if (idOfName != UNKNOWN) {
+            throw field.createError("the row also names '" + name + "', which is " + kind + " " + idOfName);
+        }
+        return findId(field, field.hasExactIds());
+    }
+
+    private int findIdByName(String name) {
+        return allEntries.get().names().findNumber(name).orElse(UNKNOWN);
+    }
+}
