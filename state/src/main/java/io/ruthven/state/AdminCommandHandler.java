@@ -18,17 +18,12 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
-import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.state.booking.Ledger;
 import io.ruthven.state.catalog.Catalogs;
-import io.ruthven.state.catalog.ClosedDates;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
-import java.time.LocalDate;
 import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides and applies the commands that are not bookings. */
@@ -37,6 +32,7 @@ final class AdminCommandHandler {
     private final Catalogs catalogs;
     private final LogState log;
     private final CutCatalog cuts;
+    private final EndOfDayRules endOfDayRules;
     private final int requiredReportCount;
 
     AdminCommandHandler(ReplicatedState state, int requiredReportCount) {
@@ -44,6 +40,7 @@ final class AdminCommandHandler {
         this.catalogs = state.getCatalogs();
         this.log = catalogs.getLog();
         this.cuts = catalogs.getCuts();
+        this.endOfDayRules = new EndOfDayRules(state, this::createEndOfDayCut);
         this.requiredReportCount = requiredReportCount;
     }
 
@@ -60,8 +57,8 @@ final class AdminCommandHandler {
             case CREATE_CUT -> createCut((CreateCut) command, null);
             case RELEASE_CUT -> selectResult(cuts.releaseCut(((ReleaseCut) command).position()), Reason.CUT_NOT_FOUND);
             case SET_RETENTION -> applyAction(() -> setRetention((SetRetention) command));
-            case PIN_END_OF_DAY -> pinEndOfDay((PinEndOfDay) command);
-            case CLOSE_DATES -> closeDates((CloseDates) command);
+            case PIN_END_OF_DAY -> endOfDayRules.pinEndOfDay((PinEndOfDay) command);
+            case CLOSE_DATES -> endOfDayRules.closeDates((CloseDates) command);
             case DISMISS_PENDING ->
                 selectResult(ledger.dismissPending(((DismissPending) command).amendmentId()), Reason.PENDING_NOT_FOUND);
             case GENESIS -> applyAction(() -> state.applyGenesis((Genesis) command));
@@ -99,77 +96,18 @@ final class AdminCommandHandler {
         return Result.ofApplied(log.getPosition());
     }
 
-    private void setRetention(SetRetention retention) {
-        cuts.setRetentionSeconds(retention.periodSeconds());
-        cuts.releaseExpiredCuts(log.getTimestampMicros());
-    }
-
-    private Result pinEndOfDay(PinEndOfDay pin) {
-        CutInfo sameRequest = cuts.findCutByRequestId(pin.requestId());
-        if (sameRequest != null) {
-            EndOfDay endOfDay = sameRequest.endOfDay();
-            return endOfDay != null && endOfDay.tradeDate().equals(pin.tradeDate())
-                    ? Result.ofDuplicate(sameRequest.position())
-                    : Result.ofConflict(sameRequest.position());
-        }
-        CutInfo latest = cuts.findEndOfDay(pin.tradeDate());
-        if (latest != null && !pin.restate()) {
-            return Result.ofDuplicate(latest.position());
-        }
-        if (catalogs.getClosedDates().isClosed((int) pin.tradeDate().toEpochDay())) {
-            return Result.ofRejected(Reason.DATE_CLOSED);
-        }
-        long fillCount = selectStatistics(pin.tradeDate()::equals)
-                .mapToLong(SourceStatistics::fillCount)
-                .sum();
-        if (!pin.confirmed() && (fillCount == 0 || closesSeveralDates(pin.tradeDate()))) {
-            return Result.ofRejected(fillCount == 0 ? Reason.DATE_HAS_NO_FILLS : Reason.CLOSES_SEVERAL_DATES);
-        }
-        int revision =
-                latest == null ? 1 : Objects.requireNonNull(latest.endOfDay()).revision() + 1;
-        Result result = createCut(
-                new CreateCut(pin.requestId(), pin.marksVersion(), pin.formatVersion()),
-                new EndOfDay(pin.tradeDate(), revision, fillCount));
+    /** Creates the cut and a checkpoint at its position, so that it is never rebuilt by replay. */
+    private Result createEndOfDayCut(CreateCut request, EndOfDay endOfDay) {
+        Result result = createCut(request, endOfDay);
         if (result.status() == Status.APPLIED) {
             addCheckpoint();
         }
         return result;
     }
 
-    private Result closeDates(CloseDates close) {
-        LocalDate tradeDate = close.tradeDate();
-        ClosedDates current = catalogs.getClosedDates();
-        if (tradeDate.toEpochDay() <= current.firstOpenEpochDay()) {
-            return Result.ofDuplicate(current.position());
-        }
-        if (cuts.findEndOfDay(tradeDate) == null) {
-            return Result.ofRejected(Reason.END_OF_DAY_NOT_PINNED);
-        }
-        if (!close.confirmed() && closesSeveralDates(tradeDate)) {
-            return Result.ofRejected(Reason.CLOSES_SEVERAL_DATES);
-        }
-        if (close.archivedPosition() >= log.getPosition()
-                || selectStatistics(tradeDate::isAfter)
-                        .anyMatch(source -> source.lastPosition() > close.archivedPosition())) {
-            return Result.ofRejected(Reason.ARCHIVE_INCOMPLETE);
-        }
-        long archivedPosition = Math.max(current.archivedPosition(), close.archivedPosition());
-        state.getLedger()
-                .closeDates(new ClosedDates((int) tradeDate.toEpochDay(), log.getPosition(), archivedPosition));
-        catalogs.getMarks().unloadVersionsBefore(cuts.getEndOfDayPositionBefore(tradeDate));
-        return Result.ofApplied(log.getPosition());
-    }
-
-    private boolean closesSeveralDates(LocalDate tradeDate) {
-        return selectStatistics(tradeDate::isAfter)
-                        .map(SourceStatistics::tradeDate)
-                        .distinct()
-                        .count()
-                > 1;
-    }
-
-    private Stream<SourceStatistics> selectStatistics(Predicate<LocalDate> dateFilter) {
-        return state.getLedger().getSourceStatistics().stream().filter(source -> dateFilter.test(source.tradeDate()));
+    private void setRetention(SetRetention retention) {
+        cuts.setRetentionSeconds(retention.periodSeconds());
+        cuts.releaseExpiredCuts(log.getTimestampMicros());
     }
 
     private void addCheckpoint() {
