@@ -3,12 +3,16 @@ package io.ruthven.client;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
@@ -151,6 +155,21 @@ public final class RuthvenClient implements AutoCloseable {
 
     public CompletableFuture<Versioned<List<Instrument>>> listInstruments() {
         return readTable(Query.Table.INSTRUMENTS, Instrument::decode);
+    }
+
+    /** Lists the splits that are in force, by instrument ID and then ex-date. */
+    public CompletableFuture<Versioned<List<BookedAction<Split>>>> listSplits() {
+        return readTable(Query.Table.SPLITS, reader -> BookedAction.decode(reader, Split.class));
+    }
+
+    /** Lists the expiries of the instruments that are not yet retired. */
+    public CompletableFuture<Versioned<List<BookedAction<Expiry>>>> listExpiries() {
+        return readTable(Query.Table.EXPIRIES, reader -> BookedAction.decode(reader, Expiry.class));
+    }
+
+    /** Lists the IDs of the retired instruments; see {@link IdBlock#toPredicate}. */
+    public CompletableFuture<Versioned<List<IdBlock>>> listRetiredInstruments() {
+        return readTable(Query.Table.RETIRED_INSTRUMENTS, IdBlock::decode);
     }
 
     public CompletableFuture<Versioned<List<Account>>> listAccounts() {

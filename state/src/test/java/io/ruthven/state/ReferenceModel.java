@@ -2,7 +2,6 @@ package io.ruthven.state;
 
 import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.Amendment;
-import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
@@ -11,6 +10,7 @@ import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.InstrumentBooking;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Split;
@@ -92,7 +92,7 @@ final class ReferenceModel {
         if (applied.containsKey(booking.id())
                 || (booking instanceof Fill fill && !isValid(fill.execution()))
                 || (booking instanceof Correction correction && !isValid(correction.execution()))
-                || (booking instanceof BackOfficeBooking backOffice && !tryComputeChanges(backOffice, changes))) {
+                || (booking instanceof InstrumentBooking backOffice && !tryComputeChanges(backOffice, changes))) {
             return false;
         }
         boolean wasSuperseded = booking instanceof Amendment amendment && isSuperseded(amendment.originalId());
@@ -100,7 +100,7 @@ final class ReferenceModel {
         return !wasSuperseded && !isSuperseded(booking.id());
     }
 
-    private boolean tryComputeChanges(BackOfficeBooking booking, List<RowChange> changes) {
+    private boolean tryComputeChanges(InstrumentBooking booking, List<RowChange> changes) {
         int instrumentId = booking.instrumentId();
         if (findInstrument(instrumentId) == null) {
             return false;
@@ -148,7 +148,7 @@ final class ReferenceModel {
                 .filter(entry -> entry.position() > applied.get(root.id()).position())
                 .map(Applied::booking)
                 .anyMatch(later -> (later instanceof Split || later instanceof Expiry)
-                        && ((BackOfficeBooking) later).instrumentId() == instrumentId);
+                        && ((InstrumentBooking) later).instrumentId() == instrumentId);
     }
 
     private Optional<Execution> findContents(Fill fill) {

@@ -10,7 +10,9 @@ import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.InstrumentBooking;
 import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Transfer;
 import io.ruthven.protocol.history.HistoryEntry;
@@ -52,7 +54,9 @@ final class EntryFields {
     private static String getAction(Command command) {
         return switch (command.getType()) {
             case FILL -> "new";
-            case CORRECTION -> "correct";
+            case CORRECTION, CHECKED_CORRECTION -> "correct";
+            case CHECKED_CANCEL -> "cancel";
+            case DELIVERING_EXPIRY -> "expiry";
             default -> command.getType().name().toLowerCase(Locale.ROOT);
         };
     }
@@ -85,7 +89,13 @@ final class EntryFields {
     }
 
     private static void addBackOfficeBooking(Map<HistoryColumn, Object> fields, BackOfficeBooking booking) {
-        fields.put(HistoryColumn.INSTRUMENT_ID, booking.instrumentId());
+        if (booking instanceof InstrumentBooking named) {
+            fields.put(HistoryColumn.INSTRUMENT_ID, named.instrumentId());
+        }
+        if (booking instanceof Reversal reversal) {
+            fields.put(HistoryColumn.ORIGINAL_TRADE_DATE, reversal.originalId().tradeDate());
+            fields.put(HistoryColumn.ORIGINAL_FILL_ID, reversal.originalId().text());
+        }
         fields.put(HistoryColumn.REASON, booking.reason());
         if (booking instanceof OpeningPosition opening) {
             fields.put(HistoryColumn.ACCOUNT_ID, opening.accountId());
@@ -99,6 +109,14 @@ final class EntryFields {
                     HistoryColumn.DETAIL, "from account " + transfer.fromAccountId() + " to " + transfer.toAccountId());
         } else if (booking instanceof Expiry expiry) {
             fields.put(HistoryColumn.PRICE, expiry.settlementPrice());
+            Expiry.Delivery delivery = expiry.delivery();
+            if (delivery != null) {
+                fields.put(
+                        HistoryColumn.DETAIL,
+                        "each unit delivers " + delivery.quantity().toPlainString() + " of instrument "
+                                + delivery.instrumentId() + " at "
+                                + delivery.price().toPlainString());
+            }
         } else if (booking instanceof Split split) {
             fields.put(HistoryColumn.DETAIL, split.numerator() + " for " + split.denominator());
         }

@@ -14,6 +14,11 @@ public record Adjustment(
     }
 
     @Override
+    public void accept(Visitor visitor) {
+        visitor.visitAdjustment(this);
+    }
+
+    @Override
     public CommandType getType() {
         return CommandType.ADJUSTMENT;
     }

@@ -1,8 +1,7 @@
 package io.ruthven.protocol.command;
 
 /** A booking issued by an administrator. Its identity comes from {@link FillId#ofBackOffice}. */
-public sealed interface BackOfficeBooking extends Booking permits RowBooking, Transfer, CorporateAction {
-    int instrumentId();
+public sealed interface BackOfficeBooking extends Booking permits InstrumentBooking, Reversal {
 
     String reason();
 }

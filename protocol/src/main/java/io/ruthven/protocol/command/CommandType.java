@@ -27,7 +27,12 @@ public enum CommandType {
     DISMISS_PENDING(19, Category.ADMINISTRATION, 1),
     GENESIS(20, Category.INTERNAL, 1),
     CHECKPOINT(21, Category.ADMINISTRATION, 1),
-    CHECKSUM_REPORT(22, Category.INTERNAL, 1);
+    CHECKSUM_REPORT(22, Category.INTERNAL, 1),
+    CHECKED_CANCEL(23, Category.TRADE, 2),
+    CHECKED_CORRECTION(24, Category.TRADE, 2),
+    DELIVERING_EXPIRY(25, Category.ADMINISTRATION, 2),
+    REVERSAL(26, Category.ADMINISTRATION, 2),
+    RETIREMENT(27, Category.ADMINISTRATION, 2);
 
     /** The unit of authorization. */
     public enum Category {
@@ -89,15 +94,17 @@ public enum CommandType {
     public boolean addsData() {
         return switch (this) {
             case FILL, CANCEL, CORRECTION, GROUP, OPENING_POSITION, ADJUSTMENT, TRANSFER, EXPIRY, SPLIT -> true;
+            case CHECKED_CANCEL, CHECKED_CORRECTION, DELIVERING_EXPIRY, REVERSAL -> true;
+            case RETIREMENT -> false;
             case PUT_INSTRUMENT, PUT_ACCOUNT, MARKS_CHUNK, COMMIT_MARKS -> true;
             case CREATE_CUT, RELEASE_CUT, SET_RETENTION, PIN_END_OF_DAY, CLOSE_DATES, DISMISS_PENDING -> false;
             case GENESIS, CHECKPOINT, CHECKSUM_REPORT -> false;
         };
     }
 
-    /** Returns whether a command of this type is a {@link CorporateAction}, which should be the first of its log entry. */
+    /** Returns whether a command of this type may change every row of an instrument, and so should start a log entry. */
     public boolean isCorporateAction() {
-        return this == SPLIT || this == EXPIRY;
+        return this == SPLIT || this == EXPIRY || this == DELIVERING_EXPIRY || this == RETIREMENT;
     }
 
     /** Reads the body of a command of this type. */
@@ -105,12 +112,17 @@ public enum CommandType {
         return Fields.decodeChecked(() -> switch (this) {
             case FILL -> Fill.decodeBody(reader);
             case CANCEL -> Cancel.decodeBody(reader);
-            case CORRECTION -> Correction.decodeBody(reader);
+            case CORRECTION -> Correction.decodeBody(reader, false);
+            case CHECKED_CANCEL -> Cancel.decodeCheckedBody(reader);
+            case CHECKED_CORRECTION -> Correction.decodeBody(reader, true);
             case GROUP -> Group.decodeBody(reader);
             case OPENING_POSITION -> RowBooking.decodeBody(reader, OpeningPosition::new);
             case ADJUSTMENT -> RowBooking.decodeBody(reader, Adjustment::new);
             case TRANSFER -> Transfer.decodeBody(reader);
-            case EXPIRY -> Expiry.decodeBody(reader);
+            case EXPIRY -> Expiry.decodeBody(reader, false);
+            case DELIVERING_EXPIRY -> Expiry.decodeBody(reader, true);
+            case REVERSAL -> Reversal.decodeBody(reader);
+            case RETIREMENT -> Retirement.decodeBody(reader);
             case SPLIT -> Split.decodeBody(reader);
             case PUT_INSTRUMENT -> PutInstrument.decodeBody(reader);
             case PUT_ACCOUNT -> PutAccount.decodeBody(reader);

@@ -4,14 +4,24 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 
 /** Replaces the contents of the fill whose chain contains {@code originalId}. */
-public record Correction(FillId id, FillId originalId, Execution execution) implements Amendment {
+public record Correction(FillId id, FillId originalId, Execution execution, boolean isOriginalDateAssumed)
+        implements Amendment {
     public Correction {
         Fields.checkAmendment(id, originalId);
     }
 
+    public Correction(FillId id, FillId originalId, Execution execution) {
+        this(id, originalId, execution, false);
+    }
+
+    @Override
+    public Correction toVersion1() {
+        return new Correction(id, originalId, execution);
+    }
+
     @Override
     public CommandType getType() {
-        return CommandType.CORRECTION;
+        return isOriginalDateAssumed ? CommandType.CHECKED_CORRECTION : CommandType.CORRECTION;
     }
 
     @Override
@@ -29,8 +39,8 @@ public record Correction(FillId id, FillId originalId, Execution execution) impl
         execution.encode(writer, id);
     }
 
-    static Correction decodeBody(ByteReader reader) {
+    static Correction decodeBody(ByteReader reader, boolean isOriginalDateAssumed) {
         FillId id = FillId.decode(reader);
-        return new Correction(id, FillId.decode(reader), Execution.decode(reader, id));
+        return new Correction(id, FillId.decode(reader), Execution.decode(reader, id), isOriginalDateAssumed);
     }
 }

@@ -16,6 +16,11 @@ public record Fill(FillId id, Execution execution) implements Trade {
     }
 
     @Override
+    public void accept(Visitor visitor) {
+        visitor.visitFill(this);
+    }
+
+    @Override
     public CommandType getType() {
         return CommandType.FILL;
     }

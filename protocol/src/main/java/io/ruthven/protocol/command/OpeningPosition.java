@@ -14,6 +14,11 @@ public record OpeningPosition(
     }
 
     @Override
+    public void accept(Visitor visitor) {
+        visitor.visitOpeningPosition(this);
+    }
+
+    @Override
     public CommandType getType() {
         return CommandType.OPENING_POSITION;
     }

@@ -26,9 +26,9 @@ public enum Reason {
     OVERFLOW("a quantity would exceed 64 bits or a cash amount 128 bits"),
     ORIGINAL_DATE_CLOSED("the original's trade date is closed; book an adjustment"),
     ORIGINAL_BEFORE_SPLIT_OR_EXPIRY("the original precedes a split or expiry; book an adjustment"),
-    TOO_MANY_PENDING("the limit of pending amendments is reached"),
+    TOO_MANY_PENDING("the source's limit of pending amendments is reached"),
     PENDING_NOT_FOUND("no pending amendment has this identity"),
-    ROW_HAS_BALANCE("the row already carries a balance from an earlier date"),
+    ROW_HAS_BALANCE("an opening position and another balance of its row would cover the same dates"),
     INSTRUMENT_HAS_POSITIONS("multiplier, scales and currency cannot change once an instrument has positions"),
     MARKS_INCOMPLETE("the staged marks do not match the count and checksum; load them again"),
     UNKNOWN_MARKS_VERSION("the marks version is not loaded"),
@@ -42,6 +42,23 @@ public enum Reason {
     NOT_BOOTSTRAPPED("the log has no genesis command yet"),
     HISTORY_CONFLICT("the cluster is not the one, or lacks a log position, that this client has seen"),
     VERSION_NOT_ACTIVE("the command needs a newer state machine version; upgrade every voter", UNSUPPORTED_VERSION),
+    CANCELLED("the fill is cancelled, so this booking changes no position", NONE),
+    ORIGINAL_MISMATCH("the original has another account or instrument than the cancel states", CONTENTS_DIFFER),
+    ORIGINAL_DATE_REQUIRED("the original exists only in an earlier trade date; state original_trade_date", MALFORMED),
+    ORIGINAL_NOT_FOUND("no back-office booking has the original's trade date and ID", MALFORMED),
+    NOT_REVERSIBLE("a reversal or a retirement cannot be reversed", MALFORMED),
+    ALREADY_REVERSED("the original is already reversed", CONTENTS_DIFFER),
+    ALREADY_EXPIRED("the instrument has already expired; reverse that expiry first", CONTENTS_DIFFER),
+    LATER_SPLIT_BOOKED(
+            "a split with this or a later ex-date is booked; reverse it first", ORIGINAL_BEFORE_SPLIT_OR_EXPIRY),
+    INEXACT_SPLIT("a quantity from before the split does not convert exactly at the quantity_scale", EXCESS_DECIMALS),
+    SPLIT_TOO_LATE(
+            "too many commands were logged since the ex-date of the split; book adjustments",
+            ORIGINAL_BEFORE_SPLIT_OR_EXPIRY),
+    NOT_RETIRABLE(
+            "the instrument is unexpired, held, or named by an open date or a pending amendment",
+            INSTRUMENT_HAS_POSITIONS),
+    INSTRUMENT_RETIRED("the instrument is retired, and its ID cannot be used again", UNKNOWN_INSTRUMENT),
     ;
 
     private static final Reason[] VALUES = values();

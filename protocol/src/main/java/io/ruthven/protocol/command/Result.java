@@ -3,7 +3,11 @@ package io.ruthven.protocol.command;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 
-/** The result of one command. {@code position} is as described by {@link Status}, and 0 if rejected or unknown. */
+/**
+ * The result of one command.
+ *
+ * @param position as described by {@link Status}; for a rejection, that of a history entry which explains it, or 0
+ */
 public record Result(Status status, long position, Reason reason) {
     public static Result ofApplied(long position) {
         return new Result(Status.APPLIED, position, Reason.NONE);

@@ -6,7 +6,7 @@ import io.ruthven.protocol.number.Decimals;
 import java.math.BigDecimal;
 
 /** A booking that states the quantity and the cash to add to one row. */
-public sealed interface RowBooking extends BackOfficeBooking permits OpeningPosition, Adjustment {
+public sealed interface RowBooking extends InstrumentBooking permits OpeningPosition, Adjustment {
     /** The canonical constructor of an implementation. */
     @FunctionalInterface
     interface Factory {

@@ -3,7 +3,10 @@ package io.ruthven.protocol.command;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 
-/** Multiplies every account's quantity of an instrument by {@code numerator / denominator}. Cash is unchanged. */
+/**
+ * Multiplies each account's quantity from before the ex-date, which is the trade date of {@code id}, by {@code
+ * numerator / denominator}. Cash is unchanged.
+ */
 public record Split(FillId id, int instrumentId, int numerator, int denominator, String reason)
         implements CorporateAction {
 
@@ -13,6 +16,11 @@ public record Split(FillId id, int instrumentId, int numerator, int denominator,
         Fields.checkId("numerator", numerator);
         Fields.checkId("denominator", denominator);
         Fields.checkReason(reason);
+    }
+
+    @Override
+    public void acceptAction(ActionVisitor visitor) {
+        visitor.visitSplit(this);
     }
 
     @Override

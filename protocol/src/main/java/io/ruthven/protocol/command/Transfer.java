@@ -14,7 +14,7 @@ public record Transfer(
         BigDecimal quantity,
         BigDecimal price,
         String reason)
-        implements BackOfficeBooking {
+        implements InstrumentBooking {
 
     public Transfer {
         Fields.checkBackOfficeSource(id);
@@ -27,6 +27,11 @@ public record Transfer(
         if (fromAccountId == toAccountId) {
             throw new InvalidCommandException("from_account_id and to_account_id are both " + toAccountId);
         }
+    }
+
+    @Override
+    public void accept(Visitor visitor) {
+        visitor.visitTransfer(this);
     }
 
     @Override

@@ -2,21 +2,23 @@ package io.ruthven.protocol.history;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.number.Decimals;
+import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One self-contained history record: a command with its result and row changes. A group has one entry per member, all
- * at the same position.
+ * One self-contained history record: a command with its result and its row changes, all of one trade date. Every reader
+ * of history takes the changes from here and evaluates no rule. A group has one entry per member, all at one position.
  *
- * @param principal who issued the command; empty for an applied fill, which its source attributes
- * @param continuation true if the entry repeats the command of the previous one to carry more row changes: further rows
- *     of an expiry or split, or the effect of amendments that were pending on a fill
+ * @param principal who issued the command; may be empty for a fill from its source's gateway
+ * @param continuation true if the entry only carries more changes of a booking that an earlier entry applied: further
+ *     rows of an expiry or split, the effect of an amendment that was pending, or a split's conversion of a late booking
  */
 public record HistoryEntry(
         long position,
@@ -28,6 +30,11 @@ public record HistoryEntry(
         boolean continuation) {
     /** Keeps an entry with the longest booking and principal within one history record. */
     public static final int MAX_CHANGE_COUNT = 40;
+
+    /** Returns the trade date of {@link #changes}, or null if the command is not a booking. */
+    public @Nullable LocalDate getTradeDate() {
+        return command instanceof Booking booking ? booking.id().tradeDate() : null;
+    }
 
     /** Starts the value of a {@link RecordKind#COMMAND} record. An entry and its continuations have the same head. */
     public static void writeHead(

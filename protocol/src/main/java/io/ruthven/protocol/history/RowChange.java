@@ -6,11 +6,22 @@ import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.number.Decimals;
 import java.math.BigDecimal;
 
-/** The amounts that a booking added to one row. */
-public record RowChange(int accountId, int instrumentId, BigDecimal quantity, BigDecimal cash) {
+/**
+ * The amounts that a booking added to one row.
+ *
+ * @param removed true if the row, whose quantity and cash are now zero, no longer exists
+ */
+public record RowChange(int accountId, int instrumentId, BigDecimal quantity, BigDecimal cash, boolean removed) {
+    /** Precedes the change of a removed row. No account has this ID. */
+    private static final int REMOVAL_TAG = 0;
+
     public RowChange {
         quantity = Decimals.normalize(quantity);
         cash = Decimals.normalize(cash);
+    }
+
+    public RowChange(int accountId, int instrumentId, BigDecimal quantity, BigDecimal cash) {
+        this(accountId, instrumentId, quantity, cash, false);
     }
 
     /** Returns the change of buying {@code quantity} at {@code price}. */
@@ -33,15 +44,21 @@ public record RowChange(int accountId, int instrumentId, BigDecimal quantity, Bi
     }
 
     void encode(ByteWriter writer) {
+        if (removed) {
+            writer.writeByte(REMOVAL_TAG);
+        }
         Decimals.writeDecimal(writer.writeVarLong(accountId).writeVarLong(instrumentId), quantity);
         Decimals.writeCash(writer, cash);
     }
 
     static RowChange decode(ByteReader reader) {
+        int tagOrAccountId = reader.readVarInt(Integer.MAX_VALUE);
+        boolean removed = tagOrAccountId == REMOVAL_TAG;
         return new RowChange(
-                reader.readVarInt(Integer.MAX_VALUE),
+                removed ? reader.readVarInt(Integer.MAX_VALUE) : tagOrAccountId,
                 reader.readVarInt(Integer.MAX_VALUE),
                 Decimals.readDecimal(reader),
-                Decimals.readCash(reader));
+                Decimals.readCash(reader),
+                removed);
     }
 }

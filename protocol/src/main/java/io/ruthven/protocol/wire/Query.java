@@ -26,7 +26,10 @@ public sealed interface Query {
         INSTRUMENTS,
         ACCOUNTS,
         /** Open trade dates, source statistics and settings. */
-        SUMMARY;
+        SUMMARY,
+        SPLITS,
+        EXPIRIES,
+        RETIRED_INSTRUMENTS;
 
         private static final int TYPE = 2;
 

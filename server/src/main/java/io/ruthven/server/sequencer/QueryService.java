@@ -2,7 +2,9 @@ package io.ruthven.server.sequencer;
 
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.cut.RowBatch;
@@ -16,6 +18,7 @@ import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.history.HistoryService;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.catalog.ActionCatalog;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.state.catalog.RowScales;
 import java.util.Collection;
@@ -129,11 +132,16 @@ final class QueryService {
     /** Returns an encoder of an immutable view of {@code table}. */
     private Consumer<ByteWriter> captureTable(Query.Table table) {
         StateMachine state = applier.getState();
+        ActionCatalog actions = state.getReferenceData().getActions();
         return switch (table) {
             case CUTS -> createListEncoder(state.getCuts().getRetainedCuts(), CutInfo::encode);
             case PENDING_AMENDMENTS -> createListEncoder(state.getPendingAmendments(), PendingAmendment::encode);
             case INSTRUMENTS -> createListEncoder(state.getReferenceData().getInstruments(), Instrument::encode);
             case ACCOUNTS -> createListEncoder(state.getReferenceData().getAccounts(), Account::encode);
+            case SPLITS -> writer -> writer.writeList(actions.getAllSplits(), BookedAction::encode);
+            case EXPIRIES -> writer -> writer.writeList(actions.getAllExpiries(), BookedAction::encode);
+            case RETIRED_INSTRUMENTS ->
+                createListEncoder(state.getReferenceData().getRetiredIds(), IdBlock::encode);
             case SUMMARY -> state.getSummary()::encode;
         };
     }

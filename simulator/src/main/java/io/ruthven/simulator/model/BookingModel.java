@@ -2,7 +2,6 @@ package io.ruthven.simulator.model;
 
 import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.Amendment;
-import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
@@ -10,6 +9,7 @@ import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.InstrumentBooking;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -115,7 +115,7 @@ final class BookingModel {
             return ReferenceModel.REJECTED;
         }
         if (bookings.get(0) instanceof Split || bookings.get(0) instanceof Expiry) {
-            corporateActionPositions.put(((BackOfficeBooking) bookings.get(0)).instrumentId(), position);
+            corporateActionPositions.put(((InstrumentBooking) bookings.get(0)).instrumentId(), position);
         }
         return Result.ofApplied(position);
     }
@@ -140,7 +140,7 @@ final class BookingModel {
         }
         return booking instanceof Amendment amendment
                 ? addAmendment(amendment)
-                : evaluateBackOffice((BackOfficeBooking) booking, position);
+                : evaluateBackOffice((InstrumentBooking) booking, position);
     }
 
     private List<Row> addAmendment(Amendment amendment) {
@@ -210,7 +210,7 @@ final class BookingModel {
         return changes;
     }
 
-    private List<Row> evaluateBackOffice(BackOfficeBooking booking, long position) {
+    private List<Row> evaluateBackOffice(InstrumentBooking booking, long position) {
         Instrument instrument = requireInstrument(booking.instrumentId());
         if (booking instanceof Adjustment adjustment) {
             return List.of(new Row(adjustment.accountId(), instrument.id(), adjustment.quantity(), adjustment.cash()));

@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.RowBooking;
 import io.ruthven.protocol.command.Transfer;
 import io.ruthven.protocol.history.RowChange;
@@ -21,13 +22,15 @@ final class BackOfficeRules {
     }
 
     List<RowChange> computeChanges(BackOfficeBooking booking) {
-        context.requireInstrument(booking.instrumentId());
+        rejectIf(booking instanceof Reversal, Reason.UNSUPPORTED_VERSION);
         if (booking instanceof Transfer transfer) {
+            context.requireInstrument(transfer.instrumentId());
             return List.of(
                     evaluatePurchase(transfer, transfer.fromAccountId()).negate(),
                     evaluatePurchase(transfer, transfer.toAccountId()));
         }
         RowBooking row = (RowBooking) booking;
+        context.requireInstrument(row.instrumentId());
         context.requireAccount(row.accountId());
         if (row instanceof OpeningPosition) {
             Balance balance = context.book().findBalance(row.accountId(), row.instrumentId());

@@ -61,7 +61,7 @@ final class CorporateActionPlan {
         Result result = Result.ofApplied(position);
         context.book().addDeltas(action.instrumentId(), action.id().getEpochDay(), deltas);
         context.recorder().recordBooking(action, result, principal, changes);
-        context.catalogs().getReference().recordCorporateAction(action.instrumentId(), position);
+        context.catalogs().getReference().putVersion1Action(action.instrumentId(), position);
         context.counters().countBooking(action, position, log.getTimestampMicros());
         return result;
     }

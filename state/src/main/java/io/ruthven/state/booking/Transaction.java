@@ -155,8 +155,8 @@ final class Transaction {
     private void rejectIfSuperseded(Chain chain, @Nullable Execution contents) {
         rejectIf(
                 contents != null
-                        && catalogs.getReference()
-                                .hasCorporateActionAfter(contents.instrumentId(), chain.getRootPosition()),
+                        && catalogs.getReference().getVersion1ActionPosition(contents.instrumentId())
+                                > chain.getRootPosition(),
                 Reason.ORIGINAL_BEFORE_SPLIT_OR_EXPIRY);
     }
 

@@ -135,7 +135,7 @@ public final class Catalogs {
 
     public void encode(ByteWriter writer) {
         log.encode(writer);
-        reference.encode(writer);
+        reference.encode(writer, log.getVersion());
         marks.encode(writer);
         cuts.encode(writer);
         checkpoints.encode(writer);
@@ -145,9 +145,10 @@ public final class Catalogs {
     }
 
     public static Catalogs decode(ByteReader reader) {
+        LogState log = LogState.decode(reader);
         Catalogs catalogs = new Catalogs(
-                LogState.decode(reader),
-                ReferenceCatalog.decode(reader),
+                log,
+                ReferenceCatalog.decode(reader, log.getVersion()),
                 MarksCatalog.decode(reader),
                 CutCatalog.decode(reader),
                 CheckpointCatalog.decode(reader));

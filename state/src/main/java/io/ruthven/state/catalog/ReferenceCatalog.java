@@ -3,6 +3,7 @@ package io.ruthven.state.catalog;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.state.collection.PackedMap;
 import io.ruthven.state.collection.PersistentMap;
@@ -10,13 +11,16 @@ import java.util.Collection;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Instruments, accounts, and the position of each instrument's latest split or expiry. */
+/** Instruments with their splits and expiries, the IDs of retired instruments, and accounts. */
 public final class ReferenceCatalog {
-    private record CorporateAction(int instrumentId, long position) {}
+    /** All that version 1 keeps of an instrument's latest split or expiry. */
+    public record Version1Action(int instrumentId, long position) {}
 
     private PackedMap<Instrument> instruments;
     private PackedMap<Account> accounts;
-    private PersistentMap<Integer, CorporateAction> corporateActions;
+    private PersistentMap<Integer, Version1Action> version1Actions;
+    private ActionCatalog actions;
+    private PackedMap<IdBlock> retiredIds;
 
     /** Shared with copies. */
     private ScaleCache scaleCache;
@@ -24,14 +28,18 @@ public final class ReferenceCatalog {
     public ReferenceCatalog() {
         instruments = new PackedMap<>(Instrument::encode, Instrument::decode);
         accounts = new PackedMap<>(Account::encode, Account::decode);
-        corporateActions = new PersistentMap<>();
+        version1Actions = new PersistentMap<>();
+        actions = ActionCatalog.EMPTY;
+        retiredIds = new PackedMap<>(IdBlock::encode, IdBlock::decode);
         scaleCache = new ScaleCache();
     }
 
     private ReferenceCatalog(ReferenceCatalog original) {
         instruments = original.instruments;
         accounts = original.accounts;
-        corporateActions = original.corporateActions;
+        version1Actions = original.version1Actions;
+        actions = original.actions;
+        retiredIds = original.retiredIds;
         scaleCache = original.scaleCache;
     }
 
@@ -73,36 +81,89 @@ public final class ReferenceCatalog {
         accounts = accounts.put(account.id(), account);
     }
 
-    public void recordCorporateAction(int instrumentId, long position) {
-        corporateActions = corporateActions.put(instrumentId, new CorporateAction(instrumentId, position));
+    /** Removes all that is known of an instrument, except that its ID is taken. */
+    public void retireInstrument(int instrumentId) {
+        instruments = instruments.remove(instrumentId);
+        version1Actions = version1Actions.remove(instrumentId);
+        actions = actions.withoutInstrument(instrumentId);
+        IdBlock block = getRetiredBlock(instrumentId).withId(instrumentId);
+        retiredIds = retiredIds.put(block.index(), block);
     }
 
-    public boolean hasCorporateActionAfter(int instrumentId, long position) {
-        CorporateAction action = corporateActions.get(instrumentId);
-        return action != null && action.position() > position;
+    public boolean isRetired(int instrumentId) {
+        return getRetiredBlock(instrumentId).containsId(instrumentId);
+    }
+
+    /** Returns an immutable view in ID order, which is the same object until an instrument is retired. */
+    public Collection<IdBlock> getRetiredIds() {
+        return retiredIds.values();
+    }
+
+    public ActionCatalog getActions() {
+        return actions;
+    }
+
+    public void setActions(ActionCatalog actions) {
+        this.actions = actions;
+    }
+
+    /** Forgets the split or expiry at {@code position}, which was reversed. */
+    public void removeAction(int instrumentId, long position) {
+        actions = actions.withoutAction(instrumentId, position);
+        if (getVersion1ActionPosition(instrumentId) == position) {
+            version1Actions = version1Actions.remove(instrumentId);
+        }
+    }
+
+    public void putVersion1Action(int instrumentId, long position) {
+        version1Actions = version1Actions.put(instrumentId, new Version1Action(instrumentId, position));
+    }
+
+    /** Returns the position of the latest split or expiry that version 1 applied to an instrument, or 0. */
+    public long getVersion1ActionPosition(int instrumentId) {
+        Version1Action action = version1Actions.get(instrumentId);
+        return action == null ? 0 : action.position();
+    }
+
+    public Collection<Version1Action> getVersion1Actions() {
+        return version1Actions.values();
     }
 
     public ReferenceCatalog copy() {
         return new ReferenceCatalog(this);
     }
 
-    void encode(ByteWriter writer) {
+    void encode(ByteWriter writer, int version) {
         instruments.writeValues(writer);
         accounts.writeValues(writer);
         writer.writeList(
-                corporateActions.values(),
+                version1Actions.values(),
                 (action, output) -> output.writeInt(action.instrumentId()).writeVarLong(action.position()));
+        if (version > 1) {
+            actions.encode(writer);
+            retiredIds.writeValues(writer);
+        }
     }
 
-    static ReferenceCatalog decode(ByteReader reader) {
+    static ReferenceCatalog decode(ByteReader reader, int version) {
         ReferenceCatalog catalog = new ReferenceCatalog();
         catalog.instruments = catalog.instruments.readValues(reader, Instrument::id);
         catalog.accounts = catalog.accounts.readValues(reader, Account::id);
         catalog.scaleCache =
                 catalog.scaleCache.ensureCapacity(catalog.getInstruments().size());
         for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
-            catalog.recordCorporateAction(reader.readInt(), reader.readVarLong());
+            catalog.putVersion1Action(reader.readInt(), reader.readVarLong());
+        }
+        if (version > 1) {
+            catalog.actions = ActionCatalog.decode(reader);
+            catalog.retiredIds = catalog.retiredIds.readValues(reader, IdBlock::index);
         }
         return catalog;
+    }
+
+    private IdBlock getRetiredBlock(int instrumentId) {
+        int index = IdBlock.getIndexOf(instrumentId);
+        IdBlock block = retiredIds.get(index);
+        return block == null ? new IdBlock(index, 0) : block;
     }
 }

@@ -85,6 +85,12 @@ final class PackedLeaf<V> {
         return isUnchanged ? this : replaceValue(keys, offsets.clone(), index, value);
     }
 
+    PackedLeaf<V> removeEntry(int index) {
+        PackedLeaf<V> emptied = replaceValue(keys, offsets.clone(), index, new byte[0]);
+        return new PackedLeaf<>(
+                minKey, removeElement(keys, index), removeElement(emptied.offsets, index), emptied.bytes);
+    }
+
     List<PackedLeaf<V>> splitInHalf() {
         int middle = size() / 2;
         return List.of(copyRange(minKey, 0, middle), copyRange(keys[middle], middle, size()));
@@ -104,7 +110,7 @@ final class PackedLeaf<V> {
         return new PackedLeaf<>(minKey, newKeys, newOffsets, newBytes);
     }
 
-    private PackedLeaf<V> copyRange(int newMinKey, int fromIndex, int toIndex) {
+    PackedLeaf<V> copyRange(int newMinKey, int fromIndex, int toIndex) {
         int[] newOffsets = new int[toIndex - fromIndex + 1];
         Arrays.setAll(newOffsets, index -> offsets[fromIndex + index] - offsets[fromIndex]);
         return new PackedLeaf<>(
@@ -118,6 +124,12 @@ final class PackedLeaf<V> {
         int[] result = Arrays.copyOf(array, array.length + 1);
         System.arraycopy(array, index, result, index + 1, array.length - index);
         result[index] = element;
+        return result;
+    }
+
+    private static int[] removeElement(int[] array, int index) {
+        int[] result = Arrays.copyOf(array, array.length - 1);
+        System.arraycopy(array, index + 1, result, index, result.length - index);
         return result;
     }
 }

@@ -67,6 +67,24 @@ public final class PackedMap<V> {
         return new PackedMap<>(encoder, decoder, leaves, size + updated.size() - leaf.size());
     }
 
+    /** Returns this map itself if {@code key} is absent. An emptied leaf passes its range of keys to a neighbor. */
+    public PackedMap<V> remove(int key) {
+        PackedLeaf<V> leaf = getLeaf(key);
+        int index = leaf.searchKey(key);
+        if (index < 0) {
+            return this;
+        }
+        if (leaf.size() > 1 || size == 1) {
+            return new PackedMap<>(encoder, decoder, putLeaf(leavesByMinKey, leaf.removeEntry(index)), size - 1);
+        }
+        PersistentMap<Integer, PackedLeaf<V>> leaves = leavesByMinKey.remove(leaf.getMinKey());
+        if (leaf.getMinKey() == Integer.MIN_VALUE) {
+            PackedLeaf<V> next = leaves.values().iterator().next();
+            leaves = putLeaf(leaves.remove(next.getMinKey()), next.copyRange(Integer.MIN_VALUE, 0, next.size()));
+        }
+        return new PackedMap<>(encoder, decoder, leaves, size - 1);
+    }
+
     /** Returns the values in key order, as the same object on every call. Each access decodes a value anew. */
     public List<V> values() {
         return values;

@@ -1,0 +1,125 @@
+package io.ruthven.state.catalog;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.CorporateAction;
+import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.Split;
+import io.ruthven.state.collection.PersistentMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The splits and expiries of the instruments that are not retired. Immutable. */
+public final class ActionCatalog {
+    static final ActionCatalog EMPTY =
+            new ActionCatalog(new Index<>(new PersistentMap<>()), new Index<>(new PersistentMap<>()));
+
+    /** The actions of each instrument, in position order. */
+    private record Index<A extends CorporateAction>(PersistentMap<Integer, List<BookedAction<A>>> lists) {
+        List<BookedAction<A>> getActions(int instrumentId) {
+            return Objects.requireNonNullElse(lists.get(instrumentId), List.of());
+        }
+
+        List<BookedAction<A>> getAllActions() {
+            return lists.values().stream().flatMap(List::stream).toList();
+        }
+
+        Index<A> withAction(BookedAction<A> booked) {
+            int instrumentId = booked.action().instrumentId();
+            List<BookedAction<A>> actions = Stream.concat(
+                            selectOthers(instrumentId, booked.position()), Stream.of(booked))
+                    .sorted(Comparator.comparingLong(BookedAction::position))
+                    .toList();
+            return withActions(instrumentId, actions);
+        }
+
+        Index<A> withoutAction(int instrumentId, long position) {
+            return withActions(
+                    instrumentId, selectOthers(instrumentId, position).toList());
+        }
+
+        Index<A> withActions(int instrumentId, List<BookedAction<A>> actions) {
+            return new Index<>(actions.isEmpty() ? lists.remove(instrumentId) : lists.put(instrumentId, actions));
+        }
+
+        private Stream<BookedAction<A>> selectOthers(int instrumentId, long position) {
+            return getActions(instrumentId).stream().filter(booked -> booked.position() != position);
+        }
+
+        static <A extends CorporateAction> Index<A> decode(ByteReader reader, Class<A> actionClass) {
+            Index<A> index = new Index<>(new PersistentMap<>());
+            for (BookedAction<A> booked : reader.readList(input -> BookedAction.decode(input, actionClass))) {
+                index = index.withAction(booked);
+            }
+            return index;
+        }
+    }
+
+    private final Index<Split> splits;
+    private final Index<Expiry> expiries;
+
+    private ActionCatalog(Index<Split> splits, Index<Expiry> expiries) {
+        this.splits = splits;
+        this.expiries = expiries;
+    }
+
+    /** Returns the splits of an instrument, in ascending order of both position and ex-date. */
+    public List<BookedAction<Split>> getSplits(int instrumentId) {
+        return splits.getActions(instrumentId);
+    }
+
+    /** Returns the splits whose ex-date is after {@code epochDay}, so that a quantity of that day is in older units. */
+    public List<BookedAction<Split>> getSplitsAfter(int instrumentId, int epochDay) {
+        List<BookedAction<Split>> all = getSplits(instrumentId);
+        int start = all.size();
+        while (start > 0 && all.get(start - 1).getEpochDay() > epochDay) {
+            start--;
+        }
+        return all.subList(start, all.size());
+    }
+
+    /** Returns every split, ordered by instrument ID and then position, in time linear in their number. */
+    public List<BookedAction<Split>> getAllSplits() {
+        return splits.getAllActions();
+    }
+
+    /** Returns every expiry, ordered by instrument ID and then position, in time linear in their number. */
+    public List<BookedAction<Expiry>> getAllExpiries() {
+        return expiries.getAllActions();
+    }
+
+    /** Returns the expiries of an instrument in position order. All have the same terms; later ones close late fills. */
+    public List<BookedAction<Expiry>> getExpiries(int instrumentId) {
+        return expiries.getActions(instrumentId);
+    }
+
+    /** Adds a split, or replaces the one at the same position. */
+    public ActionCatalog withSplit(BookedAction<Split> split) {
+        return new ActionCatalog(splits.withAction(split), expiries);
+    }
+
+    public ActionCatalog withExpiry(BookedAction<Expiry> expiry) {
+        return new ActionCatalog(splits, expiries.withAction(expiry));
+    }
+
+    ActionCatalog withoutAction(int instrumentId, long position) {
+        return new ActionCatalog(
+                splits.withoutAction(instrumentId, position), expiries.withoutAction(instrumentId, position));
+    }
+
+    ActionCatalog withoutInstrument(int instrumentId) {
+        return new ActionCatalog(
+                splits.withActions(instrumentId, List.of()), expiries.withActions(instrumentId, List.of()));
+    }
+
+    void encode(ByteWriter writer) {
+        writer.writeList(getAllSplits(), BookedAction::encode).writeList(getAllExpiries(), BookedAction::encode);
+    }
+
+    static ActionCatalog decode(ByteReader reader) {
+        return new ActionCatalog(Index.decode(reader, Split.class), Index.decode(reader, Expiry.class));
+    }
+}
