@@ -63,3 +63,20 @@ tests:
           - {value: 1, labels: '{alertname="RuthvenDiskFilling", instance="host1"}'}
           - {value: 1, labels: '{alertname="RuthvenHeapNearLimit", instance="host1"}'}
           - {value: 1, labels: '{alertname="RuthvenCertificateExpiring", instance="host1"}'}
+
+  - name: Wrong clocks and a client's expiring certificate raise their alerts
+    interval: 1m
+    input_series:
+      - {series: 'ruthven_leader{instance="host1"}', values: 1x5}
+      - {series: 'ruthven_clock_skew_seconds{instance="host1"}', values: -3x5}
+      - {series: 'ruthven_clock_skew_seconds{instance="host2"}', values: 0.01x5}
+      - {series: 'ruthven_log_time_ahead_seconds{instance="host1"}', values: 3600x5}
+      - {series: 'ruthven_client_certificate_expiry_timestamp_seconds{principal="cme"}', values: 86400x5}
+      - {series: 'ruthven_client_certificate_expiry_timestamp_seconds{principal="ice"}', values: 1e8x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="RuthvenClientCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="RuthvenClockSkew"}', value: 1}
+          - {labels: '{alertname="RuthvenLogTimeAhead"}', value: 1}

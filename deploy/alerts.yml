@@ -70,3 +70,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+      - alert: RuthvenClientCertificateExpiring
+        expr: max by (principal) (ruthven_client_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.principal }} expires within 30 days."
+      - alert: RuthvenClockSkew
+        expr: abs(ruthven_clock_skew_seconds) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} disagrees with the other voters'."
+      - alert: RuthvenLogTimeAhead
+        expr: ruthven_log_time_ahead_seconds > 60
+        labels: {severity: warning}
+        annotations:
+          summary: Log time is in the future. Correct the clocks, then run `ruthven reset-log-time`.

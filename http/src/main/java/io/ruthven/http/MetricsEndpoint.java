@@ -26,6 +26,7 @@ import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.process.ReplicaProcess;
 import io.ruthven.server.security.Acceptor;
+import io.ruthven.server.sequencer.ClockStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -53,8 +54,9 @@ record MetricsEndpoint(ReplicaProcess process, ReplicaMetrics metrics, Path data
         if (tls != null) {
             snapshots.add(createGauge(
                     "ruthven_certificate_expiry_timestamp_seconds",
-                    "End of validity",
+                    "Earliest end of validity in the certificate chain",
                     tls.loadExpiryTime().getEpochSecond()));
+            snapshots.add(collectClientExpiryTimes());
         }
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(snapshots));
@@ -76,6 +78,7 @@ record MetricsEndpoint(ReplicaProcess process, ReplicaMetrics metrics, Path data
 
     private List<MetricSnapshot> collectResourceMetrics() {
         Acceptor acceptor = process.getReplica().getAcceptor();
+        ClockStatus clock = process.getReplica().getClockStatus();
         Runtime runtime = Runtime.getRuntime();
         Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
         return List.of(
@@ -87,6 +90,14 @@ record MetricsEndpoint(ReplicaProcess process, ReplicaMetrics metrics, Path data
                         "Space for the data directory",
                         dataDirectory.toFile().getUsableSpace()),
                 createGauge("ruthven_heap_used_bytes", "Heap in use", runtime.totalMemory() - runtime.freeMemory()),
+                createGauge(
+                        "ruthven_clock_skew_seconds",
+                        "This clock minus the voters' median",
+                        toSeconds(clock.skewMicros())),
+                createGauge(
+                        "ruthven_log_time_ahead_seconds",
+                        "Log time minus the agreed time, on the leader",
+                        toSeconds(clock.logTimeAheadMicros())),
                 createGauge("ruthven_heap_max_bytes", "Heap limit", runtime.maxMemory()),
                 createCounter("process_cpu_seconds", "User and system CPU time", (double) cpuTime.toMillis() / 1000));
     }
@@ -135,6 +146,18 @@ record MetricsEndpoint(ReplicaProcess process, ReplicaMetrics metrics, Path data
                 .help("Time of a source's last fill");
         lastFillMicros.forEach((source, micros) -> gauge.dataPoint(
                 new GaugeDataPointSnapshot(toSeconds(micros), Labels.of("source", source.toString()), null)));
+        return gauge.build();
+    }
+
+    private MetricSnapshot collectClientExpiryTimes() {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder()
+                .name("ruthven_client_certificate_expiry_timestamp_seconds")
+                .help("End of validity of the certificate that a principal presented last");
+        process.getReplica()
+                .getAcceptor()
+                .listCertificateExpiryTimes()
+                .forEach((principal, time) -> gauge.dataPoint(new GaugeDataPointSnapshot(
+                        (double) time.getEpochSecond(), Labels.of("principal", principal), null)));
         return gauge.build();
     }
 

@@ -12,6 +12,7 @@ import io.ruthven.server.security.Acceptor;
 import io.ruthven.server.security.ClusterMembership;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalRegistry;
+import io.ruthven.server.sequencer.ClockStatus;
 import io.ruthven.server.sequencer.ReplicaActivity;
 import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.sequencer.Sequencer;
@@ -112,6 +113,11 @@ public final class Replica {
     /** Thread-safe. */
     public ReplicaActivity getActivity() {
         return sequencer.getActivity();
+    }
+
+    /** Thread-safe. */
+    public ClockStatus getClockStatus() {
+        return sequencer.getClockStatus();
     }
 
     public Acceptor getAcceptor() {

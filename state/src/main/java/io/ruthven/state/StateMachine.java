@@ -159,6 +159,11 @@ public final class StateMachine {
         return log.getPosition();
     }
 
+    /** Returns the log time of the last applied command. */
+    public long getTimestampMicros() {
+        return log.getTimestampMicros();
+    }
+
     /** Returns the active version, at most {@link #VERSION}. */
     public int getVersion() {
         return log.getVersion();

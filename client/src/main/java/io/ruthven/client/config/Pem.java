@@ -2,11 +2,16 @@ package io.ruthven.client.config;
 
 import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyFactory;
 import java.security.KeyStore.PrivateKeyEntry;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
+import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -35,12 +40,33 @@ public final class Pem {
         PrivateKey key = KeyFactory.getInstance(chain.get(0).getPublicKey().getAlgorithm())
                 .generatePrivate(
                         new PKCS8EncodedKeySpec(parseBlocks(text, PRIVATE_KEY).get(0)));
+        checkKeyPair(key, chain.get(0));
         return new PrivateKeyEntry(key, chain.toArray(X509Certificate[]::new));
     }
 
     public static String formatBlock(String label, byte[] contents) {
         String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(contents);
         return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
+    }
+
+    private static void checkKeyPair(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
+        if (!isKeyPair(key, certificate.getPublicKey())) {
+            throw new InvalidKeyException(
+                    "the private key does not belong to the certificate of " + certificate.getSubjectX500Principal());
+        }
+    }
+
+    private static boolean isKeyPair(PrivateKey key, PublicKey publicKey) throws GeneralSecurityException {
+        if (key instanceof RSAKey rsaKey) {
+            return rsaKey.getModulus().equals(((RSAKey) publicKey).getModulus());
+        }
+        Signature signature = Signature.getInstance(key instanceof ECKey ? "SHA256withECDSA" : key.getAlgorithm());
+        signature.initSign(key);
+        signature.update((byte) 0);
+        byte[] proof = signature.sign();
+        signature.initVerify(publicKey);
+        signature.update((byte) 0);
+        return signature.verify(proof);
     }
 
     private static List<byte[]> parseBlocks(String text, String label) {

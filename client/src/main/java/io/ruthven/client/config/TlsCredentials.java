@@ -6,9 +6,13 @@ import java.net.InetSocketAddress;
 import java.security.KeyStore.PrivateKeyEntry;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.security.auth.x500.X500Principal;
 
 /** A principal's key and the trusted authorities. Each new connection uses the current contents of their files. */
 public final class TlsCredentials implements TlsEngineFactory {
@@ -42,10 +46,21 @@ public final class TlsCredentials implements TlsEngineFactory {
         return loadContexts().getJdkContext();
     }
 
+    /** Returns when the first certificate of the chain expires, its trusted authority included. */
     public Instant loadExpiryTime() {
-        return ((X509Certificate) loader.get().identity().getCertificate())
-                .getNotAfter()
-                .toInstant();
+        KeyMaterial current = loader.get();
+        List<X509Certificate> chain = Stream.of(current.identity().getCertificateChain())
+                .map(X509Certificate.class::cast)
+                .toList();
+        X500Principal issuer = chain.get(chain.size() - 1).getIssuerX500Principal();
+        // During a rotation an authority may be listed twice, and either copy suffices.
+        Optional<X509Certificate> authority = current.authorities().stream()
+                .filter(candidate -> candidate.getSubjectX500Principal().equals(issuer))
+                .max(Comparator.comparing(X509Certificate::getNotAfter));
+        return Stream.concat(chain.stream(), authority.stream())
+                .map(certificate -> certificate.getNotAfter().toInstant())
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
     }
 
     @Override

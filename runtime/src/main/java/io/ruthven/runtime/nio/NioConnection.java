@@ -8,13 +8,14 @@ import java.net.InetSocketAddress;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Framing, flow control and the life cycle of one socket. */
 final class NioConnection implements Connection {
-    private final String peer;
+    private final InetSocketAddress peer;
     private final ByteQueue input = new ByteQueue();
     private final ByteQueue output = new ByteQueue();
 
@@ -26,6 +27,9 @@ final class NioConnection implements Connection {
 
     /** Null while a connector thread opens the socket or runs a handshake task. */
     private @Nullable Transport transport;
+
+    /** Until an outgoing connection is established: the address being tried, then the other ones of {@link #peer}. */
+    private List<InetSocketAddress> candidates = List.of();
 
     private @Nullable SelectionKey key;
     private @Nullable Runnable pendingMove;
@@ -39,13 +43,24 @@ final class NioConnection implements Connection {
 
     private NioConnection(NioEventLoop loop, InetSocketAddress peer) {
         this.loop = loop;
-        this.peer = Sockets.formatAddress(peer);
+        this.peer = peer;
     }
 
     static NioConnection connect(NioEventLoop loop, InetSocketAddress address, ConnectionHandler handler) {
         NioConnection connection = new NioConnection(loop, address);
         connection.handler = handler;
-        loop.getPlatform().getConnector().execute(() -> connection.openTransport(null, address));
+        var unused = loop.getPlatform()
+                .getResolver()
+                .resolveName(address)
+                .whenCompleteAsync(
+                        (addresses, failure) -> {
+                            if (failure == null) {
+                                connection.connectToFirst(addresses);
+                            } else {
+                                connection.fail(describeError(Objects.requireNonNullElse(failure.getCause(), failure)));
+                            }
+                        },
+                        connection::executeOnOwner);
         return connection;
     }
 
@@ -128,7 +143,7 @@ final class NioConnection implements Connection {
 
     @Override
     public String describePeer() {
-        return peer;
+        return Sockets.formatAddress(peer);
     }
 
     @Override
@@ -185,10 +200,15 @@ final class NioConnection implements Connection {
         }
     }
 
+    private void connectToFirst(List<InetSocketAddress> addresses) {
+        candidates = addresses;
+        loop.getPlatform().getConnector().execute(() -> openTransport(null, addresses.get(0)));
+    }
+
     /** Runs on a connector thread. */
     private void openTransport(@Nullable SocketChannel accepted, InetSocketAddress address) {
         try {
-            Transport opened = Sockets.openTransport(loop.getPlatform(), accepted, address);
+            Transport opened = Sockets.openTransport(loop.getPlatform(), accepted, peer, address);
             executeOnOwner(() -> {
                 transport = opened;
                 registerChannel(opened.getChannel());
@@ -337,6 +357,11 @@ final class NioConnection implements Connection {
     }
 
     private void fail(String reason) {
+        if (!isConnected && candidates.size() > 1) {
+            releaseSocket();
+            connectToFirst(candidates.subList(1, candidates.size()));
+            return;
+        }
         ConnectionHandler current = handler;
         closeSocket();
         if (current != null) {
@@ -347,6 +372,13 @@ final class NioConnection implements Connection {
     private void closeSocket() {
         isClosed = true;
         handler = null;
+        releaseSocket();
+    }
+
+    private void releaseSocket() {
+        if (!isConnected && !candidates.isEmpty()) {
+            loop.getPlatform().getResolver().reportFailure(peer, candidates.get(0));
+        }
         if (key != null) {
             loop.getPlatform().closeChannel(key.channel());
         }
@@ -360,7 +392,7 @@ final class NioConnection implements Connection {
         }
     }
 
-    private static String describeError(IOException error) {
+    private static String describeError(Throwable error) {
         return Objects.requireNonNullElse(error.getMessage(), error.getClass().getSimpleName());
     }
 }

@@ -30,6 +30,7 @@ public final class NioPlatform implements Platform {
     private final List<StartedThread> threads = new CopyOnWriteArrayList<>();
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
     private final Executor connector;
+    private final HostResolver resolver;
 
     private record StartedThread(Thread thread, Runnable wakeup) {}
 
@@ -52,6 +53,9 @@ public final class NioPlatform implements Platform {
         this.tls = tls;
         this.fatalErrorHandler = fatalErrorHandler;
         this.connector = startWorkerPool("connector", CONNECTOR_THREAD_COUNT);
+        this.resolver = new HostResolver(
+                name -> Sockets.resolveAddresses(name, tls != null),
+                task -> createThread("resolver", task).start());
     }
 
     /** Passes {@code error} to the uncaught exception handler of the current thread. */
@@ -136,7 +140,11 @@ public final class NioPlatform implements Platform {
         return tls;
     }
 
-    /** Returns the pool for name resolution and handshake cryptography, either of which would stall an event loop. */
+    HostResolver getResolver() {
+        return resolver;
+    }
+
+    /** Returns the pool for handshake cryptography, which would stall an event loop. */
     Executor getConnector() {
         return connector;
     }

@@ -1,5 +1,6 @@
 package io.ruthven.server.process;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.protocol.wire.ReplicaStatus;
@@ -13,6 +14,7 @@ import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.warmup.WarmUp;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DiskDirectory;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -39,8 +41,11 @@ public final class ReplicaProcess {
 
     private ReplicaProcess(Path configFile, int replicaId, Path dataDirectory, ReplicaListener listener) {
         config = ClusterConfig.loadForReplica(configFile, replicaId);
-        settings = ReplicaSettings.parse(
-                config.getServerSettings(), Runtime.getRuntime().availableProcessors());
+        settings = limitConnections(
+                ReplicaSettings.parse(
+                        config.getServerSettings(), Runtime.getRuntime().availableProcessors()),
+                ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                        .getMaxFileDescriptorCount());
         directory = DiskDirectory.open(dataDirectory);
 
         platform = config.openPlatform(this::onFatalError);
@@ -108,6 +113,19 @@ public final class ReplicaProcess {
         }
         closeResources();
         termination.complete(null);
+    }
+
+    /** Leaves three quarters of the file descriptors to files, handshakes and HTTP, so that clients cannot exhaust them. */
+    static ReplicaSettings limitConnections(ReplicaSettings settings, long descriptorLimit) {
+        int count = (int) Math.min(settings.maxConnections(), descriptorLimit / 4);
+        if (count < settings.maxConnections()) {
+            LOG.warn(
+                    "The limit of {} open files allows {} connections instead of {}",
+                    descriptorLimit,
+                    count,
+                    settings.maxConnections());
+        }
+        return settings.withMaxConnections(count);
     }
 
     private CompletableFuture<Boolean> awaitOtherLeader() {

@@ -17,7 +17,9 @@ import io.ruthven.runtime.Platform;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,6 +38,7 @@ public final class Acceptor {
     private static final long HANDSHAKE_TIMEOUT_NS = 10_000_000_000L;
     private static final long REVOCATION_CHECK_INTERVAL_NS = 500_000_000;
     private static final long MIN_LOG_INTERVAL_NS = 1_000_000_000;
+    private static final int MIN_PENDING_HANDSHAKES = 128;
     private static final int MAX_PENDING_HANDSHAKES = 1024;
 
     /** The loop and handler of an authenticated connection. */
@@ -53,9 +56,11 @@ public final class Acceptor {
     private final Supplier<ClusterMembership> membership;
     private final Supplier<PrincipalRegistry> registrySource;
     private final int maxConnections;
+    private final int maxPendingHandshakes;
     private final BiFunction<Purpose, Principal, Route> router;
     private final ArrayDeque<Handshake> pendingHandshakes = new ArrayDeque<>();
     private final AtomicInteger connectionCount = new AtomicInteger();
+    private final CertificateExpiries expiries = new CertificateExpiries();
     private final AtomicLong refusalCount = new AtomicLong();
     private volatile PrincipalRegistry registry;
     private long nextLogNs;
@@ -78,6 +83,8 @@ public final class Acceptor {
         this.membership = membership;
         this.registrySource = registrySource;
         this.maxConnections = maxConnections;
+        this.maxPendingHandshakes =
+                Math.min(MAX_PENDING_HANDSHAKES, Math.max(MIN_PENDING_HANDSHAKES, maxConnections / 4));
         this.router = router;
         this.registry = registrySource.get();
         this.nextLogNs = platform.getClock().getMonotonicNs();
@@ -97,6 +104,11 @@ public final class Acceptor {
         return connectionCount.get();
     }
 
+    /** Returns when the certificate of each principal that has connected expires. Thread-safe. */
+    public Map<String, Instant> listCertificateExpiryTimes() {
+        return expiries.listExpiryTimes(registry);
+    }
+
     public long getRefusalCount() {
         return refusalCount.get();
     }
@@ -108,10 +120,10 @@ public final class Acceptor {
 
     private ConnectionHandler startHandshake(Connection connection) {
         // Evicting the oldest, unlike refusing the newest, keeps idle sockets from locking out valid clients.
-        if (pendingHandshakes.size() == MAX_PENDING_HANDSHAKES) {
+        if (pendingHandshakes.size() == maxPendingHandshakes) {
             pendingHandshakes
                     .element()
-                    .refuse(Cause.TOO_MANY_CONNECTIONS, MAX_PENDING_HANDSHAKES + " handshakes are in progress");
+                    .refuse(Cause.TOO_MANY_CONNECTIONS, maxPendingHandshakes + " handshakes are in progress");
         }
         Handshake handshake = new Handshake(connection);
         pendingHandshakes.add(handshake);
@@ -196,6 +208,9 @@ public final class Acceptor {
             Credential credential = certificate != null
                     ? registry.findCertificate(certificate)
                     : registry.findToken(hello.tokenFingerprint());
+            if (certificate != null && credential != null) {
+                expiries.recordCertificate(credential.principal(), certificate);
+            }
             Token token = credential == null ? null : credential.token();
             if (credential == null) {
                 refuse(Cause.UNAUTHENTICATED, "authentication failed: the credential is unknown or revoked");

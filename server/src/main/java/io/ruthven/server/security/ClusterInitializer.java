@@ -15,6 +15,8 @@ import java.security.KeyStore.PrivateKeyEntry;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SNIHostName;
+import org.bouncycastle.util.IPAddress;
 
 /** Creates the configuration and the first credentials of a cluster. It never overwrites an existing cluster. */
 public final class ClusterInitializer {
@@ -61,6 +63,9 @@ public final class ClusterInitializer {
 
     private static ClusterProperties createProperties(
             List<ReplicaAddress> replicas, boolean tls, Map<String, String> serverSettings) {
+        if (tls) {
+            replicas.forEach(replica -> checkTlsHostName(replica.address().getHostString()));
+        }
         return new ClusterProperties(
                 replicas,
                 tls,
@@ -68,6 +73,18 @@ public final class ClusterInitializer {
                 ClusterProperties.DEFAULT_CREDENTIALS_DIRECTORY,
                 ClusterProperties.DEFAULT_PRINCIPAL,
                 serverSettings);
+    }
+
+    private static void checkTlsHostName(String host) {
+        try {
+            if (!IPAddress.isValid(host)) {
+                var unused = new SNIHostName(host);
+            }
+        } catch (IllegalArgumentException e) {
+            throw new ConfigException(
+                    "TLS cannot verify the host name '" + host + "': use only letters, digits, hyphens and inner dots",
+                    e);
+        }
     }
 
     /** Writes the configuration file last, so an interrupted run can be repeated. */

@@ -10,9 +10,12 @@ import io.ruthven.protocol.wire.ReplicaStatus.Role;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.server.store.StateStore;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Answers the requests that concern this replica itself and do not go through the log. */
-record ControlService(RaftNode raft, Applier applier, InternalCommandProposer internalCommands, StateStore store) {
+record ControlService(
+        RaftNode raft, Applier applier, InternalCommandProposer internalCommands, StateStore store, Peers peers) {
     Response answerRequest(Request request) {
         try {
             if (request instanceof Request.Bootstrap bootstrap) {
@@ -47,7 +50,9 @@ record ControlService(RaftNode raft, Applier applier, InternalCommandProposer in
         RaftStatus status = raft.getStatus();
         String storeText = store.getStatusText();
         String raftText = status.waitingFor().isEmpty() ? "" : "waiting for " + status.waitingFor();
-        String separator = raftText.isEmpty() || storeText.isEmpty() ? "" : "; ";
+        String detail = Stream.concat(Stream.of(raftText, storeText), peers.listWarnings())
+                .filter(text -> !text.isEmpty())
+                .collect(Collectors.joining("; "));
         return new ReplicaStatus(
                 status.nodeId(),
                 status.clusterId(),
@@ -60,7 +65,7 @@ record ControlService(RaftNode raft, Applier applier, InternalCommandProposer in
                 status.appliedIndex(),
                 applier.getWatermark().position(),
                 internalCommands.getCheckpointPosition(),
-                raftText + separator + storeText);
+                detail);
     }
 
     private static Role toRole(RaftStatus status) {

@@ -21,8 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The one consensus connection to a peer, which the replica with the lower ID dials. Beside Raft messages it carries
- * periodic peer statuses, which announce the sender's incarnation, its resource pressure and whether it serves, and expose a
- * half-open connection.
+ * a periodic {@link PeerStatus}, whose absence exposes a half-open connection.
  */
 final class PeerLink implements DialHandler {
     private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
@@ -36,37 +35,43 @@ final class PeerLink implements DialHandler {
     /** Far above Raft's window. Beyond it frames are dropped, which Raft tolerates. */
     private static final int MAX_UNSENT_BYTES = 32 << 20;
 
+    /** A second process with the peer's ID dials every tick, so it has stopped after this many without an attempt. */
+    private static final int DUPLICATE_TIMEOUT_TICKS = 20;
+
     private final int peerId;
-    private final int ownSupportedVersion;
     private final RaftNode raft;
     private final EventLoop loop;
     private final @Nullable Dialer dialer;
-    private final Supplier<ResourcePressure> ownPressure;
+    private final Supplier<PeerStatus> ownStatus;
+    private final ClusterClock clusterClock;
     private final ByteWriter frame = new ByteWriter();
     private final ByteReader reader = new ByteReader(new byte[0]);
-
     private Dialer.@Nullable Attempt dialAttempt;
     private @Nullable Connection connection;
-    private boolean hasPeerStatus;
+
+    /** The latest on the current connection. */
+    private @Nullable PeerStatus peerStatus;
+
+    private @Nullable UUID lastIncarnation;
+    private @Nullable UUID supersededIncarnation;
+    private int duplicateTicksLeft;
     private int silentTickCount;
-    private ResourcePressure peerPressure = ResourcePressure.NONE;
-    private int supportedVersion;
     private String lastCloseReason = "";
 
     /** {@code dialer} is null on the side that accepts the connection. */
     PeerLink(
             int peerId,
-            int ownSupportedVersion,
             RaftNode raft,
             EventLoop loop,
             @Nullable Dialer dialer,
-            Supplier<ResourcePressure> ownPressure) {
+            Supplier<PeerStatus> ownStatus,
+            ClusterClock clusterClock) {
         this.peerId = peerId;
-        this.ownSupportedVersion = ownSupportedVersion;
         this.raft = raft;
         this.loop = loop;
         this.dialer = dialer;
-        this.ownPressure = ownPressure;
+        this.ownStatus = ownStatus;
+        this.clusterClock = clusterClock;
     }
 
     int getPeerId() {
@@ -74,20 +79,29 @@ final class PeerLink implements DialHandler {
     }
 
     ResourcePressure getPeerPressure() {
-        return peerPressure;
+        return peerStatus == null ? ResourcePressure.NONE : peerStatus.pressure();
     }
 
     /** Returns the highest state machine version that the connected incarnation accepts, or 1 if none is connected. */
     int getSupportedVersion() {
-        return hasPeerStatus ? supportedVersion : 1;
+        return peerStatus == null ? 1 : peerStatus.supportedVersion();
     }
 
     boolean isConnected() {
-        return hasPeerStatus;
+        return peerStatus != null;
+    }
+
+    /** Says that two processes use the peer's ID, or returns an empty string. */
+    String describeDuplicate() {
+        return duplicateTicksLeft == 0
+                ? ""
+                : "two live processes have the replica ID " + peerId
+                        + "; stop the one that is not at its configured address";
     }
 
     /** Dials, or sends a peer status, now and after every interval. */
     void maintainConnection() {
+        duplicateTicksLeft = Math.max(0, duplicateTicksLeft - 1);
         if (isOpen() && ++silentTickCount > MAX_SILENT_TICKS) {
             onClosed("no frame for " + MAX_SILENT_TICKS * TICK_INTERVAL_NS / 1_000_000 + " ms");
         }
@@ -99,6 +113,12 @@ final class PeerLink implements DialHandler {
     }
 
     ConnectionHandler acceptConnection(Connection accepted) {
+        if (duplicateTicksLeft > 0 && isConnected()) {
+            // Otherwise the two processes would keep replacing each other.
+            duplicateTicksLeft = DUPLICATE_TIMEOUT_TICKS;
+            accepted.close();
+            return this;
+        }
         onClosed("the peer opened a new connection");
         startConnection(accepted);
         return this;
@@ -134,13 +154,10 @@ final class PeerLink implements DialHandler {
         silentTickCount = 0;
         try {
             int type = reader.wrap(buffer, offset, length).readUnsignedByte();
-            if (type == RAFT_FRAME && hasPeerStatus) {
+            if (type == RAFT_FRAME && isConnected()) {
                 raft.onMessage(peerId, buffer, reader.getOffset(), reader.getRemaining());
             } else if (type == PEER_STATUS_FRAME) {
-                onPeerStatus(reader.readUuid(), reader.readEnum(ResourcePressure.values()));
-                raft.setPeerServing(peerId, reader.readBoolean());
-                // The status of release 0.1.0 ends here, and that release ignores further bytes.
-                supportedVersion = reader.hasRemaining() ? reader.readVarInt(Integer.MAX_VALUE) : 1;
+                onPeerStatus(PeerStatus.decode(reader, ownStatus.get().epochMicros()));
             } else {
                 throw new MalformedDataException("unexpected frame type " + type);
             }
@@ -167,9 +184,8 @@ final class PeerLink implements DialHandler {
         dialAttempt = null;
         connection = null;
         silentTickCount = 0;
-        peerPressure = ResourcePressure.NONE;
-        if (hasPeerStatus) {
-            hasPeerStatus = false;
+        if (peerStatus != null) {
+            peerStatus = null;
             raft.onPeerDisconnected(peerId);
         }
     }
@@ -184,20 +200,34 @@ final class PeerLink implements DialHandler {
         sendPeerStatus();
     }
 
-    private void onPeerStatus(UUID incarnation, ResourcePressure pressure) {
-        peerPressure = pressure;
-        if (!hasPeerStatus) {
-            hasPeerStatus = true;
+    private void onPeerStatus(PeerStatus status) {
+        boolean isFirst = peerStatus == null;
+        peerStatus = status;
+        if (isFirst) {
             lastCloseReason = "";
-            LOG.info("Connected to replica {}, incarnation {}", peerId, incarnation);
-            raft.onPeerConnected(peerId, incarnation);
+            LOG.info("Connected to replica {}, incarnation {}", peerId, status.incarnation());
+            detectDuplicate(status.incarnation());
+            raft.onPeerConnected(peerId, status.incarnation());
+        }
+        raft.setPeerServing(peerId, status.isServing());
+        clusterClock.addSample(peerId, status.epochMicros());
+    }
+
+    /** An incarnation that returns after a newer one has connected was alive beside it. */
+    private void detectDuplicate(UUID incarnation) {
+        if (incarnation.equals(supersededIncarnation)) {
+            duplicateTicksLeft = DUPLICATE_TIMEOUT_TICKS;
+            LOG.error("Keeping incarnation {}, because {}", incarnation, describeDuplicate());
+        }
+        if (!incarnation.equals(lastIncarnation)) {
+            supersededIncarnation = lastIncarnation;
+            lastIncarnation = incarnation;
         }
     }
 
     void sendPeerStatus() {
         frame.clear();
-        frame.writeByte(PEER_STATUS_FRAME).writeUuid(raft.getIncarnation()).writeEnum(ownPressure.get());
-        frame.writeBoolean(raft.isServing()).writeVarLong(ownSupportedVersion);
+        ownStatus.get().encode(frame.writeByte(PEER_STATUS_FRAME));
         sendFrame(frame.getArray(), 0, frame.getLength());
     }
 

@@ -1,28 +1,52 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.RaftNode;
+import io.ruthven.runtime.Clock;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The links to the other voters. */
 final class Peers {
     private final int ownId;
     private final int ownSupportedVersion;
+    private final ClusterClock clusterClock;
     private final PeerLink[] links;
 
     Peers(Sequencer.Environment environment, RaftNode raft, Supplier<ResourcePressure> ownPressure) {
-        this.ownId = environment.replicaId();
-        this.ownSupportedVersion = environment.settings().maxStateMachineVersion();
-        links = environment.voterIds().stream()
-                .filter(id -> id != ownId)
+        ownId = environment.replicaId();
+        ownSupportedVersion = environment.settings().maxStateMachineVersion();
+        Clock clock = environment.platform().getClock();
+        List<Integer> peerIds =
+                environment.voterIds().stream().filter(id -> id != ownId).toList();
+        clusterClock = new ClusterClock(clock, peerIds, raft.getMajority());
+        Supplier<PeerStatus> ownStatus = () -> new PeerStatus(
+                raft.getIncarnation(),
+                ownPressure.get(),
+                raft.isServing(),
+                ownSupportedVersion,
+                clock.getEpochMicros());
+        links = peerIds.stream()
                 .map(id -> new PeerLink(
                         id,
-                        ownSupportedVersion,
                         raft,
                         environment.loop(),
                         ownId < id ? environment.dialer() : null,
-                        ownPressure))
+                        ownStatus,
+                        clusterClock))
                 .toArray(PeerLink[]::new);
+    }
+
+    ClusterClock getClusterClock() {
+        return clusterClock;
+    }
+
+    /** Returns what an operator must correct on the peers' machines. */
+    Stream<String> listWarnings() {
+        return Stream.concat(
+                        Stream.of(clusterClock.describeDisagreement()),
+                        Stream.of(links).map(PeerLink::describeDuplicate))
+                .filter(text -> !text.isEmpty());
     }
 
     void start() {

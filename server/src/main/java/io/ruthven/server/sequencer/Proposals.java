@@ -9,6 +9,7 @@ import io.ruthven.runtime.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Batches admitted commands into log entries and returns each result to its submission.
@@ -27,6 +28,7 @@ final class Proposals {
 
     private final RaftNode raft;
     private final Clock clock;
+    private final LongSupplier logTimeMicros;
     private final ReplicaListener listener;
     private final long pipelineIntervalNs;
     private final EntryPayload payload = new EntryPayload();
@@ -36,9 +38,11 @@ final class Proposals {
     private long outstandingBytes;
     private boolean hasUndecidedCut;
 
-    Proposals(RaftNode raft, Clock clock, ReplicaListener listener, long pipelineIntervalNs) {
+    Proposals(
+            RaftNode raft, Clock clock, LongSupplier logTimeMicros, ReplicaListener listener, long pipelineIntervalNs) {
         this.raft = raft;
         this.clock = clock;
+        this.logTimeMicros = logTimeMicros;
         this.listener = listener;
         this.pipelineIntervalNs = pipelineIntervalNs;
     }
@@ -125,7 +129,7 @@ final class Proposals {
     }
 
     private void proposeOpenEntry() {
-        byte[] bytes = payload.finishEntry(clock.getEpochMicros());
+        byte[] bytes = payload.finishEntry(logTimeMicros.getAsLong());
         if (open.byteCount == 0) {
             open.isDecided = true;
         } else {

@@ -75,6 +75,7 @@ public final class Sequencer {
     private LeaderNotice notice = new LeaderNotice(0, 0, false);
     private long submissionCount;
     private volatile ReplicaActivity activity = ReplicaActivity.STARTING;
+    private volatile ClockStatus clockStatus = new ClockStatus(0, 0);
     private volatile boolean isMemoryLow;
 
     public Sequencer(Environment environment) {
@@ -95,7 +96,11 @@ public final class Sequencer {
         peers = new Peers(environment, raft, this::measurePressure);
         resources = new ResourceGuard(environment, raft, peers.getLinks(), this::measurePressure);
         proposals = new Proposals(
-                raft, clock, environment.listener, settings.sequencer().pipelineIntervalNs());
+                raft,
+                clock,
+                peers.getClusterClock()::advanceTime,
+                environment.listener,
+                settings.sequencer().pipelineIntervalNs());
         applier = new Applier(
                 raft,
                 proposals,
@@ -118,7 +123,7 @@ public final class Sequencer {
                 new CutLookup(raft, applier, barriers, store, audit));
         queries =
                 new QueryService(applier, barriers, platform.startWorkerPool("query", 2), new HistoryService(platform));
-        control = new ControlService(raft, applier, internalCommands, store);
+        control = new ControlService(raft, applier, internalCommands, store, peers);
     }
 
     /**
@@ -163,6 +168,11 @@ public final class Sequencer {
     /** Thread-safe. */
     public ReplicaActivity getActivity() {
         return activity;
+    }
+
+    /** Thread-safe. */
+    public ClockStatus getClockStatus() {
+        return clockStatus;
     }
 
     /** Thread-safe. */
@@ -211,6 +221,7 @@ public final class Sequencer {
     /** Also ensures that an idle loop polls often enough for Raft's timeouts. */
     private void tickPeriodically() {
         barriers.handleTimeouts(clock.getMonotonicNs());
+        long agreedMicros = peers.getClusterClock().advanceTime();
         internalCommands.proposeIfDue(peers.getCommonVersion());
         resources.transferLeadershipIfLimited();
         activity = new ReplicaActivity(
@@ -219,6 +230,11 @@ public final class Sequencer {
                 raft.isConnectedToAllPeers(),
                 submissionCount,
                 raft.getCommitIndex());
+        clockStatus = new ClockStatus(
+                peers.getClusterClock().measureSkewMicros(),
+                applier.isLoaded() && raft.isLeader()
+                        ? Math.max(0, applier.getState().getTimestampMicros() - agreedMicros)
+                        : 0);
         environment.loop.schedule(environment.settings.raft().getTickIntervalNs(), this::tickPeriodically);
     }
 

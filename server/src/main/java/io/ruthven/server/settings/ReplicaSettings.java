@@ -75,6 +75,22 @@ public record ReplicaSettings(
                 StateMachine.VERSION);
     }
 
+    public ReplicaSettings withMaxConnections(int count) {
+        return new ReplicaSettings(
+                raft,
+                sequencer,
+                threads,
+                log,
+                store,
+                history,
+                positions,
+                cuts,
+                count,
+                pretouchBytes,
+                warmUpRoundCount,
+                maxStateMachineVersion);
+    }
+
     public ReplicaSettings withMaxStateMachineVersion(int version) {
         return new ReplicaSettings(
                 raft,

@@ -1,0 +1,122 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.runtime.Clock;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * The time that a leader gives its entries, which a minority of wrong clocks cannot move. It never waits: while no
+ * majority agrees, the last agreed time advances with the monotonic clock. See journal/log-time.md.
+ */
+final class ClusterClock {
+    /** Clocks that differ by at most this much agree. It includes the delay of a sample. */
+    private static final long TOLERANCE_MICROS = 500_000;
+
+    private static final long MAX_SAMPLE_AGE_MICROS = 1_000_000;
+
+    private static final class PeerClock {
+        final int peerId;
+        boolean hasSample;
+        long epochMicros;
+        long arrivalMicros;
+
+        PeerClock(int peerId) {
+            this.peerId = peerId;
+        }
+
+        boolean isCurrent(long monotonicMicros) {
+            return hasSample && monotonicMicros - arrivalMicros <= MAX_SAMPLE_AGE_MICROS;
+        }
+
+        /** A delayed sample only lowers the estimate. */
+        long estimateEpochMicros(long monotonicMicros) {
+            return epochMicros + monotonicMicros - arrivalMicros;
+        }
+    }
+
+    private final Clock clock;
+    private final PeerClock[] peers;
+    private final int majority;
+    private final long[] readings;
+    private long offsetMicros;
+
+    ClusterClock(Clock clock, List<Integer> peerIds, int majority) {
+        this.clock = clock;
+        this.peers = peerIds.stream().map(PeerClock::new).toArray(PeerClock[]::new);
+        this.majority = majority;
+        this.readings = new long[peers.length + 1];
+        this.offsetMicros = -getMonotonicMicros();
+    }
+
+    void addSample(int peerId, long epochMicros) {
+        for (PeerClock peer : peers) {
+            if (peer.peerId == peerId) {
+                peer.hasSample = true;
+                peer.epochMicros = epochMicros;
+                peer.arrivalMicros = getMonotonicMicros();
+            }
+        }
+    }
+
+    /** Returns the agreed time. Every voter calls this periodically, so that a new leader has a time to continue from. */
+    long advanceTime() {
+        long monotonicMicros = getMonotonicMicros();
+        long ownMicros = clock.getEpochMicros();
+        int count = sortReadings(ownMicros, monotonicMicros);
+        int agreeingCount = 0;
+        for (int index = 0; index < count; index++) {
+            agreeingCount += Math.abs(readings[index] - ownMicros) <= TOLERANCE_MICROS ? 1 : 0;
+        }
+        long timeMicros = ownMicros;
+        if (agreeingCount < majority) {
+            // The highest clock limits the effect of a monotonic clock that has jumped.
+            long continuedMicros = Math.min(monotonicMicros + offsetMicros, readings[count - 1]);
+            timeMicros = count < majority ? continuedMicros : Math.max(continuedMicros, readings[count - majority]);
+        }
+        offsetMicros = timeMicros - monotonicMicros;
+        return timeMicros;
+    }
+
+    /** Returns how far this replica's clock is ahead of the median of the voters that it hears. */
+    long measureSkewMicros() {
+        long ownMicros = clock.getEpochMicros();
+        int count = sortReadings(ownMicros, getMonotonicMicros());
+        return ownMicros - (readings[(count - 1) / 2] + readings[count / 2]) / 2;
+    }
+
+    /** Names the peers whose clocks disagree with this replica's, or returns an empty string. */
+    String describeDisagreement() {
+        long monotonicMicros = getMonotonicMicros();
+        long ownMicros = clock.getEpochMicros();
+        return Arrays.stream(peers)
+                .filter(peer -> peer.isCurrent(monotonicMicros))
+                .map(peer -> describeDifference(peer.peerId, peer.estimateEpochMicros(monotonicMicros) - ownMicros))
+                .filter(text -> !text.isEmpty())
+                .collect(Collectors.joining("; "));
+    }
+
+    private static String describeDifference(int peerId, long differenceMicros) {
+        if (Math.abs(differenceMicros) <= TOLERANCE_MICROS) {
+            return "";
+        }
+        return "the clock of replica " + peerId + " is " + Math.round((double) Math.abs(differenceMicros) / 1e6) + " s "
+                + (differenceMicros > 0 ? "ahead of" : "behind") + " this one";
+    }
+
+    private int sortReadings(long ownMicros, long monotonicMicros) {
+        int count = 0;
+        readings[count++] = ownMicros;
+        for (PeerClock peer : peers) {
+            if (peer.isCurrent(monotonicMicros)) {
+                readings[count++] = peer.estimateEpochMicros(monotonicMicros);
+            }
+        }
+        Arrays.sort(readings, 0, count);
+        return count;
+    }
+
+    private long getMonotonicMicros() {
+        return clock.getMonotonicNs() / 1000;
+    }
+}

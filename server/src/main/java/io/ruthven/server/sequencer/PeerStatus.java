@@ -1,0 +1,29 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import java.util.UUID;
+
+/**
+ * What a voter periodically tells its peers. A receiver ignores trailing bytes, so new fields go last.
+ *
+ * @param supportedVersion the highest state machine version that this incarnation accepts
+ * @param epochMicros the sender's clock
+ */
+record PeerStatus(
+        UUID incarnation, ResourcePressure pressure, boolean isServing, int supportedVersion, long epochMicros) {
+    void encode(ByteWriter writer) {
+        writer.writeUuid(incarnation).writeEnum(pressure).writeBoolean(isServing);
+        writer.writeVarLong(supportedVersion).writeLong(epochMicros);
+    }
+
+    /** Release 0.1.0 sends no clock, so it counts as agreeing with the receiver's {@code ownEpochMicros}. */
+    static PeerStatus decode(ByteReader reader, long ownEpochMicros) {
+        return new PeerStatus(
+                reader.readUuid(),
+                reader.readEnum(ResourcePressure.values()),
+                reader.readBoolean(),
+                reader.hasRemaining() ? reader.readVarInt(Integer.MAX_VALUE) : 1,
+                reader.hasRemaining() ? reader.readLong() : ownEpochMicros);
+    }
+}
