@@ -1,12 +1,13 @@
 """HTTP requests with failover."""
 
 import json
+import os
 import time
 from collections.abc import Callable
 from http import HTTPStatus
-from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from http.client import HTTPConnection, HTTPException, HTTPMessage, HTTPSConnection
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from ruthven._config import load_config
 from ruthven.errors import CorruptCutError, RequestError, UnavailableError
@@ -14,6 +15,11 @@ from ruthven.errors import CorruptCutError, RequestError, UnavailableError
 _FIRST_ATTEMPT_TIMEOUT_S = 1.0
 _ROUND_DELAY_S = 0.05
 _Result = TypeVar("_Result")
+
+
+class Response(NamedTuple):
+    headers: HTTPMessage
+    body: bytes
 
 
 class Transport:
@@ -30,7 +36,7 @@ class Transport:
         self.config = load_config(config_file)
 
     def send_request(
-        self, url: str, body: dict[str, str] | None, parse_response: Callable[[bytes], _Result]
+        self, url: str, body: dict[str, str] | None, parse_response: Callable[[Response], _Result]
     ) -> _Result:
         """Sends a POST if there is a ``body``, else a GET. A response that does not parse counts as a failure."""
         deadline = time.monotonic() + self._timeout_s
@@ -57,12 +63,22 @@ class Transport:
         self.close()
         self.replica_index = (self.replica_index + 1) % len(self.config.addresses)
 
+    def avoid_replica(self, replica_id: int) -> None:
+        if self.config.replica_names[self.config.addresses[self.replica_index]] == f"replica-{replica_id}":
+            self.select_next_replica()
+
+    def abandon_connection(self) -> None:
+        """Closes only this process's descriptor. ``close`` would wait for a read that another thread had started."""
+        connection, self._connection = self._connection, None
+        if connection is not None and connection.sock is not None and connection.sock.fileno() >= 0:
+            os.close(connection.sock.detach())
+
     def close(self) -> None:
         if self._connection is not None:
             self._connection.close()
             self._connection = None
 
-    def _send_attempt(self, url: str, body: dict[str, str] | None, timeout_s: float) -> bytes:
+    def _send_attempt(self, url: str, body: dict[str, str] | None, timeout_s: float) -> Response:
         is_reused = self._connection is not None
         connection = self._open_connection(timeout_s)
         if body is None:
@@ -74,7 +90,7 @@ class Transport:
         response = connection.getresponse()
         contents = response.read()
         if response.status == HTTPStatus.OK:
-            return contents
+            return Response(response.headers, contents)
         error = json.loads(contents)
         # The credential of an open connection may have been rotated since.
         may_be_rotated = response.status == HTTPStatus.UNAUTHORIZED and is_reused

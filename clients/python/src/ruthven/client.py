@@ -2,14 +2,16 @@
 
 import json
 import os
+import re
 from decimal import Decimal
 from threading import RLock
 from typing import Any, NamedTuple, Self
 from urllib.parse import urlencode
 from uuid import uuid4
+from weakref import WeakSet
 
 from ruthven._config import find_config_file
-from ruthven._transport import Transport
+from ruthven._transport import Response, Transport
 from ruthven.cut import Cut
 from ruthven.errors import CorruptCutError
 
@@ -31,17 +33,38 @@ class Positions(NamedTuple):
 class Client:
     """A blocking client that retries across replicas for ``timeout`` seconds. Threads may share it; calls run serially.
 
-    It belongs to the first cluster that answers, and the positions of its reads never decrease.
+    It belongs to the first history that it sees, and the positions of its reads never decrease. After a restore or a
+    rollback its calls raise ``RequestError``. A forked process may use it, and opens its own connections.
     """
 
-    def __init__(self, config_file: str | os.PathLike[str] | None = None, *, timeout: float = 30.0) -> None:
-        """Reads ``config_file``, or else the file that ``RUTHVEN_CONFIG`` names."""
+    def __init__(
+        self,
+        config_file: str | os.PathLike[str] | None = None,
+        *,
+        timeout: float = 30.0,
+        history_token: str | None = None,
+    ) -> None:
+        """Reads ``config_file``, or else the file that ``RUTHVEN_CONFIG`` names.
+
+        With the ``history_token`` of an earlier client, it accepts only a cluster that contains that history.
+        """
         path = find_config_file(config_file)
         self._session = Transport(path, timeout)
         self._bulk = Transport(path, timeout)
         self._lock = RLock()
         self._cluster_id = self._session.config.cluster_id
         self._watermark = {"min_position": 0, "min_term": 0}
+        if history_token is not None:
+            self._extend_history(*_parse_history_token(history_token))
+        _clients.add(self)
+
+    @property
+    def history_token(self) -> str | None:
+        """Identifies the history of every read and cut so far. It is ``None`` until the cluster is known."""
+        with self._lock:
+            if self._cluster_id is None:
+                return None
+            return f"{self._cluster_id}:{self._watermark['min_position']}:{self._watermark['min_term']}"
 
     def read_positions(self, account_id: int, instrument_id: int | None = None) -> Positions:
         """Reads an account, or one row, at a position that includes every fill acknowledged before the call."""
@@ -57,18 +80,18 @@ class Client:
         body = {"request_id": request_id or str(uuid4()), "marks_version": marks_version or ""}
         with self._lock:
             created = self._request_json("/v1/cuts", {}, body)
-            # The session is now with the leader, whose link carries the fills.
-            if self._bulk.replica_index == self._session.replica_index:
-                self._bulk.select_next_replica()
+            # The leader's link carries the fills.
+            self._bulk.avoid_replica(created.get("leader_id", 0))
             return self.get_cut(created["position"], checksum=created["checksum"])
 
     def get_cut(self, position: int, *, checksum: str | None = None) -> Cut:
         """Downloads and verifies the retained cut at ``position``, which must have ``checksum`` if that is given."""
 
-        def verify_cut(data: bytes) -> Cut:
-            cut = Cut(data)
+        def verify_cut(response: Response) -> Cut:
+            cut = Cut(response.body)
             if cut.position != position or checksum not in (None, cut.checksum):
                 raise CorruptCutError(f"expected position {position} and checksum {checksum}, received {cut}")
+            self._extend_history(*_parse_history_token(response.headers.get("Ruthven-History-Token", "")))
             return cut
 
         with self._lock:
@@ -87,12 +110,40 @@ class Client:
 
     def _request_json(self, path: str, parameters: dict[str, object], body: dict[str, str] | None = None) -> Any:
         with self._lock:
-            answer = self._session.send_request(self._format_url(path, parameters | self._watermark), body, json.loads)
-            self._cluster_id = answer["cluster_id"]
-            if answer["position"] > self._watermark["min_position"]:
-                self._watermark = {"min_position": answer["position"], "min_term": answer.get("term", 0)}
+            url = self._format_url(path, parameters)
+            answer = self._session.send_request(url, body, lambda response: json.loads(response.body))
+            self._extend_history(answer["cluster_id"], answer["position"], answer.get("term", 0))
             return answer
 
+    def _extend_history(self, cluster_id: str, position: int, term: int) -> None:
+        """Ignores a position without a term, which identifies no history."""
+        self._cluster_id = cluster_id
+        if term != 0 and position > self._watermark["min_position"]:
+            self._watermark = {"min_position": position, "min_term": term}
+
+    def _reset_after_fork(self) -> None:
+        """The parent keeps using the sockets, and one of its threads may have held the lock."""
+        self._lock = RLock()
+        self._session.abandon_connection()
+        self._bulk.abandon_connection()
+
     def _format_url(self, path: str, parameters: dict[str, object]) -> str:
-        values = {"cluster_id": self._cluster_id, **parameters}
+        values = {"cluster_id": self._cluster_id, **self._watermark, **parameters}
         return f"{path}?{urlencode({name: value for name, value in values.items() if value is not None})}"
+
+
+def _parse_history_token(token: str) -> tuple[str, int, int]:
+    match = re.fullmatch(r"([0-9a-fA-F-]{36}):([0-9]+):([0-9]+)", token.strip())
+    if match is None:
+        raise ValueError(f"history token {token!r} does not have the format CLUSTER_ID:POSITION:TERM")
+    return match[1], int(match[2]), int(match[3])
+
+
+def _reset_clients_after_fork() -> None:
+    for client in _clients:
+        client._reset_after_fork()
+
+
+_clients: WeakSet[Client] = WeakSet()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_reset_clients_after_fork)

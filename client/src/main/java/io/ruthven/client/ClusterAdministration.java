@@ -7,6 +7,7 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -98,7 +99,11 @@ final class ClusterAdministration {
             Request request = new Request.ForceQuorum(members.stream()
                     .map(member -> new Request.ForceQuorum.Voter(member.replicaId(), member.incarnation()))
                     .toList());
-            return callInOrder(members, request).thenApply(done -> memberIds);
+            // A voter that is already active must learn of the forced quorum before it can win with it.
+            List<ReplicaStatus> activeFirst = members.stream()
+                    .sorted(Comparator.comparing(member -> member.role() == ReplicaStatus.Role.RECOVERING))
+                    .toList();
+            return callInOrder(activeFirst, request).thenApply(done -> memberIds);
         });
     }
 

@@ -3,6 +3,7 @@ package io.ruthven.client;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ConfigException;
 import io.ruthven.client.transport.Dialer;
+import io.ruthven.client.transport.HistoryTracker;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.Request;
@@ -15,35 +16,38 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client's view of the cluster: a session with every replica, the pinned cluster ID and the highest position seen.
+ * A client's view of the cluster: a session with every replica, and the history that it has seen.
  * Because the session with the next leader is already open, a failover costs the client one notice.
  */
 final class ClusterSessions {
     private final EventLoop loop;
     private final Dialer dialer;
+    private final HistoryTracker history;
     private final boolean isPinned;
     private final Runnable onChanged;
     private final List<ReplicaSession> sessions = new ArrayList<>();
     private boolean isClosed;
 
     // Written on the event loop, read from any thread.
-    private volatile @Nullable UUID clusterId;
-    private volatile Watermark watermark = Watermark.NONE;
     private volatile int leaderId;
     private volatile String failureText = "";
 
-    ClusterSessions(Platform platform, EventLoop loop, ClusterConfig config, int pinnedReplicaId, Runnable onChanged) {
+    ClusterSessions(
+            Platform platform, EventLoop loop, ClusterConfig config, ClientSettings settings, Runnable onChanged) {
+        int pinnedReplicaId = settings.replicaId();
+        HistoryToken token = settings.historyToken();
         this.loop = loop;
         this.dialer = new Dialer(platform, config);
         this.isPinned = pinnedReplicaId != ClientSettings.ANY_REPLICA;
         this.onChanged = onChanged;
-        this.clusterId = config.getClusterId();
+        this.history = token == null
+                ? new HistoryTracker(config.getClusterId(), Watermark.NONE)
+                : new HistoryTracker(token.clusterId(), token.toWatermark());
         if (isPinned && !config.getReplicaIds().contains(pinnedReplicaId)) {
             throw new ConfigException("replica " + pinnedReplicaId + " is not one of " + config.getReplicaIds());
         }
@@ -56,13 +60,8 @@ final class ClusterSessions {
         return sessions;
     }
 
-    @Nullable
-    UUID getClusterId() {
-        return clusterId;
-    }
-
-    Watermark getWatermark() {
-        return watermark;
+    HistoryTracker getHistory() {
+        return history;
     }
 
     int getLeaderId() {
@@ -71,12 +70,6 @@ final class ClusterSessions {
 
     String describeFailures() {
         return failureText;
-    }
-
-    void advanceWatermark(Watermark observed) {
-        if (observed.position() > watermark.position()) {
-            watermark = observed;
-        }
     }
 
     /** Returns the pinned replica, or else the self-declared leader with the highest term. */
@@ -118,7 +111,7 @@ final class ClusterSessions {
     }
 
     RequestConnection connectSession(int replicaId, RequestConnection.Observer observer) {
-        return new RequestConnection(dialer, loop, replicaId, Purpose.SESSION, clusterId, observer);
+        return new RequestConnection(dialer, loop, replicaId, Purpose.SESSION, history.getClusterId(), observer);
     }
 
     void connectToLeader(int reportedLeaderId) {
@@ -126,13 +119,6 @@ final class ClusterSessions {
         if (session != null) {
             session.openConnection();
         }
-    }
-
-    /** Returns the pinned ID, which is {@code observed} on the first call unless the configuration has one. */
-    UUID pinClusterId(UUID observed) {
-        UUID pinned = Objects.requireNonNullElse(clusterId, observed);
-        clusterId = pinned;
-        return pinned;
     }
 
     void notifyChanged() {

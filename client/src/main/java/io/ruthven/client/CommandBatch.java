@@ -118,7 +118,7 @@ final class CommandBatch {
             Status status = resent == null ? result.status() : resolveRetryStatus(result, resent);
             try {
                 listeners[index].onResult(tokens[index], status, result.reason(), result.position());
-            } catch (RuntimeException e) {
+            } catch (Throwable e) {
                 // An application's bug must not cost the other commands their results.
                 NioPlatform.reportUncaught(e);
             }

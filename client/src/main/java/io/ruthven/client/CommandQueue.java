@@ -2,8 +2,11 @@ package io.ruthven.client;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.wire.Request;
+import io.ruthven.runtime.nio.NioPlatform;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /** The bounded, thread-safe hand-off of commands to the event loop. A command counts until it has its result. */
 final class CommandQueue {
@@ -11,15 +14,20 @@ final class CommandQueue {
     private static final int MAX_POOLED_BATCHES = 64;
 
     private final int maxPendingCommands;
+    private final Executor loop;
     private final Runnable onNonEmpty;
+    private final ArrayDeque<Runnable> capacityCallbacks = new ArrayDeque<>();
     private final ArrayDeque<CommandBatch> batches = new ArrayDeque<>();
     private final ArrayDeque<CommandBatch> pool = new ArrayDeque<>();
     private int pendingCommands;
     private int pendingBytes;
+    private long submittedCount;
+    private long completedCount;
     private int waiterCount;
     private boolean isClosed;
 
-    CommandQueue(int maxPendingCommands, Runnable onNonEmpty) {
+    CommandQueue(int maxPendingCommands, Executor loop, Runnable onNonEmpty) {
+        this.loop = loop;
         this.maxPendingCommands = maxPendingCommands;
         this.onNonEmpty = onNonEmpty;
     }
@@ -41,16 +49,44 @@ final class CommandQueue {
             batches.add(batch);
         }
         batch.addCommand(command, offset, length, token, listener);
+        submittedCount++;
         pendingCommands++;
         pendingBytes += length;
         return true;
     }
 
-    /** The wait is bounded by the client's timeout, so an interrupt is left for the caller to see afterwards. */
     synchronized void awaitCapacity() {
+        waitUntil(() -> !isFull() || isClosed);
+    }
+
+    /** Waits until the listener of each command that was submitted before this call has returned. */
+    synchronized void awaitResults() {
+        long requiredCount = submittedCount;
+        waitUntil(() -> completedCount >= requiredCount);
+    }
+
+    synchronized void addCapacityCallback(Runnable callback) {
+        capacityCallbacks.add(() -> {
+            try {
+                callback.run();
+            } catch (Throwable e) {
+                NioPlatform.reportUncaught(e);
+            }
+        });
+        dispatchCapacityCallbacks();
+    }
+
+    private void dispatchCapacityCallbacks() {
+        while (!capacityCallbacks.isEmpty() && !isFull() && !isClosed) {
+            loop.execute(capacityCallbacks.remove());
+        }
+    }
+
+    /** The wait is bounded by the client's timeout, so an interrupt is left for the caller to see afterwards. */
+    private synchronized void waitUntil(BooleanSupplier condition) {
         boolean isInterrupted = false;
         waiterCount++;
-        while (isFull() && !isClosed) {
+        while (!condition.getAsBoolean()) {
             try {
                 wait();
             } catch (InterruptedException e) {
@@ -77,13 +113,19 @@ final class CommandQueue {
     synchronized void releaseCapacity(CommandBatch batch) {
         pendingCommands -= batch.getCommandCount();
         pendingBytes -= batch.getByteCount();
+        dispatchCapacityCallbacks();
         if (waiterCount > 0) {
             notifyAll();
         }
     }
 
-    synchronized void recycleBatch(CommandBatch batch) {
-        if (pool.size() < MAX_POOLED_BATCHES) {
+    /** Records that the listeners of {@code batch} have returned. */
+    synchronized void completeBatch(CommandBatch batch, boolean mayReuse) {
+        completedCount += batch.getCommandCount();
+        if (waiterCount > 0) {
+            notifyAll();
+        }
+        if (mayReuse && pool.size() < MAX_POOLED_BATCHES) {
             batch.clear();
             pool.add(batch);
         }

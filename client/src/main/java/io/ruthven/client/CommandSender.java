@@ -74,7 +74,7 @@ final class CommandSender {
         this.timeoutNs = settings.timeout().toNanos();
         this.lastProgressNs = clock.getMonotonicNs();
         Runnable sendTask = this::sendBatches;
-        this.queue = new CommandQueue(settings.maxPendingCommands(), () -> loop.execute(sendTask));
+        this.queue = new CommandQueue(settings.maxPendingCommands(), loop, () -> loop.execute(sendTask));
     }
 
     CommandQueue getQueue() {
@@ -133,7 +133,8 @@ final class CommandSender {
             }
             inFlight.add(batch);
             if (!batch.isAnswered()) {
-                Request.Submit header = new Request.Submit(targetTerm, attempt, sessions.getWatermark(), NO_COMMANDS);
+                Request.Submit header = new Request.Submit(
+                        targetTerm, attempt, sessions.getHistory().getWatermark(), NO_COMMANDS);
                 batch.sendCommands(target, header, response -> {
                     // The batch of an earlier attempt may have been reused for other commands.
                     if (header.attempt() == attempt && !batch.isAnswered()) {
@@ -202,7 +203,7 @@ final class CommandSender {
             Objects.requireNonNull(target).close("malformed results: " + e.getMessage());
             return;
         }
-        sessions.advanceWatermark(results.watermark());
+        sessions.getHistory().advanceWatermark(results.watermark());
         lastProgressNs = clock.getMonotonicNs();
         timeoutReason = Reason.TIMEOUT;
         deliverResults(true);
@@ -253,9 +254,7 @@ final class CommandSender {
             CommandBatch batch = oldest.remove();
             queue.releaseCapacity(batch);
             batch.notifyListeners();
-            if (mayReuseBatches) {
-                queue.recycleBatch(batch);
-            }
+            queue.completeBatch(batch, mayReuseBatches);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.ruthven.client;
 
+import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
@@ -46,7 +47,7 @@ final class QuerySender {
 
     private static final class PendingQuery {
         final Query query;
-        final long minPosition;
+        final Watermark minimum;
         final CompletableFuture<Versioned<byte[]>> future = new CompletableFuture<>();
         long lastProgressNs;
         long attemptTimeoutNs = FIRST_ATTEMPT_TIMEOUT_NS;
@@ -57,9 +58,9 @@ final class QuerySender {
         @Nullable
         Failure lastFailure;
 
-        PendingQuery(Query query, long minPosition, long nowNs) {
+        PendingQuery(Query query, Watermark minimum, long nowNs) {
             this.query = query;
-            this.minPosition = minPosition;
+            this.minimum = minimum;
             this.lastProgressNs = nowNs;
         }
     }
@@ -89,8 +90,8 @@ final class QuerySender {
         this.sessionIndex = platform.getRandom().nextInt(sessions.getSessions().size());
     }
 
-    CompletableFuture<Versioned<byte[]>> startQuery(Query query, long minPosition) {
-        PendingQuery pending = new PendingQuery(query, minPosition, clock.getMonotonicNs());
+    CompletableFuture<Versioned<byte[]>> startQuery(Query query, Watermark minimum) {
+        PendingQuery pending = new PendingQuery(query, minimum, clock.getMonotonicNs());
         unanswered.add(pending);
         avoidLeader();
         sendQuery(pending);
@@ -150,15 +151,29 @@ final class QuerySender {
         }
         Attempt attempt = new Attempt(pending, session, clock.getMonotonicNs());
         pending.attempt = attempt;
-        boolean isPositionRead = pending.query instanceof Query.Positions;
-        if (isPositionRead) {
+        if (pending.query instanceof Query.Positions) {
             orderedAttempts.add(attempt);
         }
-        Watermark seen = sessions.getWatermark();
-        Watermark minimum = pending.minPosition > seen.position() ? new Watermark(pending.minPosition, 0) : seen;
-        ReadBarrier barrier = new ReadBarrier(minimum, !hasReadIndex || !isPositionRead);
-        session.openConnection()
-                .send(new Request.Read(barrier, pending.query), response -> onResponse(attempt, response));
+        RequestConnection connection = session.openConnection();
+        Watermark seen = sessions.getHistory().getWatermark();
+        if (pending.minimum.term() == 0 && pending.minimum.position() <= seen.position()) {
+            sendRead(attempt, connection, seen);
+        } else if (seen.equals(Watermark.NONE)) {
+            sendRead(attempt, connection, pending.minimum);
+        } else {
+            // A read presents one watermark, and the caller's does not imply the client's.
+            sessions.getHistory()
+                    .verifyConnection(
+                            connection,
+                            () -> sendRead(attempt, connection, pending.minimum),
+                            failure -> onResponse(attempt, failure));
+        }
+    }
+
+    private void sendRead(Attempt attempt, RequestConnection connection, Watermark minimum) {
+        Query query = attempt.pending.query;
+        ReadBarrier barrier = new ReadBarrier(minimum, !hasReadIndex || !(query instanceof Query.Positions));
+        connection.send(new Request.Read(barrier, query), response -> onResponse(attempt, response));
     }
 
     /** Prefers a replica that knows a leader, because one that does not may be partitioned and out of date. */
@@ -199,7 +214,7 @@ final class QuerySender {
             return;
         }
         attempt.answerPosition = answer.watermark().position();
-        sessions.advanceWatermark(answer.watermark());
+        sessions.getHistory().advanceWatermark(answer.watermark());
         hasReadIndex = true;
         if (!(attempt.pending.query instanceof Query.Positions)) {
             completeQuery(attempt);

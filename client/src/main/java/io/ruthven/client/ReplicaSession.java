@@ -2,7 +2,6 @@ package io.ruthven.client;
 
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
-import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response.Failure;
@@ -154,15 +153,12 @@ final class ReplicaSession implements RequestConnection.Observer {
         if (clusterId == null || isClusterVerified) {
             return;
         }
-        UUID pinned = cluster.pinClusterId(clusterId);
-        if (pinned.equals(clusterId)) {
+        Failure conflict = cluster.getHistory().checkClusterId(clusterId);
+        if (conflict == null) {
             isClusterVerified = true;
             cluster.notifyChanged();
         } else {
-            openConnection()
-                    .close(
-                            ErrorCode.HISTORY_CONFLICT,
-                            "the replica belongs to cluster " + clusterId + ", not " + pinned);
+            openConnection().close(conflict.code(), conflict.message());
         }
     }
 }

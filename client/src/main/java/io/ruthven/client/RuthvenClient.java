@@ -1,6 +1,9 @@
 package io.ruthven.client;
 
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.cut.CutClient;
+import io.ruthven.client.history.HistoryClient;
+import io.ruthven.client.transport.BulkConnector;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BookedAction;
@@ -12,24 +15,23 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +43,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RuthvenClient implements AutoCloseable {
     private static final long TICK_INTERVAL_NS = 25_000_000;
-    private static final int MAX_PENDING_CALLS = 65_536;
 
     private final Platform platform;
     private final boolean ownsPlatform;
@@ -51,14 +52,14 @@ public final class RuthvenClient implements AutoCloseable {
     private final ClusterSessions sessions;
     private final CommandSender commands;
     private final QuerySender queries;
+    private final PendingCalls calls;
+    private final BulkConnector bulkConnector;
     private final ClusterAdministration administration;
     private final CompletableFuture<Boolean> shutdown = new CompletableFuture<>();
     private volatile @Nullable Thread loopThread;
 
     // Guarded by this.
-    private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
-    private long lastCallId;
-    private boolean isClosed;
+    private @Nullable CutClient cutClient;
 
     /** Creates a client on an existing loop, which any number of clients may share. */
     public RuthvenClient(Platform platform, EventLoop loop, ClusterConfig config, ClientSettings settings) {
@@ -72,7 +73,9 @@ public final class RuthvenClient implements AutoCloseable {
         this.loop = loop;
         this.config = config;
         this.settings = settings;
-        sessions = new ClusterSessions(platform, loop, config, settings.replicaId(), this::onSessionsChanged);
+        sessions = new ClusterSessions(platform, loop, config, settings, this::onSessionsChanged);
+        calls = new PendingCalls(loop);
+        bulkConnector = new BulkConnector(platform, config, sessions.getHistory());
         commands = new CommandSender(loop, platform.getClock(), sessions, settings);
         queries = new QuerySender(platform, sessions, settings);
         administration = new ClusterAdministration(
@@ -84,15 +87,22 @@ public final class RuthvenClient implements AutoCloseable {
         loop.execute(this::checkTimeouts);
     }
 
+    /** Connects with the cluster configuration or credential in {@code configFile}, and default settings. */
     public static RuthvenClient connect(Path configFile) {
         return connect(ClusterConfig.load(configFile), ClientSettings.DEFAULT);
     }
 
     /** Creates a client with its own threads. It returns at once and connects in the background. */
     public static RuthvenClient connect(ClusterConfig config, ClientSettings settings) {
-        Platform platform = config.openPlatform(NioPlatform::reportUncaught);
+        CompletableFuture<RuthvenClient> created = new CompletableFuture<>();
+        Platform platform = config.openPlatform(error -> {
+            var unused = created.thenAccept(RuthvenClient::abortAfterFatalError);
+            NioPlatform.reportUncaught(error);
+        });
         try {
-            return new RuthvenClient(platform, true, platform.startEventLoop("ruthven-client", 0), config, settings);
+            created.complete(
+                    new RuthvenClient(platform, true, platform.startEventLoop("ruthven-client", 0), config, settings));
+            return created.join();
         } catch (RuntimeException e) {
             platform.close();
             throw e;
@@ -131,6 +141,67 @@ public final class RuthvenClient implements AutoCloseable {
         return commands.getQueue().offerCommand(command, offset, length, token, listener);
     }
 
+    /**
+     * Runs {@code callback} once, on the event loop, as soon as the client is not full. Call it after {@link #trySubmit}
+     * has returned false. Another thread may take the capacity first, and a closed client drops the callback.
+     */
+    public void runWhenCapacityAvailable(Runnable callback) {
+        commands.getQueue().addCapacityCallback(callback);
+    }
+
+    /**
+     * Blocks until each command submitted before this call has delivered its result, which may be {@code UNKNOWN}.
+     *
+     * @throws IllegalStateException on the event loop, which cannot wait
+     */
+    public void flush() {
+        if (Thread.currentThread() == loopThread) {
+            throw new IllegalStateException("flush cannot block the client's event loop");
+        }
+        commands.getQueue().awaitResults();
+    }
+
+    /** Returns the client for cuts, which connects on the first call and closes with this client. */
+    public synchronized CutClient getCutClient() {
+        if (cutClient == null || cutClient.isClosed()) {
+            cutClient = new CutClient(this);
+        }
+        return cutClient;
+    }
+
+    /** Returns a client for the booking history, which decodes on the common pool and needs no closing. */
+    public HistoryClient getHistoryClient() {
+        return new HistoryClient(this, ForkJoinPool.commonPool());
+    }
+
+    /** Returns a token that covers every result, read and cut delivered so far, or null before the first contact. */
+    public @Nullable HistoryToken getHistoryToken() {
+        Watermark watermark = sessions.getHistory().getWatermark();
+        UUID clusterId = getClusterId();
+        return clusterId == null ? null : new HistoryToken(clusterId, watermark.position(), watermark.term());
+    }
+
+    /**
+     * Completes if the cluster contains the history of {@code token}. After a restore or a rollback it fails with {@link
+     * ErrorCode#HISTORY_CONFLICT}, and this client remains usable for the replay.
+     */
+    public CompletableFuture<Void> verifyHistory(HistoryToken token) {
+        return calls.startCall(() -> queries.startQuery(new Query.Empty(), token.toWatermark())
+                .thenRun(() -> {
+                    if (!token.clusterId().equals(getClusterId())) {
+                        throw new RequestFailedException(
+                                ErrorCode.HISTORY_CONFLICT,
+                                "the history token belongs to cluster " + token.clusterId() + ", not "
+                                        + getClusterId());
+                    }
+                }));
+    }
+
+    /** Returns the control totals of each source on each open trade date. A gateway sees only its own sources. */
+    public CompletableFuture<Versioned<List<SourceStatistics>>> listSources() {
+        return runQuery(new Query.Sources(), 0, bytes -> new ByteReader(bytes).readList(SourceStatistics::decode));
+    }
+
     /** Reads an account at a position that includes this client's earlier results and reads. */
     public CompletableFuture<Versioned<List<PositionRow>>> readPositions(int accountId) {
         return readPositions(accountId, 0, 0);
@@ -145,14 +216,17 @@ public final class RuthvenClient implements AutoCloseable {
                 bytes -> PositionRow.decodeAll(accountId, bytes));
     }
 
+    /** Lists the retained cuts. */
     public CompletableFuture<Versioned<List<CutInfo>>> listCuts() {
         return readTable(Query.Table.CUTS, CutInfo::decode);
     }
 
+    /** Lists the cancels and corrections whose original has not arrived. */
     public CompletableFuture<Versioned<List<PendingAmendment>>> listPendingAmendments() {
         return readTable(Query.Table.PENDING_AMENDMENTS, PendingAmendment::decode);
     }
 
+    /** Lists all instruments. */
     public CompletableFuture<Versioned<List<Instrument>>> listInstruments() {
         return readTable(Query.Table.INSTRUMENTS, Instrument::decode);
     }
@@ -172,10 +246,12 @@ public final class RuthvenClient implements AutoCloseable {
         return readTable(Query.Table.RETIRED_INSTRUMENTS, IdBlock::decode);
     }
 
+    /** Lists all accounts. */
     public CompletableFuture<Versioned<List<Account>>> listAccounts() {
         return readTable(Query.Table.ACCOUNTS, Account::decode);
     }
 
+    /** Returns the open trade dates, all sources and the logged settings. Not allowed for a gateway. */
     public CompletableFuture<Versioned<LedgerSummary>> getSummary() {
         return runQuery(Query.Table.SUMMARY, 0, bytes -> LedgerSummary.decode(new ByteReader(bytes)));
     }
@@ -187,32 +263,32 @@ public final class RuthvenClient implements AutoCloseable {
 
     /** Asks every replica for its status. One that does not answer within 3 seconds counts as unreachable. */
     public CompletableFuture<ClusterStatus> getStatus() {
-        return callOnLoop(administration::getStatus);
+        return calls.startCall(administration::getStatus);
     }
 
     /** Completes with the leader's ID once the cluster accepts commands. */
     public CompletableFuture<Integer> awaitLeader() {
-        return callOnLoop(() -> administration.awaitLeader(id -> true));
+        return calls.startCall(() -> administration.awaitLeader(id -> true));
     }
 
     /** Turns running replicas with empty disks into a cluster, and returns its ID. */
     public CompletableFuture<UUID> bootstrap() {
-        return callOnLoop(administration::bootstrapCluster);
+        return calls.startCall(administration::bootstrapCluster);
     }
 
     /** Declares the running, undamaged replicas active and returns their IDs. Loses data if a disk is out of date. */
     public CompletableFuture<List<Integer>> forceQuorum() {
-        return callOnLoop(administration::forceQuorum);
+        return calls.startCall(administration::forceQuorum);
     }
 
     /** Makes {@code replicaId}, or any follower for {@link ClientSettings#ANY_REPLICA}, the leader; returns its ID. */
     public CompletableFuture<Integer> transferLeadership(int replicaId) {
-        return callOnLoop(() -> administration.transferLeadership(replicaId));
+        return calls.startCall(() -> administration.transferLeadership(replicaId));
     }
 
     /** Returns the pinned cluster ID, or null before the first contact. Positions are meaningful only within it. */
     public @Nullable UUID getClusterId() {
-        return sessions.getClusterId();
+        return sessions.getHistory().getClusterId();
     }
 
     /** Returns the ID of the leader, or 0 while the client has a session with none. */
@@ -222,7 +298,7 @@ public final class RuthvenClient implements AutoCloseable {
 
     /** Returns the highest log position that any result or answer has shown. */
     public long getHighestPosition() {
-        return sessions.getWatermark().position();
+        return sessions.getHistory().getWatermark().position();
     }
 
     /** Returns why each disconnected replica is disconnected, for error messages; empty if none is. */
@@ -230,18 +306,27 @@ public final class RuthvenClient implements AutoCloseable {
         return sessions.describeFailures();
     }
 
+    /** Internal: returns what the download clients share. */
+    public BulkConnector getBulkConnector() {
+        return bulkConnector;
+    }
+
+    /** Returns the threads and clock, which further clients may share. */
     public Platform getPlatform() {
         return platform;
     }
 
+    /** Returns the event loop on which listeners run and futures complete. */
     public EventLoop getLoop() {
         return loop;
     }
 
+    /** Returns the addresses and the credential of this client. */
     public ClusterConfig getConfig() {
         return config;
     }
 
+    /** Returns the settings with which this client was created. */
     public ClientSettings getSettings() {
         return settings;
     }
@@ -249,11 +334,8 @@ public final class RuthvenClient implements AutoCloseable {
     /** Reports pending commands as unknown, fails other pending calls and closes the connections. */
     @Override
     public void close() {
-        synchronized (this) {
-            if (isClosed) {
-                return;
-            }
-            isClosed = true;
+        if (!calls.tryClose()) {
+            return;
         }
         commands.getQueue().close();
         loop.execute(this::shutDown);
@@ -268,33 +350,8 @@ public final class RuthvenClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<Versioned<T>> runQuery(Query query, long minPosition, Function<byte[], T> decoder) {
-        return callOnLoop(() -> queries.startQuery(query, minPosition)
+        return calls.startCall(() -> queries.startQuery(query, new Watermark(minPosition, 0))
                 .thenApply(answer -> new Versioned<>(answer.position(), decoder.apply(answer.value()))));
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach the returned future.
-    private synchronized <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> operation) {
-        if (isClosed) {
-            return CompletableFuture.failedFuture(createClosedException());
-        }
-        if (pendingCalls.size() == MAX_PENDING_CALLS) {
-            return CompletableFuture.failedFuture(new RequestFailedException(
-                    ErrorCode.OVERLOADED, "the client has " + MAX_PENDING_CALLS + " pending queries"));
-        }
-        CompletableFuture<T> future = new CompletableFuture<>();
-        long callId = ++lastCallId;
-        pendingCalls.put(callId, future);
-        loop.execute(() -> operation.get().whenComplete((value, error) -> {
-            synchronized (this) {
-                pendingCalls.remove(callId);
-            }
-            if (error == null) {
-                future.complete(value);
-            } else {
-                future.completeExceptionally(error instanceof CompletionException ? error.getCause() : error);
-            }
-        }));
-        return future;
     }
 
     private void onSessionsChanged() {
@@ -314,21 +371,23 @@ public final class RuthvenClient implements AutoCloseable {
         loop.schedule(TICK_INTERVAL_NS, this::checkTimeouts);
     }
 
+    /** An error such as {@link OutOfMemoryError} has stopped the client's threads, so no caller may wait for them. */
+    private void abortAfterFatalError() {
+        platform.close();
+        loopThread = Thread.currentThread();
+        calls.tryClose();
+        commands.getQueue().close();
+        shutDown();
+    }
+
     private void shutDown() {
         commands.close();
+        bulkConnector.close();
+        calls.failAll();
         sessions.close();
-        List<CompletableFuture<?>> abandoned;
-        synchronized (this) {
-            abandoned = List.copyOf(pendingCalls.values());
-        }
-        abandoned.forEach(future -> future.completeExceptionally(createClosedException()));
         if (ownsPlatform) {
             platform.close();
         }
         shutdown.complete(true);
-    }
-
-    private static RequestFailedException createClosedException() {
-        return new RequestFailedException(ErrorCode.UNAVAILABLE, "the client is closed");
     }
 }

@@ -24,6 +24,10 @@ final class Ballot {
         return grants.getQuorumValue() > 0;
     }
 
+    boolean hasActiveMajority() {
+        return grants.getActiveMajorityValue() > 0;
+    }
+
     void sendDueRequests() {
         if (context.getRunningTimeNs() < nextRequestNs) {
             return;

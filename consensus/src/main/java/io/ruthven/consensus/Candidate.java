@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * voters whose disks take longer than the timeout to persist a vote still elect a leader.
  */
 final class Candidate implements Role {
+    /** Leaves room for two million skips below 2^53, the limit of an exact JSON number. */
+    private static final long MAX_SKIPPED_TERMS = 1L << 32;
+
     private final RaftContext context;
 
     private @Nullable Ballot preVotes;
@@ -34,7 +37,7 @@ final class Candidate implements Role {
     }
 
     void startElection(String cause) {
-        context.persistent.advanceTerm(context.persistent.getTerm() + 1);
+        context.persistent.advanceTerm(selectNextTerm());
         context.persistent.tryVote(context.self);
         preVotes = null;
         votes = startAttempt(false);
@@ -109,6 +112,16 @@ final class Candidate implements Role {
         } else if (context.getRunningTimeNs() >= deferralEndNs) {
             startElection("a quorum granted the pre-vote");
         }
+    }
+
+    /**
+     * Clients identify a history by a position and its term. A quorum that no committed JOIN vouches for may consist of
+     * old disks, which have forgotten later terms. It skips a random number of terms, so that it reuses none of them.
+     */
+    private long selectNextTerm() {
+        long term = context.persistent.getTerm();
+        boolean mayBeRolledBack = context.isForcedTerm() || (preVotes != null && !preVotes.hasActiveMajority());
+        return term + 1 + (term > 0 && mayBeRolledBack ? context.random.nextLong(MAX_SKIPPED_TERMS) : 0);
     }
 
     private Ballot startAttempt(boolean preVote) {

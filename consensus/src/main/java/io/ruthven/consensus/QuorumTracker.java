@@ -43,7 +43,11 @@ final class QuorumTracker {
     /** Returns the highest value that a quorum has acknowledged, or 0. */
     long getQuorumValue() {
         long unanimousValue = Math.min(selectHighest(values, values.length), selectHighest(undamagedValues, majority));
-        return Math.max(selectHighest(activeValues, majority), unanimousValue);
+        return Math.max(getActiveMajorityValue(), unanimousValue);
+    }
+
+    long getActiveMajorityValue() {
+        return selectHighest(activeValues, majority);
     }
 
     /** Returns the highest value that at least {@code requiredCount} elements reach. */

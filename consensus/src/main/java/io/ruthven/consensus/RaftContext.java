@@ -22,6 +22,7 @@ final class RaftContext {
 
     private Role role;
     private boolean active;
+    private long forcedTerm = -1;
     private long runningTimeNs;
     private long lastTickNs;
     private long observedDurableIndex;
@@ -104,6 +105,15 @@ final class RaftContext {
     /** Returns whether clients would wait for a load or a replay if this voter won an election. */
     boolean isRestoringState() {
         return active ? !committed.isCurrent() : !committed.isLoaded();
+    }
+
+    void recordForcedQuorum() {
+        forcedTerm = persistent.getTerm();
+    }
+
+    /** Returns whether an operator has forced a quorum since the last election that this voter knows of. */
+    boolean isForcedTerm() {
+        return persistent.getTerm() == forcedTerm || (forcedTerm >= 0 && committed.getCommittedJoinIndex() == 0);
     }
 
     void becomeActive(String cause) {

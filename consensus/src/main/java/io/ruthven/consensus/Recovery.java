@@ -84,6 +84,7 @@ final class Recovery {
         if (context.getVoterState() == VoterState.DAMAGED) {
             throw new IllegalStateException(describeSelf() + " is damaged and cannot be part of a forced quorum");
         }
+        context.recordForcedQuorum();
         if (!isActive()) {
             context.becomeActive("an operator forced a quorum of replicas " + memberIds
                     + "; acknowledged fills are lost if one of their disks is old");

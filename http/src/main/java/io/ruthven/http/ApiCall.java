@@ -106,6 +106,12 @@ final class ApiCall implements AutoCloseable {
         return openSession(Purpose.SESSION).call(read, Response.Answer.class);
     }
 
+    /** Checks the request's watermark and returns the applied one. Unlike a query, it needs no majority. */
+    Watermark verifyHistory() {
+        Request read = new Request.Read(new ReadBarrier(getWatermark(), false), new Query.Empty());
+        return openSession(Purpose.SESSION).call(read, Response.Answer.class).watermark();
+    }
+
     /** Submits encoded commands if this replica leads, and otherwise redirects the client to the leader. */
     Response.Results submitCommands(byte[] commands) {
         int leaderId = status.leaderId();

@@ -1,5 +1,6 @@
 package io.ruthven.http;
 
+import io.ruthven.client.HistoryToken;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.CommandType;
@@ -12,6 +13,7 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Watermark;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -27,7 +29,13 @@ final class CutEndpoints {
     private static final int MAX_CONCURRENT_DOWNLOADS = 32;
 
     record CreatedBody(
-            UUID clusterId, long position, String requestId, long rowCount, String checksum, long byteCount) {}
+            UUID clusterId,
+            long position,
+            String requestId,
+            long rowCount,
+            String checksum,
+            long byteCount,
+            int leaderId) {}
 
     record ListBody(UUID clusterId, long position, List<CutBody> cuts) {}
 
@@ -75,7 +83,8 @@ final class CutEndpoints {
                 command.requestId(),
                 manifest.getRowCount(),
                 manifest.getChecksum(),
-                manifest.getFileLength()));
+                manifest.getFileLength(),
+                call.getStatus().leaderId()));
     }
 
     static void listCuts(ApiCall call) throws IOException {
@@ -98,6 +107,10 @@ final class CutEndpoints {
         try {
             long position = call.getPathPosition();
             CutManifest manifest = fetchManifest(call, position);
+            Watermark watermark = call.verifyHistory();
+            call.setHeader(
+                    "Ruthven-History-Token",
+                    new HistoryToken(call.getClusterId(), watermark.position(), watermark.term()).toString());
             call.setHeader("ETag", '"' + manifest.getChecksum() + '"');
             call.setHeader("Content-Disposition", "attachment; filename=" + position + ".cut");
             OutputStream output = call.startResponse("application/octet-stream", manifest.getFileLength());

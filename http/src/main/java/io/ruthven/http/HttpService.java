@@ -61,7 +61,7 @@ public final class HttpService implements AutoCloseable {
                 .addRoute("POST", "/v1/fills", FillEndpoint::submitFills, "min_position", "min_term")
                 .addRoute("GET", "/v1/cuts", CutEndpoints::listCuts, "limit")
                 .addRoute("POST", "/v1/cuts", CutEndpoints::createCut, "min_position", "min_term")
-                .addRoute("GET", "/v1/cuts/{position}", cuts::downloadCut);
+                .addRoute("GET", "/v1/cuts/{position}", cuts::downloadCut, "min_position", "min_term");
         server = bindServer(address, config.getTlsCredentials());
         server.createContext("/", router);
         server.setExecutor(requestThreads);

@@ -131,10 +131,13 @@ paths:
       parameters:
         - {name: position, in: path, required: true, schema: {$ref: "#/components/schemas/Count"}}
         - $ref: "#/components/parameters/ClusterId"
+        - $ref: "#/components/parameters/MinPosition"
+        - $ref: "#/components/parameters/MinTerm"
       responses:
         "200":
           description: The file. After a failure the connection closes before Content-Length bytes have arrived.
           headers:
+            Ruthven-History-Token: {description: "CLUSTER_ID:POSITION:TERM, at or after the cut", schema: {type: string}}
             ETag: {description: The quoted root checksum, schema: {type: string}}
           content: {application/octet-stream: {}}
         default: {$ref: "#/components/responses/Error"}
@@ -295,3 +298,4 @@ components:
         row_count: {$ref: "#/components/schemas/Count"}
         checksum: {type: string}
         byte_count: {$ref: "#/components/schemas/Count"}
+        leader_id: {type: integer, description: Download from another replica if possible.}

@@ -1,32 +1,25 @@
 package io.ruthven.client.cut;
 
+import io.ruthven.client.transport.BulkConnector;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
-import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.EventLoop;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A bulk connection that stays open between cuts and is replaced when it has closed or stopped answering. */
 final class BulkStream implements CutStream {
-    /** Longer than the rebuild of an old cut. It detects a peer that vanished without closing the connection. */
-    private static final long RESPONSE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(8);
-
     private final EventLoop loop;
-    private final Clock clock;
-    private final Supplier<RequestConnection> connector;
+    private final BulkConnector connector;
+    private final int replicaId;
     private @Nullable RequestConnection connection;
-    private int pendingCount;
-    private long waitStartNs;
     private boolean isClosed;
 
-    BulkStream(EventLoop loop, Clock clock, Supplier<RequestConnection> connector) {
+    BulkStream(EventLoop loop, BulkConnector connector, int replicaId) {
         this.loop = loop;
-        this.clock = clock;
         this.connector = connector;
+        this.replicaId = replicaId;
     }
 
     /** Starts the handshake unless the connection is open. */
@@ -34,18 +27,25 @@ final class BulkStream implements CutStream {
         runConnected(opened -> {});
     }
 
+    /** The manifest determines every byte of a cut, so only a manifest is checked against the client's history. */
     @Override
     public void sendRequest(Request request, Consumer<Response> callback) {
-        runConnected(opened -> {
-            if (pendingCount++ == 0) {
-                waitStartNs = clock.getMonotonicNs();
-            }
-            opened.send(request, response -> {
-                pendingCount--;
-                waitStartNs = clock.getMonotonicNs();
+        runConnected(opened -> opened.send(request, response -> {
+            if (request instanceof Request.GetCutManifest) {
+                verifyManifest(opened, RequestConnection.detachResponse(response), callback);
+            } else {
                 callback.accept(response);
-            });
-        });
+            }
+        }));
+    }
+
+    /** That a cut does not exist may also be the answer of another history. */
+    private void verifyManifest(RequestConnection source, Response response, Consumer<Response> callback) {
+        if (response instanceof Response.Failure failure && failure.code().isRetryable()) {
+            callback.accept(response);
+        } else {
+            connector.getHistory().verifyConnection(source, () -> callback.accept(response), callback);
+        }
     }
 
     void close() {
@@ -62,11 +62,8 @@ final class BulkStream implements CutStream {
             if (isClosed) {
                 return;
             }
-            if (connection != null && pendingCount > 0 && clock.getMonotonicNs() - waitStartNs > RESPONSE_TIMEOUT_NS) {
-                connection.close("the request timed out");
-            }
             if (connection == null || connection.isClosed()) {
-                connection = connector.get();
+                connection = connector.connect(loop, replicaId);
             }
             action.accept(connection);
         });

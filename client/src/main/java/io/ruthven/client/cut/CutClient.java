@@ -2,14 +2,11 @@ package io.ruthven.client.cut;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.client.transport.Dialer;
-import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.PartPool;
-import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.Clock;
@@ -21,14 +18,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 
 /**
  * Creates and downloads cuts. A future yields a complete, verified {@link Cut} or fails with {@link
- * RequestFailedException}; it completes on an event loop, so dependent stages must not block. Thread-safe.
+ * RequestFailedException}, which is a {@link CutFailedException} once the position is known. It completes on an event
+ * loop, so dependent stages must not block. Thread-safe.
  *
- * <p>Keep one instance, close each cut after use, and close this before its {@link RuthvenClient}. Connections and
- * buffers are then reused from cut to cut. Its threads belong to that client's platform.
+ * <p>{@link RuthvenClient#getCutClient} returns the usual instance. Close each cut after use, so that its buffers are
+ * reused. An instance closes with its {@link RuthvenClient}, whose download threads it shares.
  */
 public final class CutClient implements AutoCloseable {
     private static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -45,19 +43,20 @@ public final class CutClient implements AutoCloseable {
     private final List<BulkStream> streams = new ArrayList<>();
     private final List<CutDownload> downloads = new CopyOnWriteArrayList<>();
     private final PartPool pool = new PartPool(PartPool.DEFAULT_MAX_FREE_BYTES);
+    private final Runnable closeListener = this::close;
+    private volatile Consumer<DownloadProgress> progressListener = progress -> {};
     private volatile boolean isClosed;
 
+    /** Opens up to three connections to each replica, depending on the processor count. */
     public CutClient(RuthvenClient client) {
         this(client, Math.max(1, Math.min(3, Runtime.getRuntime().availableProcessors() / 2)));
     }
 
-    /** Starts {@code streamsPerReplica} threads, each of which receives and hashes one stream of every replica. */
+    /** Uses {@code streamsPerReplica} threads, each of which receives and hashes one stream of every replica. */
     public CutClient(RuthvenClient client, int streamsPerReplica) {
         this.client = client;
         clock = client.getPlatform().getClock();
-        List<EventLoop> loops = IntStream.range(0, streamsPerReplica)
-                .mapToObj(index -> client.getPlatform().startBulkEventLoop("cut-" + index))
-                .toList();
+        List<EventLoop> loops = client.getBulkConnector().getLoops(streamsPerReplica);
         int onlyReplicaId = client.getSettings().replicaId();
         for (int replicaId : client.getConfig().getReplicaIds()) {
             if (onlyReplicaId == ClientSettings.ANY_REPLICA || onlyReplicaId == replicaId) {
@@ -65,6 +64,20 @@ public final class CutClient implements AutoCloseable {
             }
         }
         streams.forEach(BulkStream::connect);
+        client.getBulkConnector().addCloseListener(closeListener);
+    }
+
+    /**
+     * Sets the listener of the downloads that start from now on. It receives each one's position at the start, changes every
+     * 10 ms, and the full count before the future completes. It runs on an event loop and must not block.
+     */
+    public void setProgressListener(Consumer<DownloadProgress> listener) {
+        progressListener = listener;
+    }
+
+    /** Returns whether this instance or its {@link RuthvenClient} has been closed. */
+    public boolean isClosed() {
+        return isClosed;
     }
 
     /**
@@ -93,19 +106,15 @@ public final class CutClient implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        client.getBulkConnector().removeCloseListener(closeListener);
         failDownloads();
         streams.forEach(BulkStream::close);
     }
 
     private List<BulkStream> startStreams(int replicaId, List<EventLoop> loops) {
-        Dialer dialer = new Dialer(client.getPlatform(), client.getConfig());
-        List<BulkStream> started = new ArrayList<>();
-        for (EventLoop loop : loops) {
-            started.add(new BulkStream(
-                    loop,
-                    clock,
-                    () -> new RequestConnection(dialer, loop, replicaId, Purpose.BULK, client.getClusterId())));
-        }
+        List<BulkStream> started = loops.stream()
+                .map(loop -> new BulkStream(loop, client.getBulkConnector(), replicaId))
+                .toList();
         streams.addAll(started);
         return started;
     }
@@ -116,6 +125,7 @@ public final class CutClient implements AutoCloseable {
                 orderReplicas(position),
                 pool,
                 client.getSettings().timeout().toNanos());
+        download.setProgressListener(progressListener);
         downloads.add(download);
         if (isClosed) {
             failDownloads();
@@ -146,8 +156,7 @@ public final class CutClient implements AutoCloseable {
 
     private void failDownloads() {
         for (CutDownload download : downloads) {
-            download.getResult()
-                    .completeExceptionally(new RequestFailedException(ErrorCode.UNAVAILABLE, "the client is closed"));
+            download.fail(ErrorCode.UNAVAILABLE, "the client is closed");
         }
     }
 

@@ -9,7 +9,6 @@ import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request.GetCutManifest;
 import io.ruthven.protocol.wire.Request.GetCutPart;
-import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -62,7 +62,9 @@ final class CutDownload {
     private final BitSet openIndexes = new BitSet();
     private final BitSet hedgedIndexes = new BitSet();
     private final CompletableFuture<Cut> result = new CompletableFuture<>();
+    private Consumer<DownloadProgress> progressListener = progress -> {};
     private int askedCount;
+    private int totalPartCount;
     private int highestReceivedCount;
     private long lastProgressNs;
     private long roundProgressNs;
@@ -84,6 +86,20 @@ final class CutDownload {
         return result;
     }
 
+    synchronized void setProgressListener(Consumer<DownloadProgress> listener) {
+        progressListener = new ProgressReporter(listener);
+    }
+
+    private void reportProgress() {
+        CutManifest manifest = received.getManifest();
+        progressListener.accept(new DownloadProgress(
+                position, received.getPartCount(), manifest == null ? totalPartCount : manifest.getPartCount()));
+    }
+
+    void fail(ErrorCode code, String message) {
+        result.completeExceptionally(new CutFailedException(position, code, message));
+    }
+
     synchronized void start(long nowNs, int replicaCount, long firstRoundTimeoutNs) {
         lastProgressNs = nowNs;
         startRound(nowNs, replicaCount, firstRoundTimeoutNs);
@@ -91,6 +107,7 @@ final class CutDownload {
 
     /** Checks the timeouts; called periodically until the result is done. */
     synchronized void onTick(long nowNs) {
+        reportProgress();
         if (!mayHedge && received.getManifest() != null) {
             mayHedge = true;
             attempts.values().forEach(this::hedgeOpenRequests);
@@ -162,6 +179,7 @@ final class CutDownload {
             event.run();
             Cut cut = received.assembleCut();
             if (cut != null) {
+                reportProgress();
                 result.complete(cut);
             }
         } catch (MalformedDataException e) {
@@ -182,6 +200,7 @@ final class CutDownload {
         }
         if (partIndex == CutHeader.PART_INDEX) {
             attempt.partCount = CutHeader.decode(part).getPartCount();
+            totalPartCount = attempt.partCount;
         }
         if (!received.addPart(partIndex, part, attempt.replica.id)) {
             dropReplica(attempt.replica.id, "part " + partIndex + " does not match its checksum");
@@ -209,13 +228,21 @@ final class CutDownload {
             throw new MalformedDataException("unexpected response " + response);
         }
         if (failure.code() == ErrorCode.CUT_NOT_FOUND || failure.code() == ErrorCode.CUT_EXPIRED) {
-            result.completeExceptionally(new RequestFailedException(failure.code(), failure.message()));
+            fail(failure.code(), failure.message());
         } else if (isCurrent(attempt)) {
             dropReplica(attempt.replica.id, failure);
             if (failures.values().stream().filter(CutDownload::isPermanent).count() == replicas.size()) {
                 failDownload(failure.code(), "was refused");
+            } else if (countHistoryConflicts() > replicas.size() / 2) {
+                failDownload(ErrorCode.HISTORY_CONFLICT, "was refused");
             }
         }
+    }
+
+    private long countHistoryConflicts() {
+        return failures.values().stream()
+                .filter(failure -> failure.code() == ErrorCode.HISTORY_CONFLICT)
+                .count();
     }
 
     /** A missing part is not permanent, because a damaged header may have overstated the part count. */
@@ -286,7 +313,6 @@ final class CutDownload {
         String causes = failures.values().stream()
                 .map(failure -> "; " + failure.message())
                 .collect(Collectors.joining());
-        result.completeExceptionally(
-                new RequestFailedException(code, "the download of cut " + position + " " + outcome + causes));
+        fail(code, "the download of cut " + position + " " + outcome + causes);
     }
 }

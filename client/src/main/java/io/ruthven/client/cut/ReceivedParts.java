@@ -34,6 +34,10 @@ final class ReceivedParts {
         return entries.size() + (manifest == null ? 0 : 1);
     }
 
+    int getPartCount() {
+        return entries.size();
+    }
+
     boolean hasPart(int index) {
         return presentIndexes.get(index);
     }

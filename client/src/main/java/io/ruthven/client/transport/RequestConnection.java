@@ -53,6 +53,7 @@ public final class RequestConnection {
     private long receivedFrameCount;
     private @Nullable Connection connection;
     private int protocolVersion;
+    private @Nullable UUID clusterId;
     private @Nullable Failure closeCause;
 
     public RequestConnection(Dialer dialer, EventLoop loop, int replicaId, Purpose purpose, @Nullable UUID clusterId) {
@@ -128,6 +129,15 @@ public final class RequestConnection {
         return receivedFrameCount;
     }
 
+    /** Returns the cluster that the replica named in the handshake, if any. */
+    public @Nullable UUID getClusterId() {
+        return clusterId;
+    }
+
+    boolean hasPendingRequests() {
+        return !pendingRequests.isEmpty();
+    }
+
     public boolean isClosed() {
         return closeCause != null;
     }
@@ -173,6 +183,7 @@ public final class RequestConnection {
         public void onAuthenticated(Connection authenticated, Welcome welcome) {
             connection = authenticated;
             protocolVersion = welcome.protocolVersion();
+            clusterId = welcome.clusterId();
             framesBeforeWelcome.forEach(
                     queued -> sendFrame(authenticated, queued.frame, queued.trailer, queued.trailer.length));
             framesBeforeWelcome.clear();

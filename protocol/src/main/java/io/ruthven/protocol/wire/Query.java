@@ -60,10 +60,32 @@ public sealed interface Query {
         }
     }
 
+    /** The statistics of each source that the principal may see, on each open trade date. */
+    record Sources() implements Query {
+        private static final int TYPE = 8;
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE);
+        }
+    }
+
+    /** Has an empty answer, which shows that the replica has passed the {@link ReadBarrier}. */
+    record Empty() implements Query {
+        private static final int TYPE = 9;
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE);
+        }
+    }
+
     static Query decode(ByteReader reader) {
         int type = reader.readUnsignedByte();
         return switch (type) {
             case Positions.TYPE -> new Positions(readId(reader), readId(reader));
+            case Sources.TYPE -> new Sources();
+            case Empty.TYPE -> new Empty();
             case Table.TYPE -> reader.readEnum(Table.values());
             case Fill.TYPE -> new Fill(reader.readBytes());
             case History.TYPE -> new History(reader.readVarLong(), reader.readVarLong(), HistoryFilter.decode(reader));

@@ -32,6 +32,12 @@ public sealed interface Request extends Message {
             barrier.encode(writer);
             query.encode(writer);
         }
+
+        /** Version 1 has no empty query, but its account 0 has no rows. */
+        @Override
+        public Read downgradeTo(int protocolVersion) {
+            return query instanceof Query.Empty ? new Read(barrier, new Query.Positions(0, 0)) : this;
+        }
     }
 
     /** Answered by {@link ReplicaStatus}, also during recovery. */

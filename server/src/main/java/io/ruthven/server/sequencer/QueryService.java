@@ -7,6 +7,7 @@ import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PendingAmendment;
+import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
@@ -71,6 +72,12 @@ final class QueryService {
         Consumer<byte[]> onAnswer = answer -> responder.respond(new Response.Answer(watermark, true, answer));
         if (query instanceof Query.Positions positions) {
             readPositions(positions, onAnswer);
+        } else if (query instanceof Query.Empty) {
+            onAnswer.accept(new byte[0]);
+        } else if (query instanceof Query.Sources) {
+            ByteWriter writer = new ByteWriter();
+            writer.writeList(applier.getState().getSummary().sources(), SourceStatistics::encode);
+            onAnswer.accept(writer.toByteArray());
         } else if (query instanceof Query.Table table) {
             Consumer<ByteWriter> encoder = captureTable(table);
             workers.execute(() -> {

@@ -1,9 +1,15 @@
 package io.ruthven.server.session;
 
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.CommandType.Category;
+import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.Role;
+import java.util.List;
 
 /** What each role may request. Whatever is not listed is reserved for administrators. */
 public final class AccessRules {
@@ -32,7 +38,25 @@ public final class AccessRules {
         };
     }
 
+    /** Removes the sources of other gateways from the response to {@link Query.Sources}. */
+    static Response filterSources(Principal principal, Response response) {
+        if (principal.role() != Role.GATEWAY || !(response instanceof Response.Answer answer)) {
+            return response;
+        }
+        List<SourceStatistics> ownSources = new ByteReader(answer.fragment())
+                .readList(SourceStatistics::decode).stream()
+                        .filter(statistics -> principal.maySubmitFor(statistics.source()))
+                        .toList();
+        ByteWriter writer = new ByteWriter();
+        writer.writeList(ownSources, SourceStatistics::encode);
+        return new Response.Answer(answer.watermark(), true, writer.toByteArray());
+    }
+
     private static boolean isGatewayQuery(Query query) {
-        return query instanceof Query.Positions || query == Query.Table.INSTRUMENTS || query == Query.Table.ACCOUNTS;
+        return query instanceof Query.Empty
+                || query instanceof Query.Sources
+                || query instanceof Query.Positions
+                || query == Query.Table.INSTRUMENTS
+                || query == Query.Table.ACCOUNTS;
     }
 }

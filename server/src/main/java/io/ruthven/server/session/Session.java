@@ -51,6 +51,7 @@ final class Session implements ConnectionHandler {
     private final int protocolVersion;
     private final SubmissionQueue submissions;
     private final Queue<Runnable> fragmentSenders = new ArrayDeque<>();
+    private final IdleTimeout idleTimeout;
     private int outstandingCost;
     private int submissionCost;
     private boolean isReading = true;
@@ -65,10 +66,12 @@ final class Session implements ConnectionHandler {
                 category -> AccessRules.allowsCategory(principal.role(), category), principal::maySubmitFor);
         submissions = new SubmissionQueue(principal.name(), permissions);
         connection.setFrameLimit(MAX_REQUEST_BYTES);
+        idleTimeout = new IdleTimeout(owner.loop, connection, () -> outstandingCost > 0, this::close);
     }
 
     @Override
     public void onFrame(byte[] buffer, int offset, int length) {
+        idleTimeout.recordActivity();
         long requestId = Frame.NOTICE_ID;
         try {
             Frame frame = Frame.decode(buffer, offset, length);
@@ -81,13 +84,13 @@ final class Session implements ConnectionHandler {
         } catch (MalformedDataException e) {
             // Later frames could overtake this one, so the connection cannot continue.
             sendResponse(requestId, new Failure(ErrorCode.MALFORMED_REQUEST, "malformed frame: " + e.getMessage()));
-            connection.close();
-            owner.removeSession(this);
+            close();
         }
     }
 
     @Override
     public void onDrained() {
+        idleTimeout.recordActivity();
         if (!fragmentSenders.isEmpty()) {
             fragmentSenders.remove().run();
         }
@@ -97,6 +100,11 @@ final class Session implements ConnectionHandler {
     @Override
     public void onClosed(String reason) {
         owner.removeSession(this);
+    }
+
+    private void close() {
+        connection.close();
+        onClosed("closed by the replica");
     }
 
     private void handleRequest(long requestId, Request request, int cost) {
@@ -133,7 +141,11 @@ final class Session implements ConnectionHandler {
     }
 
     private void routeRequest(Request request, Responder responder) {
-        if (request instanceof Request.Read read) {
+        if (request instanceof Request.Read read && read.query() instanceof Query.Sources) {
+            Responder filtered =
+                    (response, onCopied) -> responder.respond(AccessRules.filterSources(principal, response), onCopied);
+            owner.toSequencer.execute(() -> sequencer.answerRead(read, filtered));
+        } else if (request instanceof Request.Read read) {
             owner.toSequencer.execute(() -> sequencer.answerRead(read, responder));
         } else if (request instanceof Request.GetCutPart part) {
             sequencer.getCutService().getPart(part, responder);

@@ -1,0 +1,84 @@
+package io.ruthven.client.transport;
+
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.Watermark;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The history that one client has seen on any of its connections: a cluster ID and a watermark. Thread-safe. */
+public final class HistoryTracker {
+    private volatile @Nullable UUID clusterId;
+    private volatile Watermark watermark;
+
+    public HistoryTracker(@Nullable UUID clusterId, Watermark watermark) {
+        this.clusterId = clusterId;
+        this.watermark = watermark;
+    }
+
+    public @Nullable UUID getClusterId() {
+        return clusterId;
+    }
+
+    public Watermark getWatermark() {
+        return watermark;
+    }
+
+    /** Requires that {@code observed} answers a request which presented this client's watermark. */
+    public synchronized void advanceWatermark(Watermark observed) {
+        if (observed.position() > watermark.position()) {
+            watermark = observed;
+        }
+    }
+
+    /** Pins the first cluster ID. Returns null if {@code observed} is the pinned one. */
+    public synchronized @Nullable Failure checkClusterId(UUID observed) {
+        clusterId = Objects.requireNonNullElse(clusterId, observed);
+        return observed.equals(clusterId)
+                ? null
+                : new Failure(
+                        ErrorCode.HISTORY_CONFLICT,
+                        "the replica belongs to cluster " + observed + ", not " + clusterId);
+    }
+
+    /**
+     * Checks that the replica has this client's history, and extends that history by everything that the replica has
+     * applied. A replica process serves one history only, so this covers each earlier response of {@code connection}.
+     * Must be called on the connection's loop.
+     */
+    public void verifyConnection(
+            RequestConnection connection, Runnable onVerified, Consumer<? super Failure> onFailure) {
+        connection.send(new Request.Read(new ReadBarrier(watermark, false), new Query.Empty()), response -> {
+            Failure failure = acceptResponse(connection, response);
+            if (failure == null) {
+                onVerified.run();
+            } else {
+                onFailure.accept(failure);
+            }
+        });
+    }
+
+    private @Nullable Failure acceptResponse(RequestConnection connection, Response response) {
+        if (response instanceof Failure failure) {
+            return failure;
+        }
+        UUID observed = connection.getClusterId();
+        if (observed == null || !(response instanceof Response.Answer answer)) {
+            // The replica had an empty disk at the handshake. The next handshake names its cluster.
+            String reason = "the replica has not identified its history";
+            connection.close(reason);
+            return new Failure(ErrorCode.UNAVAILABLE, reason);
+        }
+        Failure failure = checkClusterId(observed);
+        if (failure == null) {
+            advanceWatermark(answer.watermark());
+        }
+        return failure;
+    }
+}
