@@ -9,6 +9,7 @@ import io.ruthven.loadgen.run.JobSettings;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.scenario.Fault;
 import io.ruthven.loadgen.scenario.LatencyScenarios;
+import io.ruthven.loadgen.traffic.Traffic;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.loadgen.workload.IdFormat;
 import java.io.IOException;
@@ -61,6 +62,7 @@ public final class DemoCommand extends BenchmarkCommand {
                 /* partitionIndex= */ 0,
                 gatewayCount,
                 /* fillsPerSecond= */ 250_000 / divisor,
+                Traffic.STEADY,
                 IdFormat.UUID,
                 /* warmUp= */ Duration.ofSeconds(8),
                 /* duration= */ Duration.ofSeconds(18),

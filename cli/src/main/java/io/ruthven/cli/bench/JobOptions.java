@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.loadgen.run.JobSettings;
 import io.ruthven.loadgen.scenario.Fault;
+import io.ruthven.loadgen.traffic.Traffic;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.loadgen.workload.IdFormat;
 import java.nio.file.Path;
@@ -57,8 +58,14 @@ public final class JobOptions {
     @Option(
             names = "--ids",
             paramLabel = "FORMAT",
-            description = "Fill IDs: uuid (default), counter, long or colliding.")
-    private IdFormat idFormat = IdFormat.UUID;
+            description = "Fill IDs: uuid, counter, long, colliding or mixed (default: uuid; mixed if bursty).")
+    private @Nullable IdFormat idFormat;
+
+    @Option(
+            names = "--traffic",
+            paramLabel = "steady|bursty",
+            description = "Bursty adds bursts of ten times the rate, and copies of half the fills (default: steady).")
+    private Traffic traffic = Traffic.STEADY;
 
     @Option(names = "--seed", paramLabel = "S", description = "Selects the book and the fills (default: random).")
     private @Nullable Long seed;
@@ -114,7 +121,8 @@ public final class JobOptions {
                     partitionIndex,
                     gatewayCount,
                     rate,
-                    idFormat,
+                    traffic,
+                    requireNonNullElse(idFormat, traffic == Traffic.BURSTY ? IdFormat.MIXED : IdFormat.UUID),
                     requireNonNullElse(warmUp, Duration.ofMillis(Math.min(10_000, measured.toMillis()))),
                     measured,
                     cutInterval,
@@ -128,7 +136,10 @@ public final class JobOptions {
     }
 
     public boolean isHighRate() {
-        return rate >= 1_000_000 || scenario == Scenario.MAX_RATE || scenario == Scenario.OVERLOAD;
+        return rate >= 1_000_000
+                || traffic == Traffic.BURSTY
+                || scenario == Scenario.MAX_RATE
+                || scenario == Scenario.OVERLOAD;
     }
 
     public Scenario getScenario() {

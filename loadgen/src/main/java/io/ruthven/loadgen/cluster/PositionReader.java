@@ -5,6 +5,7 @@ import io.ruthven.client.Versioned;
 import io.ruthven.loadgen.measure.Timeline;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.traffic.PoissonSchedule;
+import io.ruthven.loadgen.traffic.Traffic;
 import io.ruthven.loadgen.verify.Observation;
 import io.ruthven.loadgen.verify.ReferenceModel;
 import io.ruthven.loadgen.verify.RowMatcher;
@@ -57,7 +58,7 @@ public final class PositionReader {
         verifier = job.getGenerator().getVerifier();
         hold = verifier.acquireHold();
         random = new SplittableRandom(job.getSettings().seed() + scope.name().hashCode());
-        schedule = new PoissonSchedule(random, System.nanoTime(), readsPerSecond);
+        schedule = new PoissonSchedule(random, System.nanoTime(), readsPerSecond, Traffic.STEADY);
         isPolling = job.getSettings().pollingLoopCount() > 0;
         EventLoop loop = job.getGenerator().startEventLoop("reader-" + scope);
         client = target.openClient(job.getGenerator().getPlatform(), loop);

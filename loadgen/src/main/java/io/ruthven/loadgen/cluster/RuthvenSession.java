@@ -38,7 +38,7 @@ final class RuthvenSession implements FillSession, ResultListener {
     public boolean offerFill(long sequence, FillCursor fill) {
         id.length = fill.writeId(id.bytes);
         writer.clear();
-        encoder.setId(fill.getEpochDay(), fill.getSource().id(), id)
+        encoder.setId(fill.getEpochDay(), fill.getSourceId(), id)
                 .setRow(fill.getAccountId(), fill.getInstrumentId())
                 .setQuantity(fill.getQuantity(), 0)
                 .setPrice(fill.getPrice(), Book.PRICE_SCALE)

@@ -2,8 +2,10 @@ package io.ruthven.loadgen.run;
 
 import io.ruthven.loadgen.measure.Timeline;
 import io.ruthven.loadgen.traffic.AckRing;
+import io.ruthven.loadgen.traffic.CopyQueue;
 import io.ruthven.loadgen.traffic.Gateway;
 import io.ruthven.loadgen.traffic.GatewayGroup;
+import io.ruthven.loadgen.traffic.Traffic;
 import io.ruthven.loadgen.verify.Verifier;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.loadgen.workload.FillSource;
@@ -74,9 +76,16 @@ public final class Generator implements AutoCloseable {
     }
 
     public GatewayGroup addGateways(int count, LocalDate tradeDate, KeyPattern keyPattern, IdFormat idFormat) {
-        return addGateways(Stream.generate(() -> new FillSource(book, tradeDate, ++lastSourceId, keyPattern, idFormat))
+        return addGateways(Stream.generate(
+                        () -> new FillSource(book, tradeDate, allocateSourceIds(idFormat), keyPattern, idFormat))
                 .limit(count)
                 .toList());
+    }
+
+    private int allocateSourceIds(IdFormat idFormat) {
+        int firstId = lastSourceId + 1;
+        lastSourceId += idFormat.getSourceCount();
+        return firstId;
     }
 
     /** Connects one gateway per source. A source that already has a gateway is replayed from its first fill. */
@@ -84,16 +93,29 @@ public final class Generator implements AutoCloseable {
         Gateway.Settings gatewaySettings = new Gateway.Settings(
                 settings.seed(),
                 settings.pollingLoopCount() > 0,
-                settings.sendInterval().toNanos());
+                settings.sendInterval().toNanos(),
+                settings.traffic());
         int ringCapacity = Math.min(MAX_RING_CAPACITY, Integer.highestOneBit(RING_SLOTS_PER_GROUP / sources.size()));
         Timeline timeline = new Timeline();
         List<Gateway> gateways = new CopyOnWriteArrayList<>();
-        for (FillSource source : sources) {
+        List<CopyQueue> copyQueues = settings.traffic() == Traffic.BURSTY && sources.size() > 1
+                ? sources.stream().map(CopyQueue::new).toList()
+                : List.of();
+        for (int index = 0; index < sources.size(); index++) {
+            int ownIndex = index;
+            int nextIndex = (index + 1) % sources.size();
+            FillSource source = sources.get(index);
             AckRing ring = new AckRing(ringCapacity);
-            verifier.addGateway(source, ring, timeline);
+            verifier.addGateway(source, sources.get(nextIndex), ring, timeline);
             EventLoop loop = loops.get(gatewayCount++ % loops.size());
-            loop.execute(() -> gateways.add(new Gateway(
-                    loop, gatewaySettings, source, ring, listener -> target.openSession(platform, loop, listener))));
+            loop.execute(() -> {
+                Gateway gateway = new Gateway(
+                        loop, gatewaySettings, source, ring, listener -> target.openSession(platform, loop, listener));
+                if (!copyQueues.isEmpty()) {
+                    gateway.linkCopies(copyQueues.get(ownIndex), copyQueues.get(nextIndex));
+                }
+                gateways.add(gateway);
+            });
         }
         supervisor.waitUntil("gateways to connect", () -> gateways.size() == sources.size(), gateways::size);
         return new GatewayGroup(List.copyOf(gateways), timeline);

@@ -1,5 +1,6 @@
 package io.ruthven.loadgen.run;
 
+import io.ruthven.loadgen.traffic.Traffic;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.loadgen.workload.IdFormat;
 import java.time.Duration;
@@ -19,6 +20,7 @@ public record JobSettings(
         int partitionIndex,
         int gatewayCount,
         long fillsPerSecond,
+        Traffic traffic,
         IdFormat idFormat,
         Duration warmUp,
         Duration duration,

@@ -72,7 +72,9 @@ public final class MainJob implements AutoCloseable {
                 + settings.fillsPerSecond()
                         * settings.warmUp().plus(settings.duration()).toSeconds());
         target.loadReferenceData(generator.getBook());
-        GatewayGroup loader = generator.addGateways(1, KeyPattern.OPENING_BALANCES, settings.idFormat());
+        // Other partitions recognize a loaded book by the fill count of one source.
+        IdFormat idFormat = settings.idFormat().getSourceCount() == 1 ? settings.idFormat() : IdFormat.UUID;
+        GatewayGroup loader = generator.addGateways(1, KeyPattern.OPENING_BALANCES, idFormat);
         loader.startClosedLoop(rowCount, 4 * FULL_SPEED_IN_FLIGHT);
         generator.drainGateways(loader);
     }

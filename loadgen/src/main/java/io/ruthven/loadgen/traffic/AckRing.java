@@ -14,7 +14,7 @@ public final class AckRing {
     private static final int RESULT = 2;
     private static final int QUANTITY_AND_PRICE = 3;
 
-    /** The row of a new fill, or the complement of a retry's original sequence number. */
+    /** The row of a new fill, or the complement of: the original's sequence number, then one bit for a copy. */
     private static final int ROW = 4;
 
     private static final int FIELD_COUNT = 5;
@@ -51,7 +51,8 @@ public final class AckRing {
         slots[offset + SCHEDULED_NS] = scheduledNs;
         slots[offset + RESULT] = 0;
         slots[offset + QUANTITY_AND_PRICE] = (fill.getQuantity() << Integer.SIZE) | Math.toIntExact(fill.getPrice());
-        slots[offset + ROW] = fill.getOriginalSequence() == sequence ? fill.getRow() : ~fill.getOriginalSequence();
+        slots[offset + ROW] =
+                fill.isRepeat() ? ~(fill.getOriginalSequence() << 1 | (fill.isCopy() ? 1 : 0)) : fill.getRow();
         submittedCount.setRelease(sequence + 1);
     }
 
@@ -105,10 +106,18 @@ public final class AckRing {
         return failure;
     }
 
-    /** Returns {@code sequence} itself unless the fill is a retry. */
+    public boolean isRepeat(long sequence) {
+        return slots[getOffset(sequence) + ROW] < 0;
+    }
+
+    /** Requires {@link #isRepeat}. */
+    public boolean isCopy(long sequence) {
+        return (~slots[getOffset(sequence) + ROW] & 1) != 0;
+    }
+
+    /** Requires {@link #isRepeat}. Returns the original's number among the fills of its source. */
     public long getOriginalSequence(long sequence) {
-        long row = slots[getOffset(sequence) + ROW];
-        return row < 0 ? ~row : sequence;
+        return ~slots[getOffset(sequence) + ROW] >> 1;
     }
 
     public int getRow(long sequence) {

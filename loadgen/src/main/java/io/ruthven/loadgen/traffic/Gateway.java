@@ -19,7 +19,9 @@ public final class Gateway implements Agent, FillSession.Listener {
      * @param isPolling whether a sending gateway keeps its loop from blocking; otherwise a timer must wake the loop
      * @param sendIntervalNs the minimum time between two batches; the wait counts as latency
      */
-    public record Settings(long seed, boolean isPolling, long sendIntervalNs) {}
+    public record Settings(long seed, boolean isPolling, long sendIntervalNs, Traffic traffic) {}
+
+    private record Copies(CopyQueue outgoing, CopyQueue incoming, FillCursor cursor) {}
 
     private final EventLoop loop;
     private final Settings settings;
@@ -34,7 +36,12 @@ public final class Gateway implements Agent, FillSession.Listener {
     private long scheduleEndNs;
     private long endSequence;
     private int maxInFlightCount;
+    private volatile @Nullable Copies copies;
     private long nextSequence;
+
+    /** The index in {@link #ring}, which also counts copies. */
+    private long nextSlot;
+
     private long nextBatchNs = System.nanoTime();
 
     /** Must be called on {@code loop}. The gateway is polled before any agent that {@code sessionFactory} adds. */
@@ -61,6 +68,11 @@ public final class Gateway implements Agent, FillSession.Listener {
         return ring;
     }
 
+    /** Makes this gateway feed {@code outgoing}, and send the copies of {@code incoming}. Precedes the first start. */
+    public void linkCopies(CopyQueue outgoing, CopyQueue incoming) {
+        copies = new Copies(outgoing, incoming, FillCursor.ofCopies(incoming.getSource()));
+    }
+
     void startOpenLoop(double fillsPerSecond) {
         startSending(fillsPerSecond, Long.MAX_VALUE / 2, Integer.MAX_VALUE);
     }
@@ -72,7 +84,9 @@ public final class Gateway implements Agent, FillSession.Listener {
     private void startSending(double fillsPerSecond, long fillCount, int inFlightLimit) {
         isSending = true;
         loop.execute(() -> {
-            schedule = fillsPerSecond > 0 ? new PoissonSchedule(random, System.nanoTime(), fillsPerSecond) : null;
+            schedule = fillsPerSecond > 0
+                    ? new PoissonSchedule(random, System.nanoTime(), fillsPerSecond, settings.traffic())
+                    : null;
             scheduleEndNs = Long.MAX_VALUE;
             endSequence = nextSequence + fillCount;
             maxInFlightCount = inFlightLimit;
@@ -92,12 +106,12 @@ public final class Gateway implements Agent, FillSession.Listener {
 
     @Override
     public boolean poll() {
-        if (!isStarted && ring.getAcknowledgedCount() == nextSequence) {
+        if (!isStarted && ring.getAcknowledgedCount() == nextSlot && !hasCopies()) {
             return false;
         }
         long nowNs = System.nanoTime();
         ring.publishResults(nowNs);
-        long sentCount = isStarted && nowNs >= nextBatchNs ? sendDueFills(nowNs) : 0;
+        long sentCount = nowNs >= nextBatchNs ? sendDueFills(nowNs) : 0;
         boolean hasBacklog = sentCount == MAX_FILLS_PER_POLL;
         if (sentCount > 0 && !hasBacklog) {
             nextBatchNs = nowNs + settings.sendIntervalNs();
@@ -105,35 +119,69 @@ public final class Gateway implements Agent, FillSession.Listener {
         return settings.isPolling() || hasBacklog;
     }
 
+    private boolean hasCopies() {
+        return copies != null && !copies.incoming.isEmpty();
+    }
+
     private long sendDueFills(long nowNs) {
-        long firstSequence = nextSequence;
+        long firstSlot = nextSlot;
         long capacityLimit = Math.min(ring.getSequenceLimit(), ring.getAcknowledgedCount() + maxInFlightCount);
-        long limit = Math.min(capacityLimit, firstSequence + MAX_FILLS_PER_POLL);
-        while (true) {
-            long scheduledNs = schedule == null ? nowNs : schedule.getArrivalNs();
-            if (scheduledNs >= scheduleEndNs || nextSequence == endSequence) {
-                isStarted = false;
-                isSending = false;
-                break;
-            }
-            if (scheduledNs > nowNs || nextSequence >= limit || !sendFill(scheduledNs)) {
-                break;
-            }
+        long limit = Math.min(capacityLimit, firstSlot + MAX_FILLS_PER_POLL);
+        boolean hasSent = true;
+        while (hasSent) {
+            long fillDueNs = findFillDueNs(nowNs);
+            // A session learns its source from its first fill, so no copy precedes that.
+            long copyDueNs = copies == null || (isStarted && nextSequence == 0)
+                    ? Long.MAX_VALUE
+                    : copies.incoming.getFirstDueNs();
+            hasSent = nextSlot < limit
+                    && Math.min(fillDueNs, copyDueNs) <= nowNs
+                    && ((copies != null && copyDueNs < fillDueNs) ? sendCopy(copies, copyDueNs) : sendFill(fillDueNs));
         }
-        return nextSequence - firstSequence;
+        return nextSlot - firstSlot;
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if no fill can be sent, and notes the end of the schedule. */
+    private long findFillDueNs(long nowNs) {
+        long scheduledNs = schedule == null ? nowNs : schedule.getArrivalNs();
+        if (isStarted && (scheduledNs >= scheduleEndNs || nextSequence == endSequence)) {
+            isStarted = false;
+            isSending = false;
+        }
+        return isStarted && (copies == null || !copies.outgoing.isFull()) ? scheduledNs : Long.MAX_VALUE;
     }
 
     private boolean sendFill(long scheduledNs) {
         cursor.moveTo(nextSequence);
-        ring.beginSubmission(nextSequence, scheduledNs, cursor);
-        if (!session.offerFill(nextSequence, cursor)) {
-            ring.cancelSubmission(nextSequence);
+        if (!submitFill(cursor, scheduledNs)) {
             return false;
+        }
+        if (copies != null) {
+            copies.outgoing.onFillSent(nextSequence, scheduledNs);
         }
         nextSequence++;
         if (schedule != null) {
             schedule.advanceArrival();
         }
+        return true;
+    }
+
+    private boolean sendCopy(Copies link, long dueNs) {
+        link.cursor.moveTo(link.incoming.getFirstSequence());
+        boolean isSent = submitFill(link.cursor, dueNs);
+        if (isSent) {
+            link.incoming.removeFirst();
+        }
+        return isSent;
+    }
+
+    private boolean submitFill(FillCursor fill, long scheduledNs) {
+        ring.beginSubmission(nextSlot, scheduledNs, fill);
+        if (!session.offerFill(nextSlot, fill)) {
+            ring.cancelSubmission(nextSlot);
+            return false;
+        }
+        nextSlot++;
         return true;
     }
 

@@ -12,12 +12,20 @@ final class AckChecker {
     private final AckRing ring;
     private final Timeline timeline;
     private final PositionLog positions;
+    private final PositionLog copiedPositions;
     private final boolean isReplay;
     private long previousAckNs = Long.MIN_VALUE;
     private long fenceSequence;
 
     /** If {@code isReplay}, another gateway has sent the same fills before and has recorded {@code positions}. */
-    AckChecker(int sourceId, AckRing ring, Timeline timeline, PositionLog positions, boolean isReplay) {
+    AckChecker(
+            int sourceId,
+            AckRing ring,
+            Timeline timeline,
+            PositionLog positions,
+            PositionLog copiedPositions,
+            boolean isReplay) {
+        this.copiedPositions = copiedPositions;
         this.sourceId = sourceId;
         this.ring = ring;
         this.timeline = timeline;
@@ -34,7 +42,12 @@ final class AckChecker {
         long first = ring.getVerifiedCount();
         int count = (int) Math.min(ring.getAcknowledgedCount() - first, MAX_BATCH_SIZE);
         for (long sequence = first; sequence < first + count; sequence++) {
-            if (isReplay || ring.getOriginalSequence(sequence) != sequence) {
+            if (ring.isRepeat(sequence) && ring.isCopy(sequence)) {
+                if (!tryCheckCopy(sequence)) {
+                    count = (int) (sequence - first);
+                    break;
+                }
+            } else if (isReplay || ring.isRepeat(sequence)) {
                 checkRetry(sequence);
             } else {
                 checkNewFill(sequence, buffer);
@@ -59,11 +72,28 @@ final class AckChecker {
         positions.appendPosition(position);
     }
 
-    private void checkRetry(long sequence) {
+    /** Returns false until the original is checked. Either may have arrived first, so only the position is decisive. */
+    private boolean tryCheckCopy(long sequence) {
+        long originalSequence = ring.getOriginalSequence(sequence);
+        if (originalSequence >= copiedPositions.getCount()) {
+            return false;
+        }
+        long expectedPosition = copiedPositions.getPosition(originalSequence);
+        if (!hasPosition(sequence, expectedPosition)) {
+            throw createMismatch(sequence, "the position " + expectedPosition + " of its original");
+        }
+        return true;
+    }
+
+    private boolean hasPosition(long sequence, long expectedPosition) {
         long position = ring.getPosition(sequence);
-        long expectedPosition = positions.getPosition(ring.getOriginalSequence(sequence));
-        boolean isPositionValid = position == expectedPosition || position == FillSession.Listener.UNKNOWN_POSITION;
-        if (!ring.isDuplicate(sequence) || !isPositionValid) {
+        return position == expectedPosition || position == FillSession.Listener.UNKNOWN_POSITION;
+    }
+
+    private void checkRetry(long sequence) {
+        long expectedPosition =
+                positions.getPosition(ring.isRepeat(sequence) ? ring.getOriginalSequence(sequence) : sequence);
+        if (!ring.isDuplicate(sequence) || !hasPosition(sequence, expectedPosition)) {
             throw createMismatch(sequence, "duplicate at position " + expectedPosition);
         }
         if (!isReplay) {

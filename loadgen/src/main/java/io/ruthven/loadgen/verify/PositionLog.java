@@ -46,6 +46,10 @@ final class PositionLog {
         openBlockLength = 0;
     }
 
+    long getCount() {
+        return (long) sealedBlocks.size() * BLOCK_LENGTH + openBlockLength;
+    }
+
     long getPosition(long sequence) {
         int blockIndex = (int) (sequence / BLOCK_LENGTH);
         int offset = (int) (sequence % BLOCK_LENGTH);

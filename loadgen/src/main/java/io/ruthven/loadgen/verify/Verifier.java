@@ -8,10 +8,12 @@ import io.ruthven.runtime.Agent;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -51,6 +53,7 @@ public final class Verifier implements Agent {
     private final ReferenceModel model;
     private final ReorderBuffer buffer;
     private final Map<Integer, PositionLog> positionLogsBySource = new HashMap<>();
+    private final Set<Integer> registeredSourceIds = new HashSet<>();
     private final List<AckChecker> checkers = new CopyOnWriteArrayList<>();
     private final List<Hold> holds = new CopyOnWriteArrayList<>();
     private final Queue<Observation> inbox = new ConcurrentLinkedQueue<>();
@@ -71,10 +74,19 @@ public final class Verifier implements Agent {
     }
 
     /** Registers a gateway before it sends. A second gateway of one source must only replay fills of the first. */
-    public synchronized void addGateway(FillSource source, AckRing ring, Timeline timeline) {
-        boolean isReplay = positionLogsBySource.containsKey(source.id());
-        PositionLog positions = positionLogsBySource.computeIfAbsent(source.id(), id -> new PositionLog());
-        checkers.add(new AckChecker(source.id(), ring, timeline, positions, isReplay));
+    public void addGateway(FillSource source, AckRing ring, Timeline timeline) {
+        addGateway(source, source, ring, timeline);
+    }
+
+    /** Registers a gateway that may also send copies of the fills of {@code copiedSource}. */
+    public synchronized void addGateway(FillSource source, FillSource copiedSource, AckRing ring, Timeline timeline) {
+        boolean isReplay = !registeredSourceIds.add(source.id());
+        checkers.add(new AckChecker(
+                source.id(), ring, timeline, getPositionLog(source), getPositionLog(copiedSource), isReplay));
+    }
+
+    private PositionLog getPositionLog(FillSource source) {
+        return positionLogsBySource.computeIfAbsent(source.id(), id -> new PositionLog());
     }
 
     /** Stops the model. Call this before sending a request, and close the result after {@link #addObservation}. */

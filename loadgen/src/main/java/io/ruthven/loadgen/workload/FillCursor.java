@@ -15,6 +15,8 @@ public final class FillCursor {
     private final Book book;
     private final long seed;
     private final int epochDay;
+    private final boolean isCopy;
+    private boolean isRepeat;
     private long originalSequence;
     private int row;
     private int instrumentIndex;
@@ -22,15 +24,26 @@ public final class FillCursor {
     private long price;
 
     public FillCursor(FillSource source) {
+        this(source, false);
+    }
+
+    private FillCursor(FillSource source, boolean isCopy) {
+        this.isCopy = isCopy;
         this.source = source;
         book = source.book();
         epochDay = Math.toIntExact(source.tradeDate().toEpochDay());
         seed = book.getSourceSeed(source.id());
     }
 
+    /** Returns a cursor for a gateway that repeats the fills of another. */
+    public static FillCursor ofCopies(FillSource source) {
+        return new FillCursor(source, true);
+    }
+
     public void moveTo(long sequence) {
         boolean isOpening = source.keyPattern() == KeyPattern.OPENING_BALANCES;
         originalSequence = isOpening ? sequence : findOriginal(sequence);
+        isRepeat = isCopy || originalSequence != sequence;
         row = chooseRow(RandomBits.getLong(seed + 1, originalSequence));
         instrumentIndex = book.getInstrumentIndex(row);
         AssetClass assetClass = AssetClass.fromInstrumentIndex(instrumentIndex);
@@ -95,6 +108,20 @@ public final class FillCursor {
     /** Returns the sequence number at which this fill was first sent, which is lower than the current for a retry. */
     public long getOriginalSequence() {
         return originalSequence;
+    }
+
+    /** Returns whether this is a retry or a copy. */
+    public boolean isRepeat() {
+        return isRepeat;
+    }
+
+    public boolean isCopy() {
+        return isCopy;
+    }
+
+    /** Returns the source in the fill's identity. */
+    public int getSourceId() {
+        return source.id() + source.idFormat().getSourceOffset(originalSequence);
     }
 
     public int getEpochDay() {

@@ -11,11 +11,24 @@ public enum IdFormat {
     /** 64 random printable characters, the maximum length. */
     LONG,
     /** 32 blocks of "Aa" or "BB", so that all IDs have the same {@link String#hashCode}. */
-    COLLIDING;
+    COLLIDING,
+    /** Ten sources in turn, each with UUIDs, a counter or random text of its own length. */
+    MIXED;
 
     public static final int MAX_LENGTH = 64;
+    private static final int MIN_TEXT_LENGTH = 12;
+    private static final int MIXED_SOURCE_COUNT = 10;
 
     private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
+
+    /** Returns how many consecutive source IDs one gateway uses. */
+    public int getSourceCount() {
+        return this == MIXED ? MIXED_SOURCE_COUNT : 1;
+    }
+
+    int getSourceOffset(long sequence) {
+        return this == MIXED ? (int) (sequence % MIXED_SOURCE_COUNT) : 0;
+    }
 
     /** Writes the ID of fill {@code sequence} at the start of {@code target} and returns its length. */
     int writeId(long seed, long sequence, byte[] target) {
@@ -24,6 +37,18 @@ public enum IdFormat {
             case COUNTER -> writeDecimal(sequence + 1, target);
             case LONG -> writeRandomText(seed, sequence, target);
             case COLLIDING -> writeCollidingText(sequence, target);
+            case MIXED -> writeMixedId(seed, sequence, target);
+        };
+    }
+
+    private static int writeMixedId(long seed, long sequence, byte[] target) {
+        long sourceBits = RandomBits.getLong(seed, sequence % MIXED_SOURCE_COUNT);
+        return switch ((int) (sourceBits & 3)) {
+            case 0 -> UUID.writeId(seed, sequence, target);
+            case 1 -> COUNTER.writeId(seed, sequence / MIXED_SOURCE_COUNT, target);
+            default ->
+                writeRandomText(seed, sequence, target)
+                        - (int) RandomBits.scaleToBound(sourceBits, MAX_LENGTH - MIN_TEXT_LENGTH + 1);
         };
     }
 

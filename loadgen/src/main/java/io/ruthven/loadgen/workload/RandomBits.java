@@ -1,11 +1,11 @@
 package io.ruthven.loadgen.workload;
 
 /** Random access to SplitMix64 streams. */
-final class RandomBits {
+public final class RandomBits {
     private RandomBits() {}
 
     /** Returns element {@code index} of the stream {@code seed}. For one seed, this is a bijection. */
-    static long getLong(long seed, long index) {
+    public static long getLong(long seed, long index) {
         long bits = seed + (index + 1) * 0x9E3779B97F4A7C15L;
         bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;
         bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
@@ -13,7 +13,7 @@ final class RandomBits {
     }
 
     /** Maps the high bits of {@code bits} uniformly to the range 0 to {@code bound - 1}. */
-    static long scaleToBound(long bits, long bound) {
+    public static long scaleToBound(long bits, long bound) {
         return Math.multiplyHigh(bits >>> 1, bound << 1);
     }
 

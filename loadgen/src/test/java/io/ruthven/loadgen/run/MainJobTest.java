@@ -9,6 +9,7 @@ import io.ruthven.loadgen.measure.Timeline;
 import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.InMemoryTarget.Defect;
 import io.ruthven.loadgen.traffic.GatewayGroup;
+import io.ruthven.loadgen.traffic.Traffic;
 import io.ruthven.loadgen.verify.VerificationException;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.loadgen.workload.IdFormat;
@@ -25,6 +26,7 @@ class MainJobTest {
             0,
             4,
             10_000,
+            Traffic.STEADY,
             IdFormat.UUID,
             Duration.ofMillis(100),
             Duration.ofMillis(500),

@@ -100,6 +100,7 @@ class WorkloadTest {
             String id = getId(fill);
             assertThat(ids.add(id)).isTrue();
             switch (format) {
+                case MIXED -> assertThat(id).matches("[!-~]{1,64}");
                 case UUID ->
                     assertThat(UUID.fromString(id))
                             .hasToString(id)

@@ -21,6 +21,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class AeronSession implements FillSession, Agent, EgressListener {
     private static final class Batch {
         final UnsafeBuffer buffer = new UnsafeBuffer(new byte[getFillOffset(MAX_FILLS_PER_BATCH)]);
+        final boolean[] isRepeat = new boolean[MAX_FILLS_PER_BATCH];
         long firstSequence;
         int fillCount;
     }
@@ -28,6 +29,7 @@ final class AeronSession implements FillSession, Agent, EgressListener {
     private final Batch[] batches = new Batch[MAX_BATCHES_IN_FLIGHT];
     private final FillSession.Listener listener;
     private final AeronCluster client;
+    private int sourceId;
     private long acknowledgedCount;
     private long sentCount;
     private long sealedCount;
@@ -53,14 +55,19 @@ final class AeronSession implements FillSession, Agent, EgressListener {
         if (sealedCount - acknowledgedCount == MAX_BATCHES_IN_FLIGHT - 1) {
             return false;
         }
+        if (!fill.isCopy()) {
+            sourceId = fill.getSource().id();
+        }
         Batch batch = getBatch(sealedCount);
         if (batch.fillCount == 0) {
             batch.firstSequence = sequence;
-            batch.buffer.putInt(Request.SOURCE, fill.getSource().id());
+            batch.buffer.putInt(Request.SOURCE, sourceId);
             batch.buffer.putLong(Request.NUMBER, sealedCount);
         }
+        batch.isRepeat[batch.fillCount] = fill.isRepeat();
         int offset = getFillOffset(batch.fillCount++);
-        batch.buffer.putLong(offset + Fill.SEQUENCE, fill.getOriginalSequence());
+        // The service keeps no IDs and could not recognize a copy, so it is told, at no cost.
+        batch.buffer.putLong(offset + Fill.SEQUENCE, fill.isCopy() ? -1 : fill.getOriginalSequence());
         batch.buffer.putLong(offset + Fill.KEY, PositionTable.packKey(fill.getAccountId(), fill.getInstrumentId()));
         batch.buffer.putLong(offset + Fill.QUANTITY, fill.getQuantity());
         batch.buffer.putLong(offset + Fill.PRICE, fill.getPrice());
@@ -99,7 +106,7 @@ final class AeronSession implements FillSession, Agent, EgressListener {
         long firstPosition = ack.getLong(offset + Ack.FIRST_POSITION);
         for (int index = 0; index < batch.fillCount; index++) {
             long sequence = batch.firstSequence + index;
-            boolean isRetry = batch.buffer.getLong(getFillOffset(index) + Fill.SEQUENCE) != sequence;
+            boolean isRetry = batch.isRepeat[index];
             boolean isDuplicate = ack.getByte(offset + Ack.LENGTH + index) == 1;
             listener.onAcknowledged(sequence, isDuplicate, isRetry ? Listener.UNKNOWN_POSITION : firstPosition + index);
         }

@@ -1,0 +1,37 @@
+package io.ruthven.loadgen.traffic;
+
+import io.ruthven.loadgen.workload.RandomBits;
+
+/** How the rate varies with time. It depends on the clock alone, so all gateways have their bursts together. */
+public enum Traffic {
+    STEADY,
+
+    /** Four bursts a second, each of 1 to 10 ms at ten times the mean rate. Half of the fills also arrive as copies. */
+    BURSTY;
+
+    private static final long PERIOD_NS = 250_000_000;
+    private static final long MIN_BURST_NS = 1_000_000;
+    private static final long MAX_BURST_NS = 10_000_000;
+    private static final double BURST_FACTOR = 10;
+    private static final double BURST_SHARE = (MIN_BURST_NS + MAX_BURST_NS) / 2.0 / PERIOD_NS;
+    private static final double BASE_FACTOR = (1 - BURST_FACTOR * BURST_SHARE) / (1 - BURST_SHARE);
+
+    /** A time span until {@code endNs} whose rate is {@code factor} times the mean. */
+    record Phase(long endNs, double factor) {}
+
+    Phase findPhase(long timeNs) {
+        if (this == STEADY) {
+            return new Phase(Long.MAX_VALUE / 2, 1);
+        }
+        long period = Math.floorDiv(timeNs, PERIOD_NS);
+        long startNs =
+                period * PERIOD_NS + RandomBits.scaleToBound(RandomBits.getLong(1, period), PERIOD_NS - MAX_BURST_NS);
+        long endNs = startNs
+                + MIN_BURST_NS
+                + RandomBits.scaleToBound(RandomBits.getLong(2, period), MAX_BURST_NS - MIN_BURST_NS);
+        if (timeNs < startNs) {
+            return new Phase(startNs, BASE_FACTOR);
+        }
+        return timeNs < endNs ? new Phase(endNs, BURST_FACTOR) : new Phase((period + 1) * PERIOD_NS, BASE_FACTOR);
+    }
+}
