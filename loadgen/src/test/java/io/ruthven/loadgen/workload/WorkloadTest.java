@@ -98,7 +98,7 @@ class WorkloadTest {
         for (int sequence = 0; sequence < 20_000; sequence++) {
             fill.moveTo(sequence);
             String id = getId(fill);
-            assertThat(ids.add(id)).isTrue();
+            assertThat(ids.add(fill.getSourceId() + " " + id)).isTrue();
             switch (format) {
                 case MIXED -> assertThat(id).matches("[!-~]{1,64}");
                 case UUID ->
