@@ -26,9 +26,9 @@ class CorporateActionEntryTest implements ReplicaListener {
             RawSession session = cluster.openLeaderSession(ADMINISTRATOR);
             List<Result> results = session.submitCommands(
                     cluster.createFill(1),
-                    new Split(FillId.ofBackOffice(TRADE_DATE, "split"), 1, 2, 1, "2 for 1"),
+                    new Split(FillId.ofBackOffice(TRADE_DATE.plusDays(1), "split"), 1, 2, 1, "2 for 1"),
                     cluster.createFill(1),
-                    new Expiry(FillId.ofBackOffice(TRADE_DATE, "expiry"), 1, BigDecimal.ONE, "delisted"),
+                    new Expiry(FillId.ofBackOffice(TRADE_DATE.plusDays(1), "expiry"), 1, BigDecimal.ONE, "delisted"),
                     cluster.createFill(1));
 
             long first = results.get(0).position();

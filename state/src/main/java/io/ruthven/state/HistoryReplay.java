@@ -1,8 +1,10 @@
 package io.ruthven.state;
 
 import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.state.booking.BookingReplay;
 import io.ruthven.state.booking.HistoryRecorder;
 import io.ruthven.state.booking.RecordedBatch;
 import io.ruthven.state.cut.CutSource;
@@ -16,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class HistoryReplay {
     private final ReplicatedState state;
     private final AdminCommandHandler adminCommands;
+    private final BookingReplay bookings;
 
     HistoryReplay(ReplicatedState state, AdminCommandHandler adminCommands) {
         this.state = state;
         this.adminCommands = adminCommands;
-        // Replay does not resolve pending amendments, and a stale one could block an instrument change that succeeded.
-        state.getCatalogs().clearPending();
+        this.bookings = new BookingReplay(state::getLedger);
     }
 
     /** Reads and resolves the next records of {@code cursor}. Returns false if it has ended. Thread-safe. */
@@ -33,7 +35,7 @@ final class HistoryReplay {
 
     /** The ledger that a genesis in the batch replaces is empty, so it declines the later fills of that batch. */
     void replayBatch(RecordedBatch batch) {
-        batch.replayRecords(state.getLedger(), record -> replayEntry(HistoryRecorder.decodeEntry(record)));
+        bookings.replayBatch(batch, record -> replayEntry(HistoryRecorder.decodeEntry(record)));
     }
 
     CutSource finishAtCut(long cutPosition) {
@@ -41,6 +43,7 @@ final class HistoryReplay {
         if (position != cutPosition) {
             throw new IllegalStateException("replay ended at position " + position + ", expected " + cutPosition);
         }
+        bookings.finishBooking();
         return state.createCutSource();
     }
 
@@ -50,7 +53,9 @@ final class HistoryReplay {
         }
         state.getCatalogs().getLog().seekCommand(entry.position(), entry.timestampMicros());
         if (entry.command() instanceof Booking booking) {
-            state.getLedger().replayBooking(booking, entry);
+            bookings.replayEntry(booking, entry);
+        } else if (entry.command() instanceof PutInstrument put) {
+            bookings.replayInstrument(put.instrument());
         } else {
             adminCommands.applyCommand(entry.command());
         }

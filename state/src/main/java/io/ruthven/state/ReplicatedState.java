@@ -51,11 +51,14 @@ final class ReplicatedState {
     void applyGenesis(Genesis genesis) {
         checkVersion(genesis);
         boolean isFirst = catalogs.getLog().getGenesis() == null;
+        int previousVersion = catalogs.getLog().getVersion();
         catalogs.getLog().setGenesis(genesis);
         if (isFirst) {
             // No command applies before the first genesis, so the unseeded tables are empty.
             history.setHashSeed(genesis.hashSeed());
             ledger = new Ledger(catalogs, history, recorder, positions, List.of());
+        } else if (previousVersion == 1 && catalogs.getLog().getVersion() > 1) {
+            ledger.activateVersion2();
         }
     }
 

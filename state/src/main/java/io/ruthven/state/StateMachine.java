@@ -1,10 +1,10 @@
 package io.ruthven.state;
 
 import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
@@ -116,8 +116,8 @@ public final class StateMachine {
     }
 
     /** Does {@link Ledger#planAhead}. */
-    public CompletableFuture<Void> planAhead(CorporateAction action, Executor workers) {
-        return state.getLedger().planAhead(action, workers);
+    public CompletableFuture<Void> planAhead(BackOfficeBooking booking, Executor workers) {
+        return state.getLedger().planAhead(booking, workers);
     }
 
     /**
@@ -128,7 +128,7 @@ public final class StateMachine {
      */
     public void applyBatch(PreparedBatch batch, String principal) {
         resolver.resolveBatch(batch);
-        state.getLedger().prefetchBatch(batch);
+        state.getLedger().beginBatch(batch, principal);
         batch.setFirstPosition(log.getPosition() + 1);
         int index = state.getLedger().applySpan(batch, 0);
         while (index < batch.getCommandCount()) {
@@ -235,7 +235,7 @@ public final class StateMachine {
         log.advancePosition(1);
         if (!state.getLedger().tryApplyFills(batch, index)) {
             batch.setResult(index, applyCommand(batch.getCommand(index), principal));
-            // The first genesis replaces the ledger and the hash seed.
+            // The first genesis replaces the hash seed, and a retirement frees the index of its instrument.
             resolver.resolveBatch(batch);
         }
     }

@@ -64,7 +64,7 @@ public final class StateSnapshot implements AutoCloseable {
         output.write(
                 new ByteWriter().writeInt(Math.toIntExact(header.getLength())).toByteArray());
         header.writeTo(output);
-        positions.join().writeTo(output);
+        positions.join().writeTo(output, catalogs.getLog().getVersion());
     }
 
     /** Unpins the position pages. */

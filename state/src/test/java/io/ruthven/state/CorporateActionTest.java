@@ -1,7 +1,6 @@
 package io.ruthven.state;
 
 import static io.ruthven.state.Commands.STOCK;
-import static io.ruthven.state.Commands.createBackOfficeId;
 import static io.ruthven.state.Commands.createFill;
 import static io.ruthven.state.Commands.createId;
 import static io.ruthven.state.Commands.createRow;
@@ -12,9 +11,11 @@ import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
@@ -22,8 +23,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CorporateActionTest {
-    private static final Split SPLIT = new Split(createBackOfficeId("split"), STOCK, 3, 2, "3 for 2");
-    private static final Expiry EXPIRY = new Expiry(createBackOfficeId("expiry"), STOCK, BigDecimal.TEN, "delisted");
+    private static final Split SPLIT =
+            new Split(FillId.ofBackOffice(Commands.DATE.plusDays(1), "split"), STOCK, 3, 2, "3 for 2");
+    private static final Expiry EXPIRY =
+            new Expiry(FillId.ofBackOffice(Commands.DATE.plusDays(1), "expiry"), STOCK, BigDecimal.TEN, "delisted");
 
     private final StateFixture state = new StateFixture();
 
@@ -80,7 +83,10 @@ class CorporateActionTest {
         state.requireRejected(SPLIT, Reason.OVERFLOW);
 
         state.requireApplied(Fill.of(createId("b"), 2, STOCK, BigDecimal.ONE, BigDecimal.ONE));
-        state.requireRejected(SPLIT, Reason.EXCESS_DECIMALS);
+        state.requireRejected(SPLIT, Reason.INEXACT_SPLIT, state.machine.getPosition() + 1);
+        assertThat(state.getEntries(state.machine.getPosition()))
+                .flatMap(HistoryEntry::changes)
+                .containsExactly(new RowChange(2, STOCK, BigDecimal.ZERO, BigDecimal.ZERO));
     }
 
     private static void addHolders(StateFixture fixture, int accountCount) {

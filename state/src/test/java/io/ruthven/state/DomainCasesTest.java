@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
@@ -81,7 +82,7 @@ class DomainCasesTest {
 
     @Test
     void splitSubmittedTwiceAppliesOnce() {
-        Split split = new Split(createBackOfficeId("split"), STOCK, 3, 2, "3 for 2");
+        Split split = new Split(FillId.ofBackOffice(DATE.plusDays(1), "split"), STOCK, 3, 2, "3 for 2");
         long position = state.requireApplied(createFill("a", "10", "6"), split);
 
         assertThat(state.applyCommand(split)).isEqualTo(Result.ofDuplicate(position));

@@ -27,7 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The booking rules in their most direct form: it keeps every applied booking and recomputes all rows each time. */
+/** The booking rules of version 1 in their most direct form. It keeps every applied booking and recomputes all rows each time. */
 final class ReferenceModel {
     private record Applied(Booking booking, long position, List<RowChange> backOfficeChanges) {}
 

@@ -16,6 +16,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.PartPool;
+import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Int128;
@@ -54,10 +55,14 @@ final class StateFixture implements StateListener {
     StateMachine machine;
 
     StateFixture() {
+        this(StateMachine.VERSION);
+    }
+
+    StateFixture(int version) {
         machine = new StateMachine(history, new PositionStore(PositionSettings.createSmall(2), Runnable::run), 2);
         machine.setListener(this);
         machine.beginEntry(1, 1_000_000);
-        requireApplied(new Genesis(new UUID(1, 2), 42, StateMachine.VERSION));
+        requireApplied(new Genesis(new UUID(1, 2), 42, version));
         Commands.ACCOUNT_IDS.forEach(id -> requireApplied(new PutAccount(new Account(id, "account-" + id, ""))));
         Commands.INSTRUMENTS.forEach(instrument -> requireApplied(new PutInstrument(instrument)));
     }
@@ -77,6 +82,10 @@ final class StateFixture implements StateListener {
 
     void requireRejected(Command command, Reason reason) {
         assertThat(applyCommand(command)).isEqualTo(Result.ofRejected(reason));
+    }
+
+    void requireRejected(Command command, Reason reason, long explainingPosition) {
+        assertThat(applyCommand(command)).isEqualTo(new Result(Status.REJECTED, explainingPosition, reason));
     }
 
     List<Result> applyBytes(byte[] bytes) {
@@ -129,7 +138,8 @@ final class StateFixture implements StateListener {
     /** Returns each row as its change from zero. */
     List<RowChange> getRows() {
         List<RowChange> rows = new ArrayList<>();
-        machine.getPositions().scanRows(batch -> {
+        machine.getPositions().scanRows(datedRows -> {
+            RowBatch batch = datedRows.getRows();
             for (int row = 0; row < batch.getRowCount(); row++) {
                 Instrument instrument = machine.getReferenceData().findInstrument(batch.getInstrumentId(row));
                 rows.add(new RowChange(

@@ -32,11 +32,11 @@ import org.junit.jupiter.api.Test;
 
 class StateMachinePropertyTest {
     @Test
-    void agreesWithReferenceModel() {
+    void version1AgreesWithReferenceModel() {
         Set<Reason> reasons = EnumSet.noneOf(Reason.class);
         for (int seed = 0; seed < 300; seed++) {
             CommandGenerator generator = new CommandGenerator(seed);
-            StateFixture state = new StateFixture();
+            StateFixture state = new StateFixture(1);
             ReferenceModel model = new ReferenceModel();
             for (int step = 0; step < 120; step++) {
                 if (step == seed % 150) {

@@ -146,7 +146,7 @@ class LoadCommandTest {
                             "trade_date,booking_id,from_account,to_account,symbol,quantity,price,reason\n2024-01-31,move,five,6,SPLIT,4,10,give-up\n"),
                     cluster.loadCsv(
                             "splits",
-                            "trade_date,booking_id,symbol,numerator,denominator,reason\n2024-01-31,split,SPLIT,3,2,3 for 2\n"),
+                            "trade_date,booking_id,symbol,numerator,denominator,reason\n2024-02-01,split,SPLIT,3,2,3 for 2\n"),
                     cluster.loadCsv(
                             "expiries",
                             "trade_date,booking_id,symbol,settlement_price,reason\n2024-01-31,expiry,CALL,0,worthless\n"));

@@ -14,9 +14,16 @@ public sealed interface Operation {
 
     record Adjustment(Row change) implements Operation {}
 
+    record AdjustmentGroup(List<Row> changes) implements Operation {}
+
+    /** Negates an {@link Adjustment}. It is refused until that has been applied. */
+    record Reversal(int originalId) implements Operation {}
+
+    /** Its ex-date follows the trade date of all other operations, so it also converts those that arrive later. */
     record Split(int instrumentId, int factor) implements Operation {}
 
-    record Expiry(int instrumentId, BigDecimal settlementPrice) implements Operation {}
+    /** Each unit held delivers {@code deliveredQuantity} of {@link Script#DELIVERED_INSTRUMENT_ID} at a price of 1. */
+    record Expiry(int instrumentId, BigDecimal settlementPrice, int deliveredQuantity) implements Operation {}
 
     sealed interface Amendment extends Operation {
         int originalId();

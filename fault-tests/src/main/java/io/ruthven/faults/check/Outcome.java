@@ -10,7 +10,7 @@ public record Outcome(int operationId, boolean isAltered, Status status, long po
         APPLIED,
         DUPLICATE,
         CONFLICT,
-        /** Rejected for lack of a quorum or of capacity. */
+        /** Rejected for lack of a quorum, of capacity, or of a reversal's original. */
         REFUSED,
         /** Rejected for its contents, or answered with a history conflict. No operation of a script should be. */
         INVALID,

@@ -18,6 +18,7 @@ final class PortfolioModel {
     private final Script script;
     private final Map<Integer, Map<Integer, Row>> rowsByAccount = new HashMap<>();
     private final Map<Integer, List<Integer>> amendmentIdsByOriginal = new HashMap<>();
+    private final Map<Integer, BigDecimal> splitFactors = new HashMap<>();
     private final BitSet appliedIds = new BitSet();
 
     PortfolioModel(Script script) {
@@ -42,18 +43,30 @@ final class PortfolioModel {
                     receipt.quantity().negate(),
                     receipt.price())));
         } else if (operation instanceof Operation.Split split) {
-            tradeAllRows(split.instrumentId(), split.factor() - 1, BigDecimal.ZERO);
+            tradeAllRows(split.instrumentId(), split.instrumentId(), split.factor() - 1, BigDecimal.ZERO);
+            splitFactors.put(split.instrumentId(), BigDecimal.valueOf(split.factor()));
         } else if (operation instanceof Operation.Expiry expiry) {
-            tradeAllRows(expiry.instrumentId(), -1, expiry.settlementPrice());
+            tradeAllRows(
+                    expiry.instrumentId(), Script.DELIVERED_INSTRUMENT_ID, expiry.deliveredQuantity(), BigDecimal.ONE);
+            tradeAllRows(expiry.instrumentId(), expiry.instrumentId(), -1, expiry.settlementPrice());
+        } else if (operation instanceof Operation.AdjustmentGroup group) {
+            group.changes().forEach(this::addChange);
+        } else if (operation instanceof Operation.Reversal reversal) {
+            addChange(((Operation.Adjustment) script.getOperation(reversal.originalId()))
+                    .change()
+                    .negateAmounts());
         } else {
             addChange(((Operation.Adjustment) operation).change());
         }
     }
 
     void addChange(Row change) {
+        BigDecimal quantity =
+                change.quantity().multiply(splitFactors.getOrDefault(change.instrumentId(), BigDecimal.ONE));
+        Row converted = new Row(change.accountId(), change.instrumentId(), quantity, change.cash());
         rowsByAccount
                 .computeIfAbsent(change.accountId(), accountId -> new HashMap<>())
-                .merge(change.instrumentId(), change, Row::addAmounts);
+                .merge(change.instrumentId(), converted, Row::addAmounts);
     }
 
     Row getRow(int accountId, int instrumentId) {
@@ -73,15 +86,15 @@ final class PortfolioModel {
                 .count();
     }
 
-    /** Makes every account buy {@code quantityFactor} times its quantity of the instrument at {@code price}. */
-    private void tradeAllRows(int instrumentId, int quantityFactor, BigDecimal price) {
+    /** Makes every account buy {@code quantityFactor} of {@code boughtId} for each unit of {@code instrumentId}. */
+    private void tradeAllRows(int instrumentId, int boughtId, int quantityFactor, BigDecimal price) {
         List<Row> rows = rowsByAccount.values().parallelStream()
                 .map(accountRows -> accountRows.get(instrumentId))
                 .filter(Objects::nonNull)
                 .toList();
         for (Row row : rows) {
             BigDecimal quantity = row.quantity().multiply(BigDecimal.valueOf(quantityFactor));
-            addChange(computeChange(new Fill(row.accountId(), instrumentId, quantity, price)));
+            addChange(computeChange(new Fill(row.accountId(), boughtId, quantity, price)));
         }
     }
 
@@ -112,7 +125,8 @@ final class PortfolioModel {
             if (level.stream().anyMatch(id -> script.getOperation(id) instanceof Operation.Cancel)) {
                 return Optional.empty();
             }
-            int winnerId = Collections.max(level, Comparator.comparing(id -> script.formatFillId(id, 0)));
+            // Execution times increase with the operation ID.
+            int winnerId = Collections.max(level);
             contents = ((Operation.Correction) script.getOperation(winnerId)).replacement();
             level = level.stream().flatMap(id -> getAmendmentIds(id).stream()).toList();
         }

@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * An endless sequence of operations, each a pure function of the seed and its ID, so a history stores only IDs.
@@ -12,6 +13,7 @@ import java.util.UUID;
  */
 public record Script(long seed, int gatewayCount, int accountCount, int instrumentCount) {
     public static final int PRICE_SCALE = 4;
+    public static final int DELIVERED_INSTRUMENT_ID = 1;
 
     private static final int INSTRUMENTS_PER_ACCOUNT = 50;
     private static final List<BigDecimal> MULTIPLIERS =
@@ -28,6 +30,8 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
     private static final int CANCEL = 300;
     private static final int TRANSFER = 400;
     private static final int ADJUSTMENT = 450;
+    private static final int ADJUSTMENT_GROUP = 460;
+    private static final int REVERSAL = 470;
 
     private static final int FILLS_PER_GROUP = 100;
 
@@ -67,7 +71,8 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
             case CHAINED_CORRECTION ->
                 new Operation.Correction(
                         drawOriginal(id, random, EARLY_CORRECTION, CORRECTION), drawAmendableFill(random));
-            case CORPORATE_ACTION -> getGatewayIndex(id) == 0 ? drawCorporateAction(random, fill.price()) : fill;
+            case CORPORATE_ACTION ->
+                getGatewayIndex(id) == 0 ? selectCorporateAction(id / gatewayCount / CYCLE_LENGTH, fill) : fill;
             case CANCEL -> new Operation.Cancel(drawOriginal(id, random, AMENDED_FILL, CHAINED_CORRECTION));
             case TRANSFER -> new Operation.Transfer(fill.accountId() % accountCount + 1, fill);
             case ADJUSTMENT ->
@@ -77,6 +82,11 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
                         fill.instrumentId(),
                         fill.quantity(),
                         BigDecimal.valueOf(random.nextLong() / 2, 2)));
+            case ADJUSTMENT_GROUP ->
+                new Operation.AdjustmentGroup(Stream.of(fill, drawFill(random))
+                        .map(terms -> new Row(terms.accountId(), terms.instrumentId(), terms.quantity(), terms.price()))
+                        .toList());
+            case REVERSAL -> random.nextBoolean() ? selectReversal(findId(id, 0, ADJUSTMENT), fill) : fill;
             default ->
                 random.nextInt(FILLS_PER_GROUP) == 0
                         ? new Operation.Group(List.of(fill, drawFill(random), drawFill(random)))
@@ -105,9 +115,22 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
         return fill.instrumentId() % CORPORATE_ACTION_STRIDE == 0 ? drawAmendableFill(random) : fill;
     }
 
-    private Operation drawCorporateAction(SplittableRandom random, BigDecimal price) {
-        int instrumentId = CORPORATE_ACTION_STRIDE * (1 + random.nextInt(instrumentCount / CORPORATE_ACTION_STRIDE));
-        return random.nextBoolean() ? new Operation.Split(instrumentId, 2) : new Operation.Expiry(instrumentId, price);
+    /** An instrument either splits once or expires repeatedly on equal terms, which is valid in any order. */
+    private Operation selectCorporateAction(int cycle, Fill fallback) {
+        int actionInstrumentCount = instrumentCount / CORPORATE_ACTION_STRIDE;
+        int index = cycle % actionInstrumentCount;
+        int instrumentId = CORPORATE_ACTION_STRIDE * (index + 1);
+        if (index % 3 == 0) {
+            return cycle / actionInstrumentCount == 1 ? new Operation.Split(instrumentId, 2) : fallback;
+        }
+        return new Operation.Expiry(instrumentId, BigDecimal.valueOf(instrumentId + 1, 2), index % 3 == 1 ? 100 : 0);
+    }
+
+    private Operation selectReversal(int originalId, Fill fallback) {
+        return getOperation(originalId) instanceof Operation.Adjustment original
+                        && original.change().instrumentId() % CORPORATE_ACTION_STRIDE != 0
+                ? new Operation.Reversal(originalId)
+                : fallback;
     }
 
     /** Draws mostly recent originals, and some so old that a replica must read them from disk. */

@@ -16,9 +16,11 @@ import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.command.Transfer;
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -55,15 +57,22 @@ record CommandFactory(Script script) {
                     .toList());
         }
         if (operation instanceof Operation.Cancel cancel) {
-            return new Cancel(createFillId(id, 0), createFillId(cancel.originalId(), 0));
+            int accountId =
+                    script.getOperation(cancel.originalId()) instanceof Operation.Fill fill ? fill.accountId() : 0;
+            return new Cancel(createFillId(id, 0), createFillId(cancel.originalId(), 0), accountId, 0, false);
         }
         if (operation instanceof Operation.Correction correction) {
             return new Correction(
                     createFillId(id, 0),
                     createFillId(correction.originalId(), 0),
-                    createExecution(id, correction.replacement()));
+                    createExecution(id, correction.replacement()),
+                    id % 2 == 0);
         }
-        FillId fillId = FillId.ofBackOffice(TRADE_DATE, script.formatFillId(id, 0));
+        return createBackOfficeCommand(id, operation);
+    }
+
+    private Command createBackOfficeCommand(int id, Operation operation) {
+        FillId fillId = createBackOfficeId(id, 0);
         if (operation instanceof Operation.Transfer transfer) {
             Operation.Fill receipt = transfer.receipt();
             return new Transfer(
@@ -76,12 +85,39 @@ record CommandFactory(Script script) {
                     REASON);
         }
         if (operation instanceof Operation.Split split) {
-            return new Split(fillId, split.instrumentId(), split.factor(), 1, REASON);
+            return new Split(
+                    FillId.ofBackOffice(TRADE_DATE.plusDays(1), fillId.text()),
+                    split.instrumentId(),
+                    split.factor(),
+                    1,
+                    REASON);
         }
         if (operation instanceof Operation.Expiry expiry) {
-            return new Expiry(fillId, expiry.instrumentId(), expiry.settlementPrice(), REASON);
+            Expiry.Delivery delivery = expiry.deliveredQuantity() == 0
+                    ? null
+                    : new Expiry.Delivery(
+                            Script.DELIVERED_INSTRUMENT_ID,
+                            BigDecimal.valueOf(expiry.deliveredQuantity()),
+                            BigDecimal.ONE);
+            return new Expiry(fillId, expiry.instrumentId(), expiry.settlementPrice(), delivery, REASON);
         }
-        Row change = ((Operation.Adjustment) operation).change();
+        if (operation instanceof Operation.Reversal reversal) {
+            return new Reversal(fillId, createBackOfficeId(reversal.originalId(), 0), REASON);
+        }
+        if (operation instanceof Operation.AdjustmentGroup group) {
+            return new Group(IntStream.range(0, group.changes().size())
+                    .mapToObj(index -> createAdjustment(
+                            createBackOfficeId(id, index), group.changes().get(index)))
+                    .toList());
+        }
+        return createAdjustment(fillId, ((Operation.Adjustment) operation).change());
+    }
+
+    private FillId createBackOfficeId(int id, int memberIndex) {
+        return FillId.ofBackOffice(TRADE_DATE, script.formatFillId(id, memberIndex));
+    }
+
+    private static Adjustment createAdjustment(FillId fillId, Row change) {
         return new Adjustment(
                 fillId, change.accountId(), change.instrumentId(), change.quantity(), change.cash(), REASON);
     }

@@ -102,6 +102,9 @@ final class OperationSender {
     }
 
     private void retryUntilAcknowledged(int id) {
+        if (script.getOperation(id) instanceof Operation.Reversal reversal) {
+            retryUntilAcknowledged(reversal.originalId());
+        }
         addFollowUp(() -> submitOperation(drawGateway(), id, outcome -> {
             if (outcome.status() == Outcome.Status.UNKNOWN || outcome.status() == Outcome.Status.REFUSED) {
                 retryUntilAcknowledged(id);

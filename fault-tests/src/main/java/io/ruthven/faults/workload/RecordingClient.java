@@ -17,8 +17,13 @@ import java.util.function.Consumer;
 /** A client that records each result and read. It tracks its own acknowledgements rather than trust the client's. */
 final class RecordingClient {
     private static final int MAX_CONCURRENT_READS = 4;
-    private static final Set<Reason> TRANSIENT_REASONS =
-            EnumSet.of(Reason.TIMEOUT, Reason.NO_QUORUM, Reason.OVERLOADED, Reason.DISK_FULL, Reason.MEMORY_FULL);
+    private static final Set<Reason> TRANSIENT_REASONS = EnumSet.of(
+            Reason.TIMEOUT,
+            Reason.NO_QUORUM,
+            Reason.OVERLOADED,
+            Reason.DISK_FULL,
+            Reason.MEMORY_FULL,
+            Reason.ORIGINAL_NOT_FOUND);
 
     private final String name;
     private final RuthvenClient client;

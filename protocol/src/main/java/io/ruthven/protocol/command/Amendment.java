@@ -4,6 +4,9 @@ package io.ruthven.protocol.command;
 public sealed interface Amendment extends Trade permits Cancel, Correction {
     FillId originalId();
 
+    /** Returns the instrument that this amendment states, or 0. */
+    int instrumentId();
+
     /**
      * Returns true if the sender stated no trade date for the original. The amendment is then rejected, and not left
      * pending, if that ID exists only in an earlier open date.

@@ -18,6 +18,11 @@ public final class CommandPermissions {
         return allowedCategories.test(Category.TRADE) && allowedSources.test(source);
     }
 
+    /** Returns true unless the principal is a gateway, which the source of a fill identifies. */
+    public boolean needsFillAttribution() {
+        return allowedCategories.test(Category.ADMINISTRATION);
+    }
+
     public boolean allowsCommand(Command command) {
         if (command instanceof Group group) {
             return group.members().stream().allMatch(this::allowsCommand);

@@ -103,8 +103,8 @@ public enum CommandType {
     }
 
     /** Returns whether a command of this type may change every row of an instrument, and so should start a log entry. */
-    public boolean isCorporateAction() {
-        return this == SPLIT || this == EXPIRY || this == DELIVERING_EXPIRY || this == RETIREMENT;
+    public boolean mayChangeManyRows() {
+        return this == SPLIT || this == EXPIRY || this == DELIVERING_EXPIRY || this == RETIREMENT || this == REVERSAL;
     }
 
     /** Reads the body of a command of this type. */

@@ -15,6 +15,11 @@ public record Correction(FillId id, FillId originalId, Execution execution, bool
     }
 
     @Override
+    public int instrumentId() {
+        return execution.instrumentId();
+    }
+
+    @Override
     public Correction toVersion1() {
         return new Correction(id, originalId, execution);
     }

@@ -29,8 +29,12 @@ public record Instrument(
         this(id, symbol, DEFAULT_CURRENCY, multiplier, DEFAULT_PRICE_SCALE, DEFAULT_QUANTITY_SCALE);
     }
 
+    public InstrumentUnits getUnits() {
+        return new InstrumentUnits(multiplier, priceScale, quantityScale);
+    }
+
     public int getCashScale() {
-        return new InstrumentUnits(multiplier, priceScale, quantityScale).getCashScale();
+        return getUnits().getCashScale();
     }
 
     /** Returns whether a row's integers mean the same under both definitions. */

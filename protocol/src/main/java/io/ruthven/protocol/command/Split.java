@@ -2,6 +2,9 @@ package io.ruthven.protocol.command;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Multiplies each account's quantity from before the ex-date, which is the trade date of {@code id}, by {@code
@@ -16,6 +19,13 @@ public record Split(FillId id, int instrumentId, int numerator, int denominator,
         Fields.checkId("numerator", numerator);
         Fields.checkId("denominator", denominator);
         Fields.checkReason(reason);
+    }
+
+    /** Returns {@code quantity} in the new units, or null if that needs more than {@code quantityScale} decimals. */
+    public @Nullable BigDecimal convertQuantity(BigDecimal quantity, int quantityScale) {
+        BigDecimal product = quantity.multiply(BigDecimal.valueOf(numerator));
+        BigDecimal converted = product.divide(BigDecimal.valueOf(denominator), quantityScale, RoundingMode.DOWN);
+        return converted.multiply(BigDecimal.valueOf(denominator)).compareTo(product) == 0 ? converted : null;
     }
 
     @Override

@@ -51,9 +51,8 @@ public record HistoryEntry(
     }
 
     /** Writes what follows the fill's body in a {@link RecordKind#FILL} record. */
-    public static void writeFillTrailer(
-            ByteWriter record, long unscaledMultiplier, int multiplierScale, long timestampMicros) {
-        record.writeByte(multiplierScale).writeSignedVarLong(unscaledMultiplier).writeLong(timestampMicros);
+    public static void writeFillTrailer(ByteWriter record, long unscaledMultiplier, int multiplierScale, long stamp) {
+        record.writeByte(multiplierScale).writeSignedVarLong(unscaledMultiplier).writeLong(stamp);
     }
 
     /** Decodes a record whose value directly follows its key. Returns null for a {@link RecordKind#CHAIN} record. */
@@ -78,7 +77,9 @@ public record HistoryEntry(
     private static HistoryEntry decodeFill(long position, ByteReader record) {
         Fill fill = (Fill) CommandType.FILL.decodeBody(record);
         RowChange change = RowChange.ofExecution(fill.execution(), Decimals.readDecimal(record));
+        long timestampMicros = FillStamp.getTimestampMicros(record.readLong());
+        String principal = record.hasRemaining() ? record.readString() : "";
         return new HistoryEntry(
-                position, record.readLong(), "", fill, Result.ofApplied(position), List.of(change), false);
+                position, timestampMicros, principal, fill, Result.ofApplied(position), List.of(change), false);
     }
 }

@@ -9,8 +9,8 @@ import io.ruthven.protocol.ByteWriter;
  */
 public enum RecordKind {
     /**
-     * An applied fill: the rest of its body after the identity, the instrument's multiplier and the log time. The key is
-     * the identity, so key and value together start with the body of the command.
+     * An applied fill: the rest of its body after the identity, the instrument's multiplier and a {@link FillStamp}.
+     * The key is the identity, so key and value together start with the body of the command.
      */
     FILL,
     /** Any other {@link HistoryEntry}. */

@@ -29,23 +29,27 @@ public final class HistoryService {
     /** Runs on the sequencer. */
     public CompletableFuture<byte[]> answer(Query query, StateMachine state, FillHistory history) {
         return query instanceof Query.Fill fill
-                ? findFill(fill.identity(), state.getPosition(), history)
-                : startScan((Query.History) query, state.getPosition(), history);
+                ? findFill(fill.identity(), state, history)
+                : startScan((Query.History) query, state, history);
     }
 
-    private static CompletableFuture<byte[]> findFill(byte[] key, long appliedPosition, FillHistory history) {
+    private static CompletableFuture<byte[]> findFill(byte[] key, StateMachine state, FillHistory history) {
+        long appliedPosition = state.getPosition();
         if (key.length == 0 || key.length > FillHistory.MAX_KEY_BYTES) {
             return failRequest(ErrorCode.MALFORMED_REQUEST, "a fill identity cannot have " + key.length + " bytes");
         }
         return history.findAsync(history.hashKey(key, 0, key.length), key, 0, key.length)
                 .thenApply(record -> {
-                    PageBuilder page = new PageBuilder(HistoryFilter.ofRows(0, 0, false));
+                    PageBuilder page = new PageBuilder(
+                            HistoryFilter.ofRows(0, 0, false),
+                            state.getReferenceData().getPrincipals());
                     record.ifPresent(page::offerRecord);
                     return page.finishPage(appliedPosition + 1);
                 });
     }
 
-    private CompletableFuture<byte[]> startScan(Query.History query, long appliedPosition, FillHistory history) {
+    private CompletableFuture<byte[]> startScan(Query.History query, StateMachine state, FillHistory history) {
+        long appliedPosition = state.getPosition();
         if (query.fromPosition() < 1
                 || query.fromPosition() > query.toPosition()
                 || query.toPosition() > appliedPosition) {
@@ -57,12 +61,13 @@ public final class HistoryService {
         if (!scanPermits.tryAcquire()) {
             return failRequest(ErrorCode.OVERLOADED, "the limit of " + MAX_PENDING_SCANS + " history scans is reached");
         }
-        return CompletableFuture.supplyAsync(() -> scanPage(query, history), scanners)
-                .whenComplete((page, failure) -> scanPermits.release());
+        PageBuilder page =
+                new PageBuilder(query.filter(), state.getReferenceData().getPrincipals());
+        return CompletableFuture.supplyAsync(() -> scanPage(query, history, page), scanners)
+                .whenComplete((bytes, failure) -> scanPermits.release());
     }
 
-    private static byte[] scanPage(Query.History query, FillHistory history) {
-        PageBuilder page = new PageBuilder(query.filter());
+    private static byte[] scanPage(Query.History query, FillHistory history, PageBuilder page) {
         HistoryCursor cursor = history.openCursor(query.fromPosition(), query.toPosition());
         try {
             for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {

@@ -9,6 +9,8 @@ import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.history.RecordKind;
 import io.ruthven.state.booking.HistoryRecorder;
 import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.PrincipalExpander;
+import java.util.List;
 
 /** Filters records into one page of bounded size and scan time. It allocates nothing for a fill. */
 final class PageBuilder {
@@ -16,12 +18,14 @@ final class PageBuilder {
     private static final int MAX_SCANNED_RECORDS = 1 << 17;
 
     private final HistoryFilter filter;
+    private final PrincipalExpander expander;
     private final ByteWriter page = new ByteWriter();
     private final ByteReader value = new ByteReader(new byte[0]);
     private int scannedCount;
     private long lastPosition;
 
-    PageBuilder(HistoryFilter filter) {
+    PageBuilder(HistoryFilter filter, List<String> principals) {
+        this.expander = new PrincipalExpander(principals);
         this.filter = filter;
     }
 
@@ -35,13 +39,14 @@ final class PageBuilder {
         scannedCount++;
         lastPosition = record.getPosition();
         if (filter.matchesDate(record.getTradeDate()) && matchesContents(record)) {
+            HistoryRecord expanded = expander.expandRecord(record);
             HistoryPage.writeRecord(
                     page,
                     lastPosition,
-                    record.getBuffer(),
-                    record.getKeyOffset(),
-                    record.getKeyLength(),
-                    record.getValueLength());
+                    expanded.getBuffer(),
+                    expanded.getKeyOffset(),
+                    expanded.getKeyLength(),
+                    expanded.getValueLength());
         }
     }
 

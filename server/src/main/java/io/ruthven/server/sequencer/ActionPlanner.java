@@ -2,7 +2,7 @@ package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.EntryType;
 import io.ruthven.consensus.LogEntry;
-import io.ruthven.protocol.command.CorporateAction;
+import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.state.StateMachine;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,7 +31,7 @@ final class ActionPlanner {
 
     private void examineEntry(LogEntry entry) {
         examinedIndex = entry.index();
-        CorporateAction action =
+        BackOfficeBooking action =
                 entry.type() == EntryType.COMMAND ? EntryPayload.findLeadingAction(entry.payload()) : null;
         if (action != null) {
             // The last stage wakes the sequencer. After a failure, apply computes the effect again and fails there.

@@ -4,9 +4,9 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.Bytes;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
-import io.ruthven.protocol.command.CorporateAction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,7 @@ public final class EntryPayload {
     }
 
     /** Returns the first command if it is a split or an expiry, and otherwise null. */
-    static @Nullable CorporateAction findLeadingAction(byte[] payload) {
+    static @Nullable BackOfficeBooking findLeadingAction(byte[] payload) {
         ByteReader reader = new ByteReader(payload);
         reader.skip(Long.BYTES);
         reader.skip(reader.readVarInt(payload.length));
@@ -47,8 +47,8 @@ public final class EntryPayload {
         try {
             int length = sectionLength == 0 ? 0 : reader.readVarInt(sectionLength);
             int typeOffset = reader.skip(length);
-            return length > 0 && CommandType.fromCode(payload[typeOffset]).isCorporateAction()
-                    ? (CorporateAction) Command.decodeUnframed(payload, typeOffset, length)
+            return length > 0 && CommandType.fromCode(payload[typeOffset]).mayChangeManyRows()
+                    ? (BackOfficeBooking) Command.decodeUnframed(payload, typeOffset, length)
                     : null;
         } catch (MalformedDataException e) {
             // Apply stops the replica at the command.

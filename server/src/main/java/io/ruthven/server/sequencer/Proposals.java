@@ -21,6 +21,9 @@ final class Proposals {
     private static final int FULL_ENTRY_BYTES = 128 << 10;
     private static final int MAX_OUTSTANDING_BYTES = 8 << 20;
 
+    /** Keeps a file of corporate actions from filling the log ahead of other connections' fills. */
+    private static final int MAX_UNDECIDED_ACTION_COUNT = 4;
+
     /** An entry costs each follower a sync and two packets, so slow commits extend the interval to this fraction. */
     private static final int ENTRIES_PER_COMMIT_TIME = 8;
 
@@ -36,6 +39,7 @@ final class Proposals {
     private Proposal open = new Proposal();
     private long openEntryNumber;
     private long outstandingBytes;
+    private int undecidedActionCount;
     private boolean hasUndecidedCut;
 
     Proposals(
@@ -58,7 +62,9 @@ final class Proposals {
 
     /** A cut waits until the previous one has applied, because only then does that count as being in progress. */
     boolean hasCapacityFor(SubmittedBatch batch) {
-        return outstandingBytes < MAX_OUTSTANDING_BYTES && !(batch.hasCut() && hasUndecidedCut);
+        return outstandingBytes < MAX_OUTSTANDING_BYTES
+                && !(batch.startsEntry() && undecidedActionCount >= MAX_UNDECIDED_ACTION_COUNT)
+                && !(batch.hasCut() && hasUndecidedCut);
     }
 
     /** Requires {@link RaftNode#canPropose}. */
@@ -70,6 +76,7 @@ final class Proposals {
         int start = entry.getLength();
         batch.commands.copyLoggedCommands(entry);
         open.batches.add(batch);
+        undecidedActionCount += batch.startsEntry() ? 1 : 0;
         hasUndecidedCut |= batch.hasCut();
         open.byteCount += entry.getLength() - start;
         if (batch.endsEntry() || open.byteCount >= FULL_ENTRY_BYTES) {
@@ -102,6 +109,7 @@ final class Proposals {
             long nowNs = clock.getMonotonicNs();
             for (SubmittedBatch batch : proposal.batches) {
                 hasUndecidedCut &= !batch.hasCut();
+                undecidedActionCount -= batch.startsEntry() ? 1 : 0;
                 batch.complete(applied, nowNs, listener);
             }
         }
@@ -113,6 +121,7 @@ final class Proposals {
         outstanding.forEach(proposal -> proposal.batches.forEach(batch -> batch.submission.fail(failure)));
         outstanding.clear();
         outstandingBytes = 0;
+        undecidedActionCount = 0;
         hasUndecidedCut = false;
         payload.finishEntry(0);
         openNextEntry();

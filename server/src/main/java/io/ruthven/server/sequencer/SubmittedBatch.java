@@ -34,13 +34,14 @@ final class SubmittedBatch {
         this.submission = submission;
         this.commands = commands;
         CommandPermissions permissions = submission.queue.permissions;
+        needsPrincipal = permissions.needsFillAttribution();
         int offset = input.getOffset();
         commands.reset(input.getArray(), offset);
         for (int index = 0;
                 index < PreparedBatch.MAX_COMMAND_COUNT && input.hasRemaining() && !endsEntry && !hasCut;
                 index++) {
             CommandType type = parser.parseCommand(input, commands);
-            if (index > 0 && type != null && type.isCorporateAction()) {
+            if (index > 0 && type != null && type.mayChangeManyRows()) {
                 int actionOffset = commands.removeLastCommand();
                 input.wrap(input.getArray(), actionOffset, input.getOffset() + input.getRemaining() - actionOffset);
                 break;
@@ -59,7 +60,7 @@ final class SubmittedBatch {
         addsData |= type.addsData();
         hasCut |= type == CommandType.CREATE_CUT;
         needsPrincipal |= type != CommandType.FILL;
-        startsEntry |= type.isCorporateAction();
+        startsEntry |= type.mayChangeManyRows();
         endsEntry = type.takesCheckpoint();
     }
 
@@ -80,7 +81,7 @@ final class SubmittedBatch {
         return endsEntry;
     }
 
-    /** A fill's source identifies its issuer, so only other commands pay for the principal's name in the log. */
+    /** A fill's source identifies its gateway, so only other commands pay for the principal's name in the log. */
     String getLoggedPrincipal() {
         return needsPrincipal ? submission.queue.principal : "";
     }

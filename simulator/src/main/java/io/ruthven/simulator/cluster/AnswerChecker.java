@@ -9,6 +9,7 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowCursor;
 import io.ruthven.protocol.history.HistoryPage;
+import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -101,14 +102,13 @@ final class AnswerChecker {
 
     /** The row changes in the history must explain the difference between the portfolios at its two ends. */
     void checkHistory(long firstPosition, HistoryPage page) {
-        List<Row> changes = page.entries().stream()
+        List<RowChange> changes = page.entries().stream()
                 .flatMap(entry -> entry.changes().stream())
-                .map(change -> new Row(change.accountId(), change.instrumentId(), change.quantity(), change.cash()))
                 .toList();
         checkRows(
                 "history from " + firstPosition,
                 model.getRowsAt(page.nextPosition() - 1),
-                Row.sumByKey(model.getRowsAt(firstPosition - 1), changes));
+                Row.applyChanges(model.getRowsAt(firstPosition - 1), changes));
         trace.countEvent(Counter.HISTORY_VERIFIED);
     }
 

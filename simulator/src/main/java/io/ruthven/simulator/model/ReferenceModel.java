@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommitMarks;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.DismissPending;
+import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.PinEndOfDay;
@@ -31,7 +32,8 @@ import java.util.TreeMap;
 public final class ReferenceModel {
     static final Result REJECTED = Result.ofRejected(Reason.NONE);
 
-    private final BookingModel book = new BookingModel();
+    private final BookingModel bookingModel = new BookingModel();
+    private final Book book = bookingModel.book;
     private final Map<Command, List<Result>> loggedResults = new HashMap<>();
     private final Map<String, Long> cutsByRequestId = new HashMap<>();
     private final Map<Long, String> marksVersionsByCut = new TreeMap<>();
@@ -46,6 +48,7 @@ public final class ReferenceModel {
     private long archivedPosition;
     private String latestMarksVersion = "";
     private boolean hasRetentionPeriod;
+    private boolean hasStartedAtVersion1;
 
     public long getPosition() {
         return position;
@@ -80,7 +83,7 @@ public final class ReferenceModel {
 
     /** Applies the command at the next log position. */
     public void applyCommand(Command command) {
-        position++;
+        book.position = ++position;
         loggedResults.computeIfAbsent(command, key -> new ArrayList<>()).add(decideResult(command));
     }
 
@@ -89,20 +92,23 @@ public final class ReferenceModel {
         List<? extends Booking> bookings = getBookings(command);
         if (result.status() == Status.UNKNOWN) {
             return result.reason() == Reason.DATE_CLOSED
-                    ? bookings.isEmpty() || book.hasClosedDate(bookings)
+                    ? bookings.isEmpty() || bookingModel.hasClosedDate(bookings)
                     : result.reason() != Reason.HISTORY_CONFLICT;
+        }
+        if (result.reason() == Reason.VERSION_NOT_ACTIVE) {
+            return hasStartedAtVersion1 && command.getMinVersion() > 1;
         }
         List<Result> candidates = new ArrayList<>(loggedResults.getOrDefault(command, List.of()));
         // The leader answers a repeated booking without logging it again.
-        Optional.ofNullable(book.findRepeatResult(bookings)).ifPresent(candidates::add);
+        Optional.ofNullable(bookingModel.findRepeatResult(bookings)).ifPresent(candidates::add);
         return candidates.stream()
-                .anyMatch(candidate ->
-                        candidate.status() == result.status() && candidate.position() == result.position());
+                .anyMatch(candidate -> candidate.status() == result.status()
+                        && (candidate.equals(REJECTED) || candidate.position() == result.position()));
     }
 
     public String describeResults(Command command) {
         return "logged as " + loggedResults.get(command) + ", as a repeat "
-                + book.findRepeatResult(getBookings(command));
+                + bookingModel.findRepeatResult(getBookings(command));
     }
 
     private static List<? extends Booking> getBookings(Command command) {
@@ -113,8 +119,11 @@ public final class ReferenceModel {
     }
 
     private Result decideResult(Command command) {
+        if (book.isVersion1() && command.getMinVersion() > 1) {
+            throw new AssertionError("a command of version 2 was logged at " + position + " under version 1");
+        }
         if (command instanceof Booking || command instanceof Group) {
-            return book.applyBookings(getBookings(command), position);
+            return bookingModel.applyBookings(getBookings(command));
         } else if (command instanceof CreateCut cut) {
             return createCut(cut.requestId());
         } else if (command instanceof PinEndOfDay pin) {
@@ -133,11 +142,19 @@ public final class ReferenceModel {
         if (command instanceof PutAccount put) {
             book.accountIds.add(put.account().id());
         } else if (command instanceof PutInstrument put) {
+            if (book.retiredIds.contains(put.instrument().id())) {
+                return false;
+            }
             book.instruments.put(put.instrument().id(), put.instrument());
+        } else if (command instanceof Genesis genesis && book.isVersion1()) {
+            hasStartedAtVersion1 |= genesis.stateMachineVersion() == 1;
+            if (genesis.stateMachineVersion() > 1) {
+                book.activateVersion2();
+            }
         } else if (command instanceof SetRetention retention) {
             hasRetentionPeriod |= retention.periodSeconds() > 0;
         } else if (command instanceof DismissPending dismissal) {
-            return book.dismissPending(dismissal.amendmentId());
+            return bookingModel.dismissPending(dismissal.amendmentId());
         } else if (command instanceof ReleaseCut release) {
             releasedCuts.add(release.position());
             return marksVersionsByCut.containsKey(release.position());
@@ -197,8 +214,8 @@ public final class ReferenceModel {
         if (!close.tradeDate().isAfter(book.firstOpenDate)) {
             return Result.ofDuplicate(closurePosition);
         }
-        boolean archived =
-                book.getDatesBookedAfter(close.archivedPosition()).stream().noneMatch(close.tradeDate()::isAfter);
+        boolean archived = bookingModel.getDatesBookedAfter(close.archivedPosition()).stream()
+                .noneMatch(close.tradeDate()::isAfter);
         if (!archived || !endOfDayCuts.containsKey(close.tradeDate())) {
             return REJECTED;
         }

@@ -1,5 +1,6 @@
 package io.ruthven.simulator.model;
 
+import io.ruthven.protocol.history.RowChange;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.Comparator;
@@ -9,7 +10,7 @@ import java.util.TreeMap;
 
 /** A position, or an amount added to one. Equality is numeric. */
 public record Row(int accountId, int instrumentId, BigDecimal quantity, BigDecimal cash) {
-    private static final Comparator<Row> KEY_ORDER =
+    static final Comparator<Row> KEY_ORDER =
             Comparator.comparingInt(Row::accountId).thenComparingInt(Row::instrumentId);
 
     public Row {
@@ -22,6 +23,20 @@ public record Row(int accountId, int instrumentId, BigDecimal quantity, BigDecim
         Map<Row, Row> sums = new TreeMap<>(KEY_ORDER);
         rows.forEach(row -> sums.put(row, row));
         changes.forEach(change -> sums.merge(change, change, Row::add));
+        return List.copyOf(sums.values());
+    }
+
+    /** Returns {@code rows} after the recorded {@code changes}, in key order. A removed row must be zero. */
+    public static List<Row> applyChanges(Collection<Row> rows, List<RowChange> changes) {
+        Map<Row, Row> sums = new TreeMap<>(KEY_ORDER);
+        rows.forEach(row -> sums.put(row, row));
+        for (RowChange change : changes) {
+            Row amounts = new Row(change.accountId(), change.instrumentId(), change.quantity(), change.cash());
+            Row sum = sums.merge(amounts, amounts, Row::add);
+            if (change.removed() && sum.quantity.signum() == 0 && sum.cash.signum() == 0) {
+                sums.remove(sum);
+            }
+        }
         return List.copyOf(sums.values());
     }
 

@@ -3,8 +3,10 @@ package io.ruthven.simulator.workload;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.ExchangeRate;
@@ -19,6 +21,8 @@ import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Retirement;
+import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.command.Transfer;
@@ -27,10 +31,12 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Draws bookings of every kind for a small book: mostly valid, some invalid, repeated, conflicting or out of order. */
@@ -46,7 +52,15 @@ public final class CommandGenerator {
     /** Receives only fills near the limit of a quantity, which are never amended. */
     private static final Instrument OVERFLOW_INSTRUMENT = INSTRUMENTS.get(3);
 
-    /** Receives only opening positions. */
+    /** One of these options trades and expires on each trade date, and can be retired later. They have no marks. */
+    private static final List<Instrument> DAILY_OPTIONS = IntStream.range(0, 8)
+            .mapToObj(
+                    day -> new Instrument(100 + day, "DAILY" + day, day % 2 == 0 ? "USD" : "EUR", BigDecimal.TEN, 2, 0))
+            .toList();
+
+    private static final LocalDate FIRST_TRADE_DATE = LocalDate.of(2027, 1, 4);
+
+    /** Receives few bookings other than opening positions. */
     private static final int OPENING_ACCOUNT_ID = ACCOUNT_COUNT;
 
     /** Numbers its fills consecutively on each trade date. */
@@ -64,8 +78,9 @@ public final class CommandGenerator {
     private final List<Trade> trades = new ArrayList<>();
     private final Queue<Trade> delayedTrades = new ArrayDeque<>();
     private final List<FillId> earlyAmendmentIds = new ArrayList<>();
+    private final List<FillId> backOfficeIds = new ArrayList<>();
 
-    private LocalDate tradeDate = LocalDate.of(2027, 1, 4);
+    private LocalDate tradeDate = FIRST_TRADE_DATE;
     private int idCount;
     private int nextCounter = FIRST_COUNTER;
 
@@ -76,7 +91,8 @@ public final class CommandGenerator {
 
     public static List<Command> createReferenceData() {
         List<Command> commands = new ArrayList<>();
-        INSTRUMENTS.forEach(instrument -> commands.add(new PutInstrument(instrument)));
+        Stream.concat(INSTRUMENTS.stream(), DAILY_OPTIONS.stream())
+                .forEach(instrument -> commands.add(new PutInstrument(instrument)));
         for (int id = 1; id <= ACCOUNT_COUNT; id++) {
             commands.add(new PutAccount(new Account(id, "account-" + id, "desk-" + id % 3)));
         }
@@ -99,7 +115,7 @@ public final class CommandGenerator {
 
     /** Returns a new, valid fill of the current trade date. */
     public Fill createFill() {
-        return recordTrade(new Fill(createId(random.nextInt(1, 4)), createExecution()));
+        return recordTrade(new Fill(createId(random.nextInt(1, 4), tradeDate), createExecution()));
     }
 
     public Command createBooking() {
@@ -149,20 +165,33 @@ public final class CommandGenerator {
             case 11, 12 -> createGroup();
             case 13, 14 -> createBackOfficeCommand();
             case 15 -> createUnusualFill();
+            case 16, 17 -> createCorporateAction();
+            case 18, 19, 20, 21 -> createFillOfAnyDate();
             default -> createFill();
         };
     }
 
+    private Fill createFillOfAnyDate() {
+        return recordTrade(new Fill(createId(random.nextInt(1, 4)), createExecution()));
+    }
+
     private Amendment createAmendment(Trade original) {
-        FillId id = createId(original.id().source());
+        FillId id = createLaterId(original.id());
+        boolean isDateAssumed = random.nextInt(4) == 0;
+        FillId originalId = isDateAssumed
+                ? new FillId(id.tradeDate(), id.source(), original.id().text())
+                : original.id();
+        Execution stated = original instanceof Fill fill && random.nextBoolean() ? fill.execution() : createExecution();
         return recordTrade(
-                random.nextInt(4) == 0
-                        ? new Cancel(id, original.id())
-                        : new Correction(id, original.id(), createExecution()));
+                switch (random.nextInt(8)) {
+                    case 0 -> new Cancel(id, originalId, 0, 0, isDateAssumed);
+                    case 1 -> new Cancel(id, originalId, stated.accountId(), stated.instrumentId(), isDateAssumed);
+                    default -> new Correction(id, originalId, createExecution(), isDateAssumed);
+                });
     }
 
     private Amendment createEarlyAmendment() {
-        Fill original = createFill();
+        Fill original = createFillOfAnyDate();
         delayedTrades.add(original);
         Amendment amendment = createAmendment(original);
         earlyAmendmentIds.add(amendment.id());
@@ -189,27 +218,78 @@ public final class CommandGenerator {
     }
 
     private Command createBackOfficeCommand() {
-        FillId id = createId(FillId.BACK_OFFICE_SOURCE);
         Execution terms = createExecution();
-        int instrumentId = terms.instrumentId();
         return switch (random.nextInt(10)) {
-            case 0 -> new Split(id, instrumentId, 3, random.nextInt(1, 3), REASON);
-            case 1 -> new Expiry(id, instrumentId, terms.price(), REASON);
-            case 2, 3 ->
-                new OpeningPosition(id, OPENING_ACCOUNT_ID, instrumentId, terms.quantity(), terms.price(), REASON);
-            case 4, 5 ->
-                new Transfer(
+            case 0, 1 ->
+                new OpeningPosition(
+                        createBackOfficeId(),
+                        OPENING_ACCOUNT_ID,
+                        terms.instrumentId(),
+                        terms.quantity(),
+                        terms.price(),
+                        REASON);
+            case 2 ->
+                new DismissPending(earlyAmendmentIds.isEmpty() ? createId(1) : drawRecent(earlyAmendmentIds), REASON);
+            case 3 -> Group.of(createAdjustmentOrTransfer(), createAdjustmentOrTransfer());
+            case 4, 5, 6 -> createReversal();
+            default -> createAdjustmentOrTransfer();
+        };
+    }
+
+    private Booking createAdjustmentOrTransfer() {
+        FillId id = createBackOfficeId();
+        Execution terms = createExecution();
+        int otherAccountId = terms.accountId() % (ACCOUNT_COUNT - 1) + 1;
+        return random.nextBoolean()
+                ? new Adjustment(id, terms.accountId(), terms.instrumentId(), terms.quantity(), terms.price(), REASON)
+                : new Transfer(
                         id,
                         terms.accountId(),
-                        terms.accountId() % (ACCOUNT_COUNT - 1) + 1,
-                        instrumentId,
+                        otherAccountId,
+                        terms.instrumentId(),
                         terms.quantity().abs(),
                         terms.price(),
                         REASON);
-            case 6 ->
-                new DismissPending(earlyAmendmentIds.isEmpty() ? createId(1) : drawRecent(earlyAmendmentIds), REASON);
-            default -> new Adjustment(id, terms.accountId(), instrumentId, terms.quantity(), terms.price(), REASON);
+    }
+
+    private Reversal createReversal() {
+        FillId originalId = backOfficeIds.isEmpty() ? createBackOfficeId() : drawRecent(backOfficeIds);
+        FillId id = createLaterId(originalId);
+        backOfficeIds.add(id);
+        return new Reversal(id, originalId, REASON);
+    }
+
+    private CorporateAction createCorporateAction() {
+        FillId id = createBackOfficeId();
+        Execution terms = createExecution();
+        return switch (random.nextInt(10)) {
+            case 0, 1 -> new Split(id, terms.instrumentId(), 3, random.nextInt(4) == 0 ? 2 : 1, REASON);
+            case 2 -> new Retirement(id, getDailyOption(random.nextInt(4)).id(), false, REASON);
+            case 3, 4, 5 ->
+                new Retirement(id, getDailyOption(random.nextInt(2, 5)).id(), true, REASON);
+            default ->
+                random.nextInt(20) == 0
+                        ? new Expiry(id, terms.instrumentId(), terms.price(), REASON)
+                        : createDailyExpiry(id);
         };
+    }
+
+    /** The terms depend on the option alone, so that a repeat closes the late fills. */
+    private Expiry createDailyExpiry(FillId id) {
+        int optionId = getDailyOption(random.nextInt(2)).id();
+        Expiry.Delivery delivery = new Expiry.Delivery(INSTRUMENTS.get(0).id(), BigDecimal.TEN, new BigDecimal("99.5"));
+        return new Expiry(id, optionId, BigDecimal.ONE, optionId % 3 == 1 ? delivery : null, REASON);
+    }
+
+    private Instrument getDailyOption(int ageInDays) {
+        return DAILY_OPTIONS.get(Math.floorMod(
+                tradeDate.toEpochDay() - FIRST_TRADE_DATE.toEpochDay() - ageInDays, DAILY_OPTIONS.size()));
+    }
+
+    private FillId createBackOfficeId() {
+        FillId id = createId(FillId.BACK_OFFICE_SOURCE);
+        backOfficeIds.add(id);
+        return id;
     }
 
     private Fill createUnusualFill() {
@@ -230,28 +310,38 @@ public final class CommandGenerator {
 
     /** Low account IDs are the busiest. */
     private Execution createExecution() {
-        Instrument instrument = INSTRUMENTS.get(random.nextInt(3));
-        int accountId = 1 + random.nextInt(random.nextInt(1, ACCOUNT_COUNT));
+        Instrument instrument = random.nextInt(10) == 0 ? getDailyOption(0) : INSTRUMENTS.get(random.nextInt(3));
+        int accountId =
+                random.nextInt(200) == 0 ? OPENING_ACCOUNT_ID : 1 + random.nextInt(random.nextInt(1, ACCOUNT_COUNT));
         long units = random.nextLong(1, 5000) * (random.nextBoolean() ? 1 : -1);
         return new Execution(
                 accountId,
                 instrument.id(),
                 BigDecimal.valueOf(units, instrument.quantityScale()),
                 createPrice(instrument),
-                0);
+                random.nextInt(3));
     }
 
     private BigDecimal createPrice(Instrument instrument) {
         return BigDecimal.valueOf(random.nextLong(-1000, 1_000_000), random.nextInt(instrument.priceScale() + 1));
     }
 
+    /** Some bookings are late, and some belong to the next date. */
     private FillId createId(int source) {
+        return createId(source, tradeDate.plusDays(random.nextInt(8) == 0 ? random.nextInt(-1, 2) : 0));
+    }
+
+    private FillId createLaterId(FillId originalId) {
+        return createId(originalId.source(), Collections.max(List.of(tradeDate, originalId.tradeDate())));
+    }
+
+    private FillId createId(int source, LocalDate date) {
         String text = switch (random.nextInt(3)) {
             case 0 -> new UUID(random.nextLong(), random.nextLong()).toString();
             case 1 -> createName("x".repeat(56));
             default -> createName("id");
         };
-        return new FillId(tradeDate, source, text);
+        return new FillId(date, source, text);
     }
 
     private <T extends Trade> T recordTrade(T trade) {

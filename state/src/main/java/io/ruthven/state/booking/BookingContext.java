@@ -1,14 +1,23 @@
 package io.ruthven.state.booking;
 
+import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.InstrumentUnits;
+import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.history.RowChange;
+import io.ruthven.state.catalog.ActionCatalog;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.collection.KeyIndexer;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.KeyFilter;
+import io.ruthven.state.position.Balance;
+import io.ruthven.state.position.PositionStore;
+import io.ruthven.state.position.RowDates;
 import java.util.Objects;
 
 /** The state that bookings read and change. */
@@ -16,6 +25,8 @@ record BookingContext(
         Catalogs catalogs,
         FillHistory history,
         HistoryRecorder recorder,
+        FillAttribution attribution,
+        PositionStore positions,
         OverflowGuard book,
         SourceCounters counters,
         PendingFilter pendingFilter) {
@@ -42,6 +53,11 @@ record BookingContext(
         return getUncheckedKeys(batch).skipAbsentKeys(batch.fills.getHashes(), firstFill, endFill) - firstFill;
     }
 
+    void defineInstrument(Instrument instrument) {
+        catalogs.getReference().putInstrument(instrument);
+        book.getInstruments().defineInstrument(instrument);
+    }
+
     InstrumentUnits requireInstrument(int instrumentId) {
         int index = book.getInstruments().getIds().findIndex(instrumentId);
         RejectionException.rejectIf(index == KeyIndexer.NO_INDEX, Reason.UNKNOWN_INSTRUMENT);
@@ -62,7 +78,54 @@ record BookingContext(
     }
 
     Delta convertToDelta(RowChange change, Booking booking) {
-        return Delta.of(change, requireInstrument(change.instrumentId()), booking);
+        int tradeDate = booking.id().getEpochDay();
+        if (booking instanceof OpeningPosition) {
+            tradeDate = isVersion1() ? tradeDate - 1 : RowDates.encodeOpening(tradeDate);
+        }
+        return Delta.of(change, requireInstrument(change.instrumentId()), tradeDate);
+    }
+
+    /** Returns whether the rules of state machine version 1 are still active. They must never change. */
+    boolean isVersion1() {
+        return catalogs.getLog().getVersion() == 1;
+    }
+
+    long getPosition() {
+        return catalogs.getLog().getPosition();
+    }
+
+    ActionCatalog getActions() {
+        return catalogs.getReference().getActions();
+    }
+
+    void countEntry(Booking booking, boolean isContinuation) {
+        counters.countEntry(
+                booking, isContinuation, getPosition(), catalogs.getLog().getTimestampMicros());
+    }
+
+    void rejectIfClosed(FillId originalId) {
+        RejectionException.rejectIf(
+                catalogs.getClosedDates().isClosed(originalId.getEpochDay()), Reason.ORIGINAL_DATE_CLOSED);
+    }
+
+    /** Rejects a change of a row whose opening position already includes {@code epochDay}. */
+    void rejectIfOpenedAfter(int accountId, int instrumentId, int epochDay) {
+        Balance balance =
+                book.mayPrecedeBoundary(instrumentId, epochDay) ? book.findBalance(accountId, instrumentId) : null;
+        RejectionException.rejectIf(
+                balance != null && RowDates.opensAfter(balance.firstTradeDate(), epochDay), Reason.ROW_HAS_BALANCE);
+    }
+
+    /** Rejects undoing a change, made at {@code position} in the units of {@code epochDay}, that a split or expiry has used. */
+    void rejectIfSuperseded(int instrumentId, long position, int epochDay) {
+        Reason reason = Reason.ORIGINAL_BEFORE_SPLIT_OR_EXPIRY;
+        RejectionException.rejectIf(catalogs.getReference().getVersion1ActionPosition(instrumentId) > position, reason);
+        RejectionException.rejectIfAny(getActions().getSplitsAfter(instrumentId, epochDay), reason);
+        for (BookedAction<Expiry> expiry : getActions().getExpiries(instrumentId)) {
+            if (expiry.position() > position) {
+                throw new RejectionException(reason, expiry.position());
+            }
+        }
     }
 
     private static KeyFilter getUncheckedKeys(PreparedBatch batch) {

@@ -3,11 +3,13 @@ package io.ruthven.state.booking;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * maximum), so the outcome does not depend on arrival order.
  */
 final class Chain {
-    /** The state that a revision stores. {@code winner} is the correction with the highest (depth, ID), if any. */
+    /** The state that a revision stores. {@code winner} is the deepest and then latest correction, if any. */
     record State(
             boolean cancelled, int winnerDepth, @Nullable Correction winner) {
         static final State UNAMENDED = new State(false, 0, null);
@@ -68,7 +70,21 @@ final class Chain {
         return winner == null ? root.execution() : winner.execution();
     }
 
-    void addAmendment(Amendment amendment, int depth) {
+    /** Returns the fill's trade date, in whose units all contents are. */
+    int getEpochDay() {
+        return root.id().getEpochDay();
+    }
+
+    /** Returns false for a cancel whose account or instrument is neither that first reported nor the current one. */
+    boolean acceptsAmendment(Amendment amendment) {
+        Execution contents = getContents();
+        return !(amendment instanceof Cancel cancel)
+                || contents == null
+                || cancel.matchesExecution(contents)
+                || cancel.matchesExecution(root.execution());
+    }
+
+    void addAmendment(Amendment amendment, int depth, Comparator<Correction> siblingOrder) {
         if (!(amendment instanceof Correction correction)) {
             state = State.CANCELLED;
             return;
@@ -76,7 +92,7 @@ final class Chain {
         Correction winner = state.winner();
         boolean wins = winner == null
                 || depth > state.winnerDepth()
-                || (depth == state.winnerDepth() && correction.id().compareTo(winner.id()) > 0);
+                || (depth == state.winnerDepth() && siblingOrder.compare(correction, winner) > 0);
         if (wins && !state.cancelled()) {
             state = new State(false, depth, correction);
         }

@@ -40,7 +40,7 @@ final class ChainPreloader {
         return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<Void> preloadChain(FillId id) {
+    CompletableFuture<Void> preloadChain(FillId id) {
         return recorder.findBookingAsync(id).thenCompose(booking -> {
             if (booking.isEmpty()) {
                 return COMPLETED;

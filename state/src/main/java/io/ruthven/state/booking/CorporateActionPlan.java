@@ -2,111 +2,269 @@ package io.ruthven.state.booking;
 
 import static io.ruthven.state.booking.RejectionException.rejectIf;
 
+import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Expiry;
-import io.ruthven.protocol.command.InstrumentUnits;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Reason;
-import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.cut.RowBatch;
-import io.ruthven.protocol.history.EncodedChanges;
+import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
+import io.ruthven.protocol.number.Decimals;
 import io.ruthven.protocol.number.Int128;
-import io.ruthven.state.catalog.LogState;
+import io.ruthven.state.catalog.ActionCatalog;
+import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.catalog.ClosedDates;
+import io.ruthven.state.position.DatedRows;
+import io.ruthven.state.position.RowDates;
 import java.math.BigDecimal;
-import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/**
- * The effect of a split or an expiry, as a pure function of the rows of its instrument. These can be millions, so a
- * worker can compute it, it keeps no object per row, and committing it only copies bytes.
- */
-final class CorporateActionPlan {
+/** Computes the changes of a corporate action from immutable inputs, on any thread. Throws {@link RejectionException}. */
+final class CorporateActionPlan implements CorporateAction.ActionVisitor {
+    private record Row(int accountId, long quantity, Int128 cash, int firstTradeDate, int lastTradeDate) {}
+
     private final CorporateAction action;
     private final long position;
-    private final InstrumentUnits units;
-    private final OverflowGuard.DeltaSet deltas = new OverflowGuard.DeltaSet();
-    private final EncodedChanges changes = new EncodedChanges();
-    private Reason rejection = Reason.NONE;
+    private final Catalogs catalogs;
+    private final ActionCatalog actions;
+    private final OpenHistory history;
+    private final List<DatedRows> rowsByShard;
+    private final Instrument instrument;
+    private final BulkChanges changes;
+    private final List<RowChange> inexactRows = new ArrayList<>();
+    private boolean hasOverflow;
 
-    /** {@code rowsByShard} are the instrument's rows directly before {@code position}, each batch in key order. */
-    CorporateActionPlan(CorporateAction action, long position, InstrumentUnits units, List<RowBatch> rowsByShard) {
+    /** All arguments show the state directly before {@code position}. Each element of {@code rowsByShard} is in key order. */
+    CorporateActionPlan(
+            CorporateAction action,
+            long position,
+            Catalogs catalogs,
+            OpenHistory history,
+            List<DatedRows> rowsByShard) {
         this.action = action;
         this.position = position;
-        this.units = units;
-        if (action instanceof Expiry expiry && expiry.settlementPrice().scale() > units.priceScale()) {
-            rejection = Reason.EXCESS_DECIMALS;
+        this.catalogs = catalogs;
+        this.actions = catalogs.getReference().getActions();
+        this.history = history;
+        this.rowsByShard = rowsByShard;
+        this.instrument = requireInstrument(catalogs, action.instrumentId());
+        this.changes = new BulkChanges(action);
+    }
+
+    static Instrument requireInstrument(Catalogs catalogs, int instrumentId) {
+        Instrument found = catalogs.getReference().findInstrument(instrumentId);
+        if (found == null) {
+            throw new RejectionException(Reason.UNKNOWN_INSTRUMENT, 0);
         }
-        int[] nextRows = new int[rowsByShard.size()];
-        int rowCount = rowsByShard.stream().mapToInt(RowBatch::getRowCount).sum();
-        // Excess decimals in any row take precedence over an overflow in an earlier one.
-        for (int count = 0; count < rowCount && rejection != Reason.EXCESS_DECIMALS; count++) {
-            int shard = findShardOfLowestKey(rowsByShard, nextRows);
-            try {
-                planRow(rowsByShard.get(shard), nextRows[shard]++);
-            } catch (RejectionException e) {
-                rejection = e.getReason();
+        return found;
+    }
+
+    BulkChanges computeChanges() {
+        action.acceptAction(this);
+        return changes;
+    }
+
+    @Override
+    public void visitExpiry(Expiry expiry) {
+        rejectIf(expiry.settlementPrice().scale() > instrument.priceScale(), Reason.EXCESS_DECIMALS);
+        RejectionException.rejectIfAny(
+                actions.getExpiries(instrument.id()).stream()
+                        .filter(earlier -> !earlier.action().hasSameTerms(expiry))
+                        .toList(),
+                Reason.ALREADY_EXPIRED);
+        rejectIfSplitAfter(instrument, expiry.id().getEpochDay());
+        Expiry.Delivery delivery = expiry.delivery();
+        if (delivery != null) {
+            Instrument delivered = requireInstrument(catalogs, delivery.instrumentId());
+            rejectIf(delivery.price().scale() > delivered.priceScale(), Reason.EXCESS_DECIMALS);
+            rejectIfSplitAfter(delivered, expiry.id().getEpochDay());
+        }
+        changeRows(Reason.EXCESS_DECIMALS, row -> settleRow(row, expiry));
+    }
+
+    private void settleRow(Row row, Expiry expiry) {
+        if (row.quantity() == 0) {
+            return;
+        }
+        BigDecimal quantity = getQuantity(row);
+        addRowChange(
+                row,
+                RowChange.ofPurchase(
+                        row.accountId(),
+                        instrument.id(),
+                        quantity.negate(),
+                        expiry.settlementPrice(),
+                        instrument.multiplier()));
+        Expiry.Delivery delivery = expiry.delivery();
+        if (delivery != null) {
+            Instrument delivered = requireInstrument(catalogs, delivery.instrumentId());
+            changes.addChange(
+                    RowChange.ofPurchase(
+                            row.accountId(),
+                            delivered.id(),
+                            quantity.multiply(delivery.quantity()),
+                            delivery.price(),
+                            delivered.multiplier()),
+                    delivered);
+        }
+    }
+
+    @Override
+    public void visitSplit(Split split) {
+        int exEpochDay = split.id().getEpochDay();
+        RejectionException.rejectIfAny(actions.getExpiries(instrument.id()), Reason.ALREADY_EXPIRED);
+        rejectIfSplitAfter(instrument, exEpochDay - 1);
+        int lastEpochDay = rowsByShard.stream()
+                .flatMapToInt(rows -> IntStream.range(0, rows.getRowCount()).map(rows::getLastTradeDate))
+                .max()
+                .orElse(-1);
+        Map<Integer, BigDecimal> newUnits =
+                isVersion1() || lastEpochDay < exEpochDay ? Map.of() : history.sumNewUnits(split, lastEpochDay);
+        changeRows(Reason.INEXACT_SPLIT, row -> {
+            BigDecimal quantity = getQuantity(row).subtract(newUnits.getOrDefault(row.accountId(), BigDecimal.ZERO));
+            BigDecimal converted = split.convertQuantity(quantity, instrument.quantityScale());
+            if (converted == null) {
+                throw new RejectionException(Reason.EXCESS_DECIMALS, 0);
+            }
+            if (quantity.signum() != 0) {
+                addRowChange(
+                        row,
+                        new RowChange(row.accountId(), instrument.id(), converted.subtract(quantity), BigDecimal.ZERO));
+            }
+        });
+    }
+
+    @Override
+    public void visitRetirement(Retirement retirement) {
+        ClosedDates closedDates = catalogs.getClosedDates();
+        Instrument cashInstrument = findCashInstrument();
+        rejectIf(cashInstrument.id() == instrument.id(), Reason.NOT_RETIRABLE);
+        if (retirement.removesInstrument()) {
+            List<BookedAction<Expiry>> expiries = actions.getExpiries(instrument.id());
+            rejectIf(
+                    expiries.isEmpty()
+                            || !expiries.stream().allMatch(expiry -> closedDates.isClosed(expiry.getEpochDay()))
+                            || catalogs.getPending().namesInstrument(instrument.id()),
+                    Reason.NOT_RETIRABLE);
+        }
+        mergeRows(row -> {
+            if (row.quantity() == 0 && closedDates.isClosed(row.lastTradeDate())) {
+                moveCash(row, cashInstrument);
+            } else {
+                rejectIf(retirement.removesInstrument(), Reason.NOT_RETIRABLE);
+            }
+        });
+        rejectIf(changes.isEmpty() && !retirement.removesInstrument(), Reason.NOT_RETIRABLE);
+    }
+
+    private void moveCash(Row row, Instrument cashInstrument) {
+        BigDecimal cash = row.cash().toBigDecimal(instrument.getCashScale());
+        changes.addChange(
+                new RowChange(row.accountId(), instrument.id(), BigDecimal.ZERO, cash.negate(), true), instrument);
+        if (cash.signum() != 0) {
+            changes.addChange(
+                    new RowChange(row.accountId(), cashInstrument.id(), BigDecimal.ZERO, cash), cashInstrument);
+            if (!catalogs.getReference().hasInstrument(cashInstrument.id())) {
+                changes.setGeneratedInstrument(cashInstrument);
             }
         }
     }
 
-    boolean isFor(CorporateAction otherAction, long otherPosition) {
-        return position == otherPosition && action.equals(otherAction);
-    }
-
-    /** Applies and records the action, or throws {@link RejectionException}. */
-    Result commit(BookingContext context, String principal) {
-        rejectIf(rejection != Reason.NONE, rejection);
-        LogState log = context.catalogs().getLog();
-        Result result = Result.ofApplied(position);
-        context.book().addDeltas(action.instrumentId(), action.id().getEpochDay(), deltas);
-        context.recorder().recordBooking(action, result, principal, changes);
-        context.catalogs().getReference().putVersion1Action(action.instrumentId(), position);
-        context.counters().countBooking(action, position, log.getTimestampMicros());
-        return result;
-    }
-
-    private void planRow(RowBatch rows, int row) {
-        if (rows.getQuantity(row) == 0) {
-            return;
+    /** Returns the cash instrument with the highest ID that either is free or already has that definition. */
+    private Instrument findCashInstrument() {
+        int cashScale = instrument.getCashScale();
+        int priceScale = Math.min(cashScale, Decimals.MAX_SCALE);
+        String symbol = "CASH." + instrument.currency() + "." + cashScale;
+        for (int id = Integer.MAX_VALUE; ; id--) {
+            Instrument candidate = new Instrument(
+                    id, symbol, instrument.currency(), BigDecimal.ONE, priceScale, cashScale - priceScale);
+            Instrument existing = catalogs.getReference().findInstrument(id);
+            if (existing == null ? !catalogs.getReference().isRetired(id) : existing.equals(candidate)) {
+                return candidate;
+            }
         }
-        RowChange change = computeChange(rows.getAccountId(row), BigInteger.valueOf(rows.getQuantity(row)));
-        Delta delta = Delta.of(change, units, action);
-        new RowTotal(rows.getQuantity(row), new Int128(rows.getCashHigh(row), rows.getCashLow(row)))
-                .addDelta(delta)
+    }
+
+    /**
+     * Runs {@code rowPlanner} for each row whose opening position does not already include the action. Excess decimals in
+     * any row take precedence over an overflow in an earlier one.
+     */
+    private void changeRows(Reason inexactReason, Consumer<Row> rowPlanner) {
+        mergeRows(row -> {
+            try {
+                if (!RowDates.opensAfter(row.firstTradeDate(), action.id().getEpochDay())) {
+                    rowPlanner.accept(row);
+                }
+            } catch (RejectionException e) {
+                if (e.getResult().reason() == Reason.OVERFLOW) {
+                    hasOverflow = true;
+                } else if (inexactRows.size() < HistoryEntry.MAX_CHANGE_COUNT) {
+                    inexactRows.add(new RowChange(row.accountId(), instrument.id(), BigDecimal.ZERO, BigDecimal.ZERO));
+                }
+            }
+        });
+        if (!inexactRows.isEmpty()) {
+            rejectIf(isVersion1(), Reason.EXCESS_DECIMALS);
+            throw new RejectionException(inexactReason, position, inexactRows);
+        }
+        rejectIf(hasOverflow, Reason.OVERFLOW);
+    }
+
+    private void addRowChange(Row row, RowChange change) {
+        new RowTotal(row.quantity(), row.cash())
+                .addDelta(changes.addChange(change, instrument))
                 .rejectIfOutOfRange();
-        changes.addChange(change);
-        deltas.addDelta(delta);
     }
 
-    private RowChange computeChange(int accountId, BigInteger unscaledQuantity) {
-        if (action instanceof Expiry expiry) {
-            return RowChange.ofPurchase(
-                    accountId,
-                    action.instrumentId(),
-                    new BigDecimal(unscaledQuantity.negate(), units.quantityScale()),
-                    expiry.settlementPrice(),
-                    units.multiplier());
+    /** Passes the rows of all shards to {@code consumer} in key order. */
+    private void mergeRows(Consumer<Row> consumer) {
+        int[] nextRows = new int[rowsByShard.size()];
+        for (int remaining =
+                        rowsByShard.stream().mapToInt(DatedRows::getRowCount).sum();
+                remaining > 0;
+                remaining--) {
+            int shard = findShardOfLowestKey(nextRows);
+            DatedRows datedRows = rowsByShard.get(shard);
+            RowBatch rows = datedRows.getRows();
+            int row = nextRows[shard]++;
+            consumer.accept(new Row(
+                    rows.getAccountId(row),
+                    rows.getQuantity(row),
+                    new Int128(rows.getCashHigh(row), rows.getCashLow(row)),
+                    datedRows.getFirstTradeDate(row),
+                    datedRows.getLastTradeDate(row)));
         }
-        Split split = (Split) action;
-        BigInteger[] quotientAndRemainder = unscaledQuantity
-                .multiply(BigInteger.valueOf(split.numerator()))
-                .divideAndRemainder(BigInteger.valueOf(split.denominator()));
-        rejectIf(quotientAndRemainder[1].signum() != 0, Reason.EXCESS_DECIMALS);
-        BigDecimal quantity = new BigDecimal(quotientAndRemainder[0].subtract(unscaledQuantity), units.quantityScale());
-        return new RowChange(accountId, action.instrumentId(), quantity, BigDecimal.ZERO);
     }
 
-    private static int findShardOfLowestKey(List<RowBatch> rowsByShard, int[] nextRows) {
+    private int findShardOfLowestKey(int[] nextRows) {
         int lowestShard = 0;
         long lowestKey = Long.MAX_VALUE;
         for (int shard = 0; shard < nextRows.length; shard++) {
-            RowBatch rows = rowsByShard.get(shard);
+            RowBatch rows = rowsByShard.get(shard).getRows();
             if (nextRows[shard] < rows.getRowCount() && rows.getKey(nextRows[shard]) < lowestKey) {
                 lowestShard = shard;
                 lowestKey = rows.getKey(nextRows[shard]);
             }
         }
         return lowestShard;
+    }
+
+    private void rejectIfSplitAfter(Instrument changed, int epochDay) {
+        RejectionException.rejectIfAny(actions.getSplitsAfter(changed.id(), epochDay), Reason.LATER_SPLIT_BOOKED);
+    }
+
+    private BigDecimal getQuantity(Row row) {
+        return BigDecimal.valueOf(row.quantity(), instrument.quantityScale());
+    }
+
+    private boolean isVersion1() {
+        return catalogs.getLog().getVersion() == 1;
     }
 }

@@ -2,9 +2,7 @@ package io.ruthven.state.booking;
 
 import static io.ruthven.state.booking.RejectionException.rejectIf;
 
-import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.InstrumentUnits;
-import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Decimals;
@@ -13,15 +11,14 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 
 /** A {@link RowChange} in the integer units of its instrument. Both amounts can be negated without overflow. */
-record Delta(int accountId, int instrumentId, int epochDay, long quantity, Int128 cash) {
-    /** Converts a change made by {@code booking}, or throws {@link RejectionException} if it is not representable. */
-    static Delta of(RowChange change, InstrumentUnits units, Booking booking) {
+record Delta(int accountId, int instrumentId, int tradeDate, long quantity, Int128 cash) {
+    /** Converts a change, or throws {@link RejectionException} if it is not representable. */
+    static Delta of(RowChange change, InstrumentUnits units, int tradeDate) {
         long quantity = convertToUnits(change.quantity(), units.quantityScale(), Long.SIZE)
                 .low();
         Int128 cash = convertToUnits(change.cash(), units.getCashScale(), 2 * Long.SIZE);
-        // An opening position is the balance of the day before, which makes the row refuse a second one.
-        int epochDay = booking.id().getEpochDay() - (booking instanceof OpeningPosition ? 1 : 0);
-        return new Delta(change.accountId(), change.instrumentId(), epochDay, quantity, cash);
+
+        return new Delta(change.accountId(), change.instrumentId(), tradeDate, quantity, cash);
     }
 
     private static Int128 convertToUnits(BigDecimal normalized, int scale, int bitCount) {

@@ -2,6 +2,7 @@ package io.ruthven.state.booking;
 
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
@@ -105,7 +106,13 @@ final class DuplicateDetector {
         if (original == null || !startsWithBody(original, fills.getKeyOffset(index), fills.getBodyLength(index))) {
             return resolveCommand(commandIndex);
         }
-        batch.setEarlyResult(commandIndex, Result.ofDuplicate(original.getPosition()));
+        long position = original.getPosition();
+        if (!context.isVersion1()
+                && context.recorder()
+                        .mayBeAmended(batch.getBuffer(), fills.getKeyOffset(index), fills.getKeyLength(index))) {
+            return resolveCommand(commandIndex);
+        }
+        batch.setEarlyResult(commandIndex, Result.ofDuplicate(position));
         return COMPLETED;
     }
 
@@ -131,16 +138,27 @@ final class DuplicateDetector {
             records.add(context.recorder().findBookingAsync(booking.id()));
         }
         return CompletableFuture.allOf(records.toArray(CompletableFuture<?>[]::new))
-                .thenRun(() -> {
+                .thenCompose(unused -> {
                     List<Optional<HistoryEntry>> originals = new ArrayList<>();
                     for (int index = 0; index < bookings.size(); index++) {
                         originals.add(records.get(index).join().map(HistoryRecorder::decodeEntry));
                     }
                     Result result = IdentityCheck.findResult(
                             bookings, originals, context.catalogs().getClosedDates());
-                    if (result != null) {
-                        batch.setEarlyResult(commandIndex, result);
-                    }
+                    return result == null ? COMPLETED : setResult(commandIndex, bookings, result);
                 });
+    }
+
+    private CompletableFuture<Void> setResult(int commandIndex, List<? extends Booking> bookings, Result result) {
+        if (result.status() != Status.DUPLICATE || context.isVersion1()) {
+            batch.setEarlyResult(commandIndex, result);
+            return COMPLETED;
+        }
+        ChainPreloader preloader = new ChainPreloader(context.recorder());
+        return CompletableFuture.allOf(bookings.stream()
+                        .map(booking -> preloader.preloadChain(booking.id()))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> batch.setEarlyResult(
+                        commandIndex, TradeRules.explainDuplicate(context, bookings, result.position())));
     }
 }

@@ -4,6 +4,7 @@ import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.ClosedDates;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.collection.KeyIndexer;
+import io.ruthven.state.collection.Prefetch;
 
 /**
  * Applies fills and groups of fills without allocation, if they certainly succeed. In any doubt it leaves the command to
@@ -24,10 +25,6 @@ final class FillFastPath {
     /** For the fills whose batch has no effects. */
     private final FillEffects ownEffects = new FillEffects(new FillList());
 
-    /** Keeps the compiler from removing prefetching loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
-
     FillFastPath(BookingContext context) {
         this.context = context;
         catalogs = context.catalogs();
@@ -40,7 +37,7 @@ final class FillFastPath {
 
     /** The batch was written by another core, and the keys are scattered over memory. */
     void prefetchBatch(PreparedBatch batch) {
-        prefetchSink = batch.prefetchContents();
+        Prefetch.keepLoads(batch.prefetchContents());
         context.prefetchKeys(batch);
     }
 
@@ -53,6 +50,9 @@ final class FillFastPath {
         }
         FillEffects effects = getOrComputeEffects(batch, start, end);
         end = raiseBounds(effects, start, Math.min(end, effects.getEnd()));
+        if (start == end) {
+            return 0;
+        }
         LogState log = catalogs.getLog();
         commitFills(batch.fills, effects, start, end, log.getPosition() + 1);
         log.advancePosition(end - start);
@@ -81,7 +81,7 @@ final class FillFastPath {
     /** Repeats the effect of the recorded fill at {@code index} on its row and on the statistics. */
     boolean tryReplayFill(FillList fills, int index, long position, long timestampMicros) {
         computeAmounts(fills, index, index + 1);
-        if (raiseBounds(ownEffects, index, ownEffects.getEnd()) == index) {
+        if (ownEffects.getEnd() == index) {
             return false;
         }
         addToRows(fills, ownEffects, index, index + 1);
@@ -132,9 +132,11 @@ final class FillFastPath {
         }
     }
 
+    /** Also checks that no fill precedes an opening position or a split. */
     private int raiseBounds(FillEffects effects, int start, int end) {
         int index = start;
         while (index < end
+                && !instruments.mayPrecedeBoundary(effects.getInstrumentIndex(index), effects.getTradeDate(index))
                 && book.tryRaiseBounds(
                         effects.getInstrumentIndex(index), effects.getQuantity(index), effects.getCashHigh(index))) {
             index++;
@@ -145,7 +147,8 @@ final class FillFastPath {
     private void commitFills(FillList fills, FillEffects effects, int start, int end, long firstPosition) {
         addToRows(fills, effects, start, end);
         counters.countFills(fills, start, end, firstPosition, catalogs.getLog().getTimestampMicros());
-        recorder.recordFills(effects, start, end, firstPosition);
+        recorder.recordFills(
+                effects, start, end, firstPosition, context.attribution().createStamp());
     }
 
     private void addToRows(FillList fills, FillEffects effects, int start, int end) {

@@ -1,7 +1,9 @@
 package io.ruthven.state.booking;
 
+import io.ruthven.state.collection.Prefetch;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.KeyFilter;
+import io.ruthven.state.history.KeyProber;
 import java.util.function.Supplier;
 
 /**
@@ -9,9 +11,9 @@ import java.util.function.Supplier;
  * the account and the instrument. For a long batch it also computes the {@link FillEffects}. One thread uses an instance at
  * a time, while the sequencer goes on applying.
  *
- * <p>No finding becomes wrong later: an account or instrument is never removed, the units of an instrument with rows
- * never change, and the batch records which keys remain to be checked. Whatever was not found, the sequencer looks up
- * again. Results therefore do not depend on timing.
+ * <p>No finding becomes wrong later: a batch is resolved again after a retirement, the units of an instrument with
+ * rows never change, and the batch records which keys remain to be checked. Whatever was not found, the sequencer looks
+ * up again. Results therefore do not depend on timing.
  */
 public final class FillResolver {
     private static final int SLOT_BITS = 14;
@@ -20,35 +22,32 @@ public final class FillResolver {
     private static final int MIN_EFFECT_COUNT = 8;
 
     private final FillHistory history;
-    private final KeyFilter oldKeys;
+    private final KeyProber prober;
     private final Supplier<Ledger> currentLedger;
 
-    /** Indexed by the top bits of a hash: the {@link #runNumber} in which such a hash occurred last. */
+    /** Indexed by the top bits of a hash: the {@link #batchNumber} in which such a hash occurred last. */
     private final byte[] lastBatchNumbers = new byte[1 << SLOT_BITS];
 
-    private byte runNumber;
-
-    /** Keeps the compiler from removing prefetching loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
+    private byte batchNumber;
+    private boolean[] mayBeOld = new boolean[PreparedBatch.MAX_COMMAND_COUNT];
 
     /** {@code currentLedger} is thread-safe, and returns another ledger after the hash seed has changed. */
     public FillResolver(FillHistory history, Supplier<Ledger> currentLedger) {
         this.history = history;
-        this.oldKeys = history.createOldKeyFilter();
+        this.prober = new KeyProber(history);
         this.currentLedger = currentLedger;
     }
 
-    /** Does nothing if {@code batch} is already resolved for the current ledger. */
+    /** Does nothing if {@code batch} is already resolved for the current instruments. */
     public void resolveBatch(PreparedBatch batch) {
-        Ledger ledger = currentLedger.get();
-        if (batch.resolvedLedger != ledger) {
-            batch.resolvedLedger = ledger;
-            // Before the probes: a memtable that freezes between the two steps would otherwise escape both filters.
-            batch.uncheckedKeys = history.getNewKeyFilter();
-            resolveFills(batch.getBuffer(), batch.fills, ledger.getBook());
+        OverflowGuard book = currentLedger.get().getBook();
+        Object generation = book.getInstruments().getGeneration();
+        if (batch.resolvedGeneration != generation) {
+            batch.resolvedGeneration = generation;
+            batch.uncheckedKeys = probeKeys(batch.getBuffer(), batch.fills);
+            book.resolveIds(batch.fills, mayBeOld);
             markPossibleRepeats(batch);
-            batch.effectCount = computeEffects(batch, ledger.getBook().getInstruments());
+            batch.effectCount = computeEffects(batch, book.getInstruments());
         }
     }
 
@@ -58,7 +57,7 @@ public final class FillResolver {
         if (count < MIN_EFFECT_COUNT) {
             return 0;
         }
-        prefetchSink = instruments.prefetchUnits(batch.fills);
+        Prefetch.keepLoads(instruments.prefetchUnits(batch.fills));
         FillEffects effects = batch.effects;
         effects.reset(batch.fills, 0);
         for (int index = 0; index < count; index++) {
@@ -73,34 +72,28 @@ public final class FillResolver {
 
     /** Ensures that the keys of a span are distinct, and that none is among the old keys. */
     private void markPossibleRepeats(PreparedBatch batch) {
-        runNumber++;
+        batchNumber++;
         for (int index = 0; index < batch.getCommandCount(); index++) {
             if (batch.hasOnlyFills(index)) {
                 int fillIndex = batch.getFirstFill(index);
                 int slot = (int) (batch.fills.getHash(fillIndex) >>> (Long.SIZE - SLOT_BITS));
-                if (lastBatchNumbers[slot] == runNumber || batch.fills.mayBeOld(fillIndex)) {
+                if (lastBatchNumbers[slot] == batchNumber || batch.fills.mayBeOld(fillIndex)) {
                     batch.markForSingleApply(index);
                 }
-                lastBatchNumbers[slot] = runNumber;
+                lastBatchNumbers[slot] = batchNumber;
             }
         }
     }
 
-    private void resolveFills(byte[] buffer, FillList fills, OverflowGuard book) {
+    private KeyFilter probeKeys(byte[] buffer, FillList fills) {
         long[] hashes = fills.getHashes();
         int count = fills.getCount();
         for (int index = 0; index < count; index++) {
             hashes[index] = history.hashKey(buffer, fills.getKeyOffset(index), fills.getKeyLength(index));
         }
-        if (count > 1) {
-            oldKeys.prefetch(hashes, count);
-            prefetchSink = book.prefetchIds(fills);
+        if (mayBeOld.length < count) {
+            mayBeOld = new boolean[hashes.length];
         }
-        for (int index = 0; index < count; index++) {
-            fills.setHints(
-                    index,
-                    oldKeys.mayContain(hashes[index]),
-                    book.findInstrumentIndex(fills.getAccountId(index), fills.getInstrumentId(index)));
-        }
+        return prober.probeKeys(hashes, count, mayBeOld);
     }
 }

@@ -47,10 +47,15 @@ public final class HistoryRecorder {
 
     /** Records a command that reserved no identity: an administrative command, or a booking that was not applied. */
     public void recordCommand(Command command, Result result, String principal) {
+        recordCommand(command, result, principal, NO_CHANGES);
+    }
+
+    /** Only the first chunk of {@code namedRows} is recorded. */
+    void recordCommand(Command command, Result result, String principal, EncodedChanges namedRows) {
         for (Command member : command instanceof Group group ? group.members() : List.of(command)) {
             record.clear();
             writeEntryHead(member, result, principal);
-            HistoryEntry.writeTail(record, NO_CHANGES, 0, false);
+            HistoryEntry.writeTail(record, namedRows, 0, false);
             appendRecord(NO_DATE, 0);
         }
     }
@@ -63,18 +68,17 @@ public final class HistoryRecorder {
     }
 
     /** Records the applied fills from {@code start} to {@code end} exclusive. Allocates nothing. */
-    void recordFills(FillEffects fills, int start, int end, long firstPosition) {
+    void recordFills(FillEffects fills, int start, int end, long firstPosition, long stamp) {
         for (int index = start; index < end; index++) {
             maxEpochDay = Math.max(maxEpochDay, fills.getTradeDate(index));
         }
-        history.appendBatch(fills, start, end, firstPosition, log.getTimestampMicros());
+        history.appendBatch(fills, start, end, firstPosition, stamp);
     }
 
-    void recordFill(Fill fill, BigDecimal multiplier) {
+    void recordFill(Fill fill, BigDecimal multiplier, long stamp) {
         record.clear();
         fill.encodeBody(record);
-        HistoryEntry.writeFillTrailer(
-                record, Decimals.getUnscaledLong(multiplier), multiplier.scale(), log.getTimestampMicros());
+        HistoryEntry.writeFillTrailer(record, Decimals.getUnscaledLong(multiplier), multiplier.scale(), stamp);
         appendRecord(fill.id().getEpochDay(), fill.id().toBytes().length);
     }
 
@@ -87,14 +91,16 @@ public final class HistoryRecorder {
         recordContinuations(booking, result, principal, changes, 1);
     }
 
+    /** Records the chunks of {@code changes} from {@code firstChunk} on. Chunk 0 exists even without a change. */
     void recordContinuations(Booking booking, Result result, String principal, EncodedChanges changes, int firstChunk) {
-        if (firstChunk >= changes.getChunkCount()) {
+        int chunkCount = Math.max(1, changes.getChunkCount());
+        if (firstChunk >= chunkCount) {
             return;
         }
         record.clear();
         writeEntryHead(booking, result, principal);
         int headLength = record.getLength();
-        for (int chunkIndex = firstChunk; chunkIndex < changes.getChunkCount(); chunkIndex++) {
+        for (int chunkIndex = firstChunk; chunkIndex < chunkCount; chunkIndex++) {
             record.setLength(headLength);
             HistoryEntry.writeTail(record, changes, chunkIndex, true);
             appendRecord(booking.id().getEpochDay(), 0);
@@ -121,6 +127,13 @@ public final class HistoryRecorder {
         prefetchedHashes[2] = hashWrittenKey(writeBookingKey(amendment.originalId()));
         prefetchedHashes[3] = hashWrittenKey(writeChainKey(amendment.originalId(), 1));
         history.prefetch(prefetchedHashes, prefetchedHashes.length);
+    }
+
+    /** Returns false if the fill with this key has certainly not been amended. Allocates nothing. */
+    boolean mayBeAmended(byte[] key, int offset, int length) {
+        record.clear();
+        record.writeRaw(key, offset, length).writeVarLong(1);
+        return history.mayContain(hashWrittenKey(record.getLength()));
     }
 
     /** Finds the encoded chain state without blocking. */

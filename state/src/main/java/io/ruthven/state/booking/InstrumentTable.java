@@ -20,12 +20,12 @@ final class InstrumentTable {
     private static final VarHandle FIELD = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int PAGE_BITS = 8;
 
-    static final long INITIAL_ALLOWANCE = 1L << 61;
+    private static final long INITIAL_ALLOWANCE = 1L << 61;
 
     /** Leaves allowance for at least two million fills, and for billions of usual size. */
     private static final long MAX_SHARED_MAGNITUDE = 1L << 40;
 
-    /** One byte each for the scales of quantity, price and multiplier, and {@link #HAS_ROWS}. */
+    /** One byte each for the scales of quantity, price and multiplier, {@link #HAS_ROWS}, and the boundary date. */
     private static final int SCALES = 0;
 
     private static final int MULTIPLIER = 1;
@@ -35,10 +35,13 @@ final class InstrumentTable {
 
     private static final int CASH_BOUND = QUANTITY_BOUND + 1;
     private static final long HAS_ROWS = 1 << 24;
+    private static final int BOUNDARY_SHIFT = 32;
     private static final int ALLOWANCE_INDEX = 8;
 
     private final KeyIndexer ids;
     private volatile long[][] pages = {};
+    private volatile Object generation = new Object();
+    private int maxBoundaryEpochDay;
 
     /** The other elements keep the remaining allowance out of the cache lines that other threads read. */
     private final long[] paddedAllowance = new long[2 * ALLOWANCE_INDEX];
@@ -58,13 +61,42 @@ final class InstrumentTable {
         if (index >>> PAGE_BITS == pages.length) {
             long[][] extended = Arrays.copyOf(pages, pages.length + 1);
             extended[pages.length] = new long[2 * QUANTITY_BOUND];
-            Arrays.fill(extended[pages.length], QUANTITY_BOUND, 2 * QUANTITY_BOUND, INITIAL_ALLOWANCE);
+
             pages = extended;
+        }
+        if (!hasRows(index)) {
+            resetBounds(index);
         }
         BigDecimal multiplier = instrument.multiplier();
         long scales = instrument.quantityScale() | (instrument.priceScale() << 8) | (multiplier.scale() << 16);
-        setField(index, SCALES, scales | (getField(index, SCALES) & HAS_ROWS));
+        setField(index, SCALES, scales | (getField(index, SCALES) & -HAS_ROWS));
         setField(index, MULTIPLIER, Decimals.getUnscaledLong(multiplier));
+    }
+
+    /** Frees the instrument's index for another, which starts a new generation. */
+    void removeInstrument(int instrumentId) {
+        setField(ids.findIndex(instrumentId), SCALES, 0);
+        ids.removeKey(instrumentId);
+        generation = new Object();
+    }
+
+    /** Returns an object that is replaced whenever an index found after this call may have become invalid. Thread-safe. */
+    Object getGeneration() {
+        return generation;
+    }
+
+    /** Records that an opening position or a split of the instrument has this date. */
+    void raiseBoundaryDate(int index, int epochDay) {
+        long scales = getField(index, SCALES);
+        if (epochDay > scales >>> BOUNDARY_SHIFT) {
+            setField(index, SCALES, (long) epochDay << BOUNDARY_SHIFT | (int) scales);
+            maxBoundaryEpochDay = Math.max(maxBoundaryEpochDay, epochDay);
+        }
+    }
+
+    /** Returns false if no opening position or split of the instrument is dated after {@code epochDay}. */
+    boolean mayPrecedeBoundary(int index, int epochDay) {
+        return epochDay < maxBoundaryEpochDay && epochDay < getField(index, SCALES) >>> BOUNDARY_SHIFT;
     }
 
     InstrumentUnits getUnits(int index) {
@@ -123,6 +155,16 @@ final class InstrumentTable {
     /** Returns the bound in units of 2^64. */
     long getCashBound(int index) {
         return getField(index, CASH_BOUND);
+    }
+
+    /** Returns the part of every bound that no row has used yet. */
+    long getAllowance() {
+        return paddedAllowance[ALLOWANCE_INDEX];
+    }
+
+    /** Sets the bounds of an instrument without rows. */
+    void resetBounds(int index) {
+        setBounds(index, getAllowance(), getAllowance());
     }
 
     void setBounds(int index, long quantityBound, long cashBound) {

@@ -1,33 +1,34 @@
 package io.ruthven.state.booking;
 
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.BackOfficeBooking;
+import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.CorporateAction;
-import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Instrument;
-import io.ruthven.protocol.command.InstrumentUnits;
 import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.HistoryEntry;
-import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.ClosedDates;
+import io.ruthven.state.catalog.PendingAmendments;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.position.PositionStore;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /** The entry point for everything that changes positions, and for the reference data that bookings are checked against. */
 public final class Ledger {
@@ -35,10 +36,7 @@ public final class Ledger {
     private final Catalogs catalogs;
     private final FillFastPath fastPath;
     private final ChainPreloader preloader;
-    private final PositionStore positions;
-
-    /** Set by a worker, which {@link #planAhead} has started. */
-    private volatile @Nullable CorporateActionPlan preparedPlan;
+    private final ActionRules actions;
 
     /** Builds the primitive tables from {@code catalogs} and {@code positions}, in time linear in their size. */
     public Ledger(
@@ -53,12 +51,26 @@ public final class Ledger {
         catalogs.getReference().getAccounts().forEach(book::defineAccount);
         catalogs.getReference().getInstruments().forEach(book.getInstruments()::defineInstrument);
         book.recomputeBounds();
+        for (BookedAction<Split> split : catalogs.getReference().getActions().getAllSplits()) {
+            book.raiseBoundaryDate(split.action().instrumentId(), split.getEpochDay());
+        }
         PendingFilter pendingFilter = new PendingFilter(history);
-        catalogs.getPending().getAll().forEach(pending -> pendingFilter.addAmendment(pending.amendment()));
+        catalogs.getPending().getAll().stream()
+                .map(pending -> pending.amendment().originalId())
+                .distinct()
+                .forEach(pendingFilter::addOriginal);
         this.catalogs = catalogs;
-        this.positions = positions;
+
         this.context = new BookingContext(
-                catalogs, history, recorder, book, new SourceCounters(statistics, hashSeed), pendingFilter);
+                catalogs,
+                history,
+                recorder,
+                new FillAttribution(catalogs),
+                positions,
+                book,
+                new SourceCounters(statistics, hashSeed),
+                pendingFilter);
+        this.actions = new ActionRules(context);
         this.fastPath = new FillFastPath(context);
         this.preloader = new ChainPreloader(recorder);
     }
@@ -77,8 +89,9 @@ public final class Ledger {
         return preloader.preloadChains(batch);
     }
 
-    /** Loads the memory that {@link #applySpan} and {@link #tryApplyFills} need for a resolved batch. */
-    public void prefetchBatch(PreparedBatch batch) {
+    /** Prepares {@link #applySpan} and {@link #tryApplyFills} for a resolved batch, and loads the memory that they need. */
+    public void beginBatch(PreparedBatch batch, String principal) {
+        context.attribution().setPrincipal(principal);
         fastPath.prefetchBatch(batch);
     }
 
@@ -96,19 +109,18 @@ public final class Ledger {
     }
 
     /**
-     * Computes the effect of {@code action} on the shards and {@code workers}. If it is the next command and the future
+     * Computes an action or a reversal on the shards and {@code workers}. If it is the next command and the future
      * has completed, applying it takes the sequencer little time however many rows it changes. Changes no result.
      */
-    public CompletableFuture<Void> planAhead(CorporateAction action, Executor workers) {
-        if (!catalogs.getReference().hasInstrument(action.instrumentId())) {
-            return CompletableFuture.allOf();
-        }
-        long position = catalogs.getLog().getPosition() + 1;
-        InstrumentUnits units = context.requireInstrument(action.instrumentId());
-        return positions
-                .readInstrumentRows(action.instrumentId())
-                .thenAcceptAsync(
-                        rows -> preparedPlan = new CorporateActionPlan(action, position, units, rows), workers);
+    public CompletableFuture<Void> planAhead(BackOfficeBooking booking, Executor workers) {
+        return actions.planAhead(booking, workers);
+    }
+
+    /** Derives the state that version 1 did not keep. Its rows count as changed on the latest date with a booking. */
+    public void activateVersion2() {
+        NavigableMap<Integer, Long> firstPositions = context.counters().getFirstPositions();
+        context.positions().setLastTradeDates(firstPositions.isEmpty() ? 0 : firstPositions.lastKey());
+        actions.importVersion1Actions();
     }
 
     /** Decides, applies and records a booking or a group. */
@@ -120,11 +132,12 @@ public final class Ledger {
         }
         Result result = IdentityCheck.findResult(bookings, originals, catalogs.getClosedDates());
         if (result == null) {
-            result = applyNewBookings(bookings, principal);
+            return applyNewBookings(command, bookings, principal);
         }
-        if (result.status() != Status.APPLIED) {
-            context.recorder().recordCommand(command, result, principal);
+        if (result.status() == Status.DUPLICATE && !context.isVersion1()) {
+            result = TradeRules.explainDuplicate(context, bookings, result.position());
         }
+        context.recorder().recordCommand(command, result, principal);
         return result;
     }
 
@@ -134,8 +147,7 @@ public final class Ledger {
         if (previous != null && !previous.hasSameUnits(instrument) && isInUse(instrument.id())) {
             return false;
         }
-        catalogs.getReference().putInstrument(instrument);
-        context.book().getInstruments().defineInstrument(instrument);
+        context.defineInstrument(instrument);
         return true;
     }
 
@@ -150,8 +162,9 @@ public final class Ledger {
         if (pending == null) {
             return false;
         }
-        catalogs.setPending(catalogs.getPending().withoutAmendment(pending.amendment()));
-        context.pendingFilter().removeAmendment(pending.amendment());
+        PendingAmendments remaining = catalogs.getPending().withoutAmendment(pending.amendment());
+        context.pendingFilter().updateOriginal(pending.amendment().originalId(), catalogs.getPending(), remaining);
+        catalogs.setPending(remaining);
         return true;
     }
 
@@ -165,60 +178,36 @@ public final class Ledger {
         return context.counters().getStatistics();
     }
 
-    /** Repeats the effect of a recorded fill without allocation. Returns false if it needs {@link #replayBooking}. */
+    /** Repeats the effect of a recorded fill without allocation. Returns false if it must be decoded. */
     boolean tryReplayFill(FillList fills, int index, long position, long timestampMicros) {
         return fastPath.tryReplayFill(fills, index, position, timestampMicros);
-    }
-
-    /** Repeats the effect that an applied booking had on positions and statistics. */
-    public void replayBooking(Booking booking, HistoryEntry entry) {
-        for (RowChange change : entry.changes()) {
-            context.book().addDelta(context.convertToDelta(change, booking));
-        }
-        if (!entry.continuation()) {
-            context.counters().countBooking(booking, entry.position(), entry.timestampMicros());
-        }
     }
 
     OverflowGuard getBook() {
         return context.book();
     }
 
-    private Result applyNewBookings(List<? extends Booking> bookings, String principal) {
+    BookingContext getContext() {
+        return context;
+    }
+
+    private Result applyNewBookings(Command command, List<? extends Booking> bookings, String principal) {
         try {
-            return bookings.get(0) instanceof CorporateAction action
-                    ? takePlan(action).commit(context, principal)
-                    : stageBookings(bookings).commit(principal);
+            Transaction transaction = new Transaction(context, actions);
+            Set<FillId> ids = new HashSet<>();
+            for (Booking booking : bookings) {
+                RejectionException.rejectIf(
+                        bookings.size() > 1 && !ids.add(booking.id()), Reason.REPEATED_GROUP_MEMBER);
+                booking.accept(transaction);
+            }
+            return transaction.commit(principal);
         } catch (RejectionException e) {
-            return Result.ofRejected(e.getReason());
+            context.recorder().recordCommand(command, e.getResult(), principal, EncodedChanges.of(e.getNamedRows()));
+            return e.getResult();
         }
-    }
-
-    private Transaction stageBookings(List<? extends Booking> bookings) {
-        Transaction transaction = new Transaction(context);
-        Set<FillId> ids = new HashSet<>();
-        for (Booking booking : bookings) {
-            RejectionException.rejectIf(bookings.size() > 1 && !ids.add(booking.id()), Reason.REPEATED_GROUP_MEMBER);
-            transaction.stageBooking(booking);
-        }
-        return transaction;
-    }
-
-    private CorporateActionPlan takePlan(CorporateAction action) {
-        CorporateActionPlan plan = preparedPlan;
-        preparedPlan = null;
-        long position = catalogs.getLog().getPosition();
-        if (plan != null && plan.isFor(action, position)) {
-            return plan;
-        }
-        InstrumentUnits units = context.requireInstrument(action.instrumentId());
-        return new CorporateActionPlan(action, position, units, positions.findInstrumentRows(action.instrumentId()));
     }
 
     private boolean isInUse(int instrumentId) {
-        return context.book().hasRows(instrumentId)
-                || catalogs.getPending().getAll().stream()
-                        .anyMatch(pending -> pending.amendment() instanceof Correction correction
-                                && correction.execution().instrumentId() == instrumentId);
+        return context.book().hasRows(instrumentId) || catalogs.getPending().namesInstrument(instrumentId);
     }
 }

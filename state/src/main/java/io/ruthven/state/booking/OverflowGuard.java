@@ -6,8 +6,11 @@ import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.number.Int128;
 import io.ruthven.state.collection.KeyIndexer;
+import io.ruthven.state.collection.Prefetch;
 import io.ruthven.state.position.Balance;
+import io.ruthven.state.position.DatedRows;
 import io.ruthven.state.position.PositionStore;
+import io.ruthven.state.position.RowDates;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,25 +22,15 @@ import org.jspecify.annotations.Nullable;
  * its outcome, so replicas may hold different bounds: a restore recomputes them from the rows.
  */
 final class OverflowGuard {
+    private static final int MIN_FAILURES_PER_RECOMPUTE = 64;
+
     private final PositionStore positions;
     private final KeyIndexer accountIds;
     private final InstrumentTable instruments;
     private final KeyIndexer instrumentIds;
 
-    /** Collects the argument of {@link #addDeltas}, on any thread. */
-    static final class DeltaSet {
-        private final RowBatch rows = new RowBatch();
-        private long maxQuantityMagnitude;
-        private long maxCashMagnitude;
-
-        void addDelta(Delta delta) {
-            Int128 cash = delta.cash();
-            rows.addRow(
-                    RowKey.pack(delta.accountId(), delta.instrumentId()), delta.quantity(), cash.high(), cash.low());
-            maxQuantityMagnitude = Math.max(maxQuantityMagnitude, getMagnitude(delta.quantity()));
-            maxCashMagnitude = Math.max(maxCashMagnitude, getMagnitude(cash.high()));
-        }
-    }
+    /** For each instrument whose bounds have failed, how many more failures pay for reading all of its rows. */
+    private final Map<Integer, Integer> failuresUntilRecompute = new HashMap<>();
 
     OverflowGuard(PositionStore positions, long hashSeed) {
         this.positions = positions;
@@ -56,29 +49,40 @@ final class OverflowGuard {
 
     /** Sets each instrument's bounds to the largest magnitudes among its rows. */
     void recomputeBounds() {
-        positions.scanRows(rows -> {
-            for (int row = 0; row < rows.getRowCount(); row++) {
-                int index = instrumentIds.findIndex(rows.getInstrumentId(row));
-                if (index == KeyIndexer.NO_INDEX) {
-                    throw new MalformedDataException("row of unknown instrument " + rows.getInstrumentId(row));
-                }
-                instruments.markHasRows(index);
-                instruments.setBounds(
-                        index,
-                        Math.max(instruments.getQuantityBound(index), computeInitialBound(rows.getQuantity(row))),
-                        Math.max(instruments.getCashBound(index), computeInitialBound(rows.getCashHigh(row))));
-            }
-        });
+        positions.scanRows(this::includeRows);
     }
 
-    /** Loads the table slots of {@code fills} with overlapping misses. The caller must use the result. Thread-safe. */
-    long prefetchIds(FillList fills) {
-        long sum = 0;
-        for (int index = 0; index < fills.getCount(); index++) {
-            sum += accountIds.prefetchKey(fills.getAccountId(index))
-                    + instrumentIds.prefetchKey(fills.getInstrumentId(index));
+    /** Sets the hints of {@code fills}, with overlapping cache misses. Thread-safe. */
+    void resolveIds(FillList fills, boolean[] mayBeOld) {
+        int count = fills.getCount();
+        if (count > 1) {
+            long sum = 0;
+            for (int index = 0; index < count; index++) {
+                sum += accountIds.prefetchKey(fills.getAccountId(index))
+                        + instrumentIds.prefetchKey(fills.getInstrumentId(index));
+            }
+            Prefetch.keepLoads(sum);
         }
-        return sum;
+        for (int index = 0; index < count; index++) {
+            fills.setHints(
+                    index,
+                    mayBeOld[index],
+                    findInstrumentIndex(fills.getAccountId(index), fills.getInstrumentId(index)));
+        }
+    }
+
+    void removeInstrument(int instrumentId) {
+        instruments.removeInstrument(instrumentId);
+        failuresUntilRecompute.remove(instrumentId);
+    }
+
+    /** Keeps the instrument's fills from before an opening position or a split off the fast path. */
+    void raiseBoundaryDate(int instrumentId, int epochDay) {
+        instruments.raiseBoundaryDate(instrumentIds.findIndex(instrumentId), epochDay);
+    }
+
+    boolean mayPrecedeBoundary(int instrumentId, int epochDay) {
+        return instruments.mayPrecedeBoundary(instrumentIds.findIndex(instrumentId), epochDay);
     }
 
     /**
@@ -132,15 +136,20 @@ final class OverflowGuard {
         Int128 cash = delta.cash();
         raiseBounds(delta.instrumentId(), getMagnitude(delta.quantity()), getMagnitude(cash.high()));
         positions.addDelta(
-                delta.accountId(), delta.instrumentId(), delta.epochDay(), delta.quantity(), cash.high(), cash.low());
+                delta.accountId(), delta.instrumentId(), delta.tradeDate(), delta.quantity(), cash.high(), cash.low());
     }
 
-    /** Adds checked deltas to distinct rows of one instrument, in constant time. They must not change afterwards. */
-    void addDeltas(int instrumentId, int epochDay, DeltaSet deltas) {
-        if (deltas.rows.getRowCount() > 0) {
-            raiseBounds(instrumentId, deltas.maxQuantityMagnitude, deltas.maxCashMagnitude);
-            positions.addDeltas(deltas.rows, epochDay);
+    /** Does {@link #checkOverflow}, normally in constant time. */
+    void checkSetOverflow(DeltaSet deltas) {
+        if (!isWithinBounds(deltas.getInstrumentId(), deltas.getQuantityMagnitude(), deltas.getCashMagnitude())) {
+            checkOverflow(deltas.toList());
         }
+    }
+
+    /** Adds checked deltas, in constant time. They must not change afterwards. */
+    void addDeltas(DeltaSet deltas) {
+        raiseBounds(deltas.getInstrumentId(), deltas.getQuantityMagnitude(), deltas.getCashMagnitude());
+        positions.addDeltas(deltas.getRows(), deltas.getEpochDay());
     }
 
     @Nullable
@@ -153,16 +162,52 @@ final class OverflowGuard {
         long quantitySum = 0;
         long cashSum = 0;
         for (Delta delta : deltas) {
-            int index = instrumentIds.findIndex(delta.instrumentId());
-            quantitySum += getMagnitude(delta.quantity());
-            cashSum += getMagnitude(delta.cash().high());
-            long quantityBound = instruments.getQuantityBound(index) + quantitySum;
-            long cashBound = instruments.getCashBound(index) + cashSum;
-            if ((quantitySum | cashSum | quantityBound | cashBound) < 0) {
+            quantitySum = addSaturated(quantitySum, getMagnitude(delta.quantity()));
+            cashSum = addSaturated(cashSum, getMagnitude(delta.cash().high()));
+            if (!isWithinBounds(delta.instrumentId(), quantitySum, cashSum)) {
+                countBoundFailure(delta.instrumentId());
                 return false;
             }
         }
         return true;
+    }
+
+    private boolean isWithinBounds(int instrumentId, long quantityMagnitude, long cashMagnitude) {
+        int index = instrumentIds.findIndex(instrumentId);
+        return addSaturated(instruments.getQuantityBound(index), quantityMagnitude) < Long.MAX_VALUE
+                && addSaturated(instruments.getCashBound(index), cashMagnitude) < Long.MAX_VALUE;
+    }
+
+    /** Turnover only raises bounds, so they are recomputed, at an amortized cost of one row for each failure. */
+    private void countBoundFailure(int instrumentId) {
+        int remainingCount = failuresUntilRecompute.getOrDefault(instrumentId, MIN_FAILURES_PER_RECOMPUTE) - 1;
+        if (remainingCount == 0) {
+            instruments.resetBounds(instrumentIds.findIndex(instrumentId));
+            remainingCount = MIN_FAILURES_PER_RECOMPUTE;
+            for (DatedRows rows : positions.findInstrumentRows(instrumentId)) {
+                includeRows(rows);
+                remainingCount += rows.getRowCount();
+            }
+        }
+        failuresUntilRecompute.put(instrumentId, remainingCount);
+    }
+
+    private void includeRows(DatedRows datedRows) {
+        RowBatch rows = datedRows.getRows();
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            int index = instrumentIds.findIndex(rows.getInstrumentId(row));
+            if (index == KeyIndexer.NO_INDEX) {
+                throw new MalformedDataException("row of unknown instrument " + rows.getInstrumentId(row));
+            }
+            instruments.markHasRows(index);
+            instruments.setBounds(
+                    index,
+                    Math.max(instruments.getQuantityBound(index), computeInitialBound(rows.getQuantity(row))),
+                    Math.max(instruments.getCashBound(index), computeInitialBound(rows.getCashHigh(row))));
+            if (RowDates.opensAfter(datedRows.getFirstTradeDate(row), 0)) {
+                instruments.raiseBoundaryDate(index, RowDates.getEpochDay(datedRows.getFirstTradeDate(row)));
+            }
+        }
     }
 
     private RowTotal readTotal(Delta delta) {
@@ -181,11 +226,11 @@ final class OverflowGuard {
                 addSaturated(instruments.getCashBound(index), cashMagnitude));
     }
 
-    private static long computeInitialBound(long word) {
-        return addSaturated(InstrumentTable.INITIAL_ALLOWANCE, getMagnitude(word));
+    private long computeInitialBound(long word) {
+        return addSaturated(instruments.getAllowance(), getMagnitude(word));
     }
 
-    private static long addSaturated(long bound, long magnitude) {
+    static long addSaturated(long bound, long magnitude) {
         long sum = bound + magnitude;
         return sum < 0 ? Long.MAX_VALUE : sum;
     }
@@ -194,7 +239,7 @@ final class OverflowGuard {
      * Returns a bound on the absolute value of {@code word} plus any fraction below 1, saturated. It is never 0, so
      * adding it to a saturated bound always overflows.
      */
-    private static long getMagnitude(long word) {
+    static long getMagnitude(long word) {
         return Math.min(word ^ (word >> 63), Long.MAX_VALUE - 1) + 1;
     }
 }

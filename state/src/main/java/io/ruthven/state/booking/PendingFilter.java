@@ -1,42 +1,69 @@
 package io.ruthven.state.booking;
 
-import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.state.catalog.PendingAmendments;
+import io.ruthven.state.collection.LinearProbing;
 import io.ruthven.state.history.FillHistory;
+import java.util.Arrays;
 
-/** A counting filter that tells without allocation that no pending amendment names a fill. */
+/** The hashes of the identities that pending amendments name, which the fast path tests without allocation. */
 final class PendingFilter {
-    private static final int COUNTER_COUNT = 1 << 15;
-
     private final FillHistory history;
-    private int[] counters = {};
-    private int amendmentCount;
+
+    /** Open addressing, at most a quarter full; 0 is an empty slot. Identities with equal hashes take a slot each. */
+    private long[] slots = new long[16];
+
+    private int originalCount;
 
     PendingFilter(FillHistory history) {
         this.history = history;
     }
 
     boolean mayAwait(long originalHash) {
-        return amendmentCount > 0 && counters[getIndex(originalHash)] > 0;
+        return originalCount > 0 && slots[findSlot(toEntry(originalHash), toEntry(originalHash))] != 0;
     }
 
-    void addAmendment(Amendment amendment) {
-        if (counters.length == 0) {
-            counters = new int[COUNTER_COUNT];
+    /** Follows a change of the pending amendments from {@code previous} to {@code next} for one identity. */
+    void updateOriginal(FillId originalId, PendingAmendments previous, PendingAmendments next) {
+        boolean wasAwaited = !previous.getAmendmentsOf(originalId).isEmpty();
+        boolean isAwaited = !next.getAmendmentsOf(originalId).isEmpty();
+        if (isAwaited && !wasAwaited) {
+            addOriginal(originalId);
+        } else if (wasAwaited && !isAwaited) {
+            long entry = hashOriginal(originalId);
+            LinearProbing.clearSlot(slots, slots.length - 1, findSlot(entry, entry), Long::hashCode);
+            originalCount--;
         }
-        adjustCount(amendment, 1);
     }
 
-    void removeAmendment(Amendment amendment) {
-        adjustCount(amendment, -1);
+    void addOriginal(FillId originalId) {
+        if (++originalCount > slots.length / 4) {
+            long[] oldSlots = slots;
+            slots = new long[2 * oldSlots.length];
+            Arrays.stream(oldSlots).filter(entry -> entry != 0).forEach(this::insertEntry);
+        }
+        insertEntry(hashOriginal(originalId));
     }
 
-    private void adjustCount(Amendment amendment, int difference) {
-        byte[] key = amendment.originalId().toBytes();
-        counters[getIndex(history.hashKey(key, 0, key.length))] += difference;
-        amendmentCount += difference;
+    private void insertEntry(long entry) {
+        slots[findSlot(entry, 0)] = entry;
     }
 
-    private static int getIndex(long hash) {
-        return Long.hashCode(hash) & (COUNTER_COUNT - 1);
+    /** Returns the first slot in the probe sequence of {@code entry} that is empty or holds {@code expected}. */
+    private int findSlot(long entry, long expected) {
+        int slot = Long.hashCode(entry) & (slots.length - 1);
+        while (slots[slot] != 0 && slots[slot] != expected) {
+            slot = (slot + 1) & (slots.length - 1);
+        }
+        return slot;
+    }
+
+    private long hashOriginal(FillId originalId) {
+        byte[] key = originalId.toBytes();
+        return toEntry(history.hashKey(key, 0, key.length));
+    }
+
+    private static long toEntry(long hash) {
+        return hash | 1;
     }
 }

@@ -44,9 +44,9 @@ public final class PreparedBatch {
 
     int effectCount;
 
-    /** The ledger for which the hashes and hints of {@link #fills} are valid, or null before they are set. */
+    /** The {@link InstrumentTable#getGeneration} for which the hashes and hints of {@link #fills} are valid, if any. */
     @Nullable
-    Ledger resolvedLedger;
+    Object resolvedGeneration;
 
     /** Covers the keys with which the fills were not compared when they were resolved. */
     @Nullable
@@ -78,7 +78,7 @@ public final class PreparedBatch {
         fills.clear();
         effectCount = 0;
         details = null;
-        resolvedLedger = null;
+        resolvedGeneration = null;
         uncheckedKeys = null;
     }
 

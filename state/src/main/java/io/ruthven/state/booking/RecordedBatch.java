@@ -3,7 +3,9 @@ package io.ruthven.state.booking;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.FillView;
+import io.ruthven.protocol.history.FillStamp;
 import io.ruthven.protocol.history.RecordKind;
+import io.ruthven.state.collection.Prefetch;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
@@ -15,6 +17,8 @@ public final class RecordedBatch {
     private static final int MAX_RECORD_COUNT = 128;
 
     private static final int MAX_BYTES = 10 << 10;
+
+    private static final boolean[] NO_OLD_KEYS = new boolean[MAX_RECORD_COUNT];
 
     private final FillList fills = new FillList();
     private final long[] positions = new long[MAX_RECORD_COUNT];
@@ -30,10 +34,6 @@ public final class RecordedBatch {
     private final ByteReader reader = new ByteReader(new byte[0]);
     private final FillView fill = new FillView();
     private int recordCount;
-
-    /** Keeps the compiler from removing prefetching loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
 
     /** Replaces the contents with the next records of {@code cursor}. Returns false if the cursor has ended. */
     public boolean readRecords(HistoryCursor cursor) {
@@ -52,19 +52,17 @@ public final class RecordedBatch {
 
     /** Looks up accounts and instruments, on any thread. {@link #replayRecords} repeats the lookups that fail. */
     public void resolveFills(Ledger ledger) {
-        OverflowGuard book = ledger.getBook();
-        prefetchSink = book.prefetchIds(fills);
-        for (int index = 0; index < fills.getCount(); index++) {
-            fills.setHints(
-                    index, false, book.findInstrumentIndex(fills.getAccountId(index), fills.getInstrumentId(index)));
-        }
+        ledger.getBook().resolveIds(fills, NO_OLD_KEYS);
     }
 
     /** Repeats the effects of plain fills on {@code ledger}, and passes each other record to {@code fallback}. */
-    public void replayRecords(Ledger ledger, Consumer<HistoryRecord> fallback) {
-        prefetchSink = ledger.getBook().getInstruments().prefetchUnits(fills);
+    void replayRecords(Ledger ledger, RowRemovals earlierRemovals, Consumer<HistoryRecord> fallback) {
+        Prefetch.keepLoads(ledger.getBook().getInstruments().prefetchUnits(fills));
         int fillIndex = 0;
         for (int index = 0; index < recordCount; index++) {
+            if (isFill[index]) {
+                earlierRemovals.flushTo(ledger.getContext().positions());
+            }
             if (!isFill[index]
                     || !ledger.tryReplayFill(fills, fillIndex++, positions[index], fillTimestampsMicros[index])) {
                 fallback.accept(getRecord(index));
@@ -96,7 +94,7 @@ public final class RecordedBatch {
         fill.readBody(reader.wrap(buffer, keyOffset, endOffset - keyOffset));
         fills.addFill(fill);
         reader.skip(reader.getRemaining() - Long.BYTES);
-        fillTimestampsMicros[index] = reader.readLong();
+        fillTimestampsMicros[index] = FillStamp.getTimestampMicros(reader.readLong());
         return true;
     }
 

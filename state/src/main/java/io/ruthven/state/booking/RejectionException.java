@@ -1,25 +1,53 @@
 package io.ruthven.state.booking;
 
+import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.history.RowChange;
+import java.util.List;
 
-/** Abandons a {@link Transaction} before it has changed anything. It has no stack trace. */
+/** Abandons a command before it has changed anything. It has no stack trace. */
 final class RejectionException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private final Reason reason;
+    private final transient Result result;
+    private final transient List<RowChange> namedRows;
 
-    RejectionException(Reason reason) {
+    /**
+     * Creates a rejection.
+     *
+     * @param position that of the history entry which explains the rejection, or 0
+     * @param namedRows changes of zero, which name in the rejected command's entry the rows that caused it
+     */
+    RejectionException(Reason reason, long position, List<RowChange> namedRows) {
         super(reason.getDescription(), null, false, false);
-        this.reason = reason;
+        this.result = new Result(Status.REJECTED, position, reason);
+        this.namedRows = namedRows;
+    }
+
+    RejectionException(Reason reason, long position) {
+        this(reason, position, List.of());
     }
 
     static void rejectIf(boolean condition, Reason reason) {
         if (condition) {
-            throw new RejectionException(reason);
+            throw new RejectionException(reason, 0);
         }
     }
 
-    Reason getReason() {
-        return reason;
+    /** Rejects with the position of the first of {@code conflictingActions}, if there is one. */
+    static void rejectIfAny(List<? extends BookedAction<?>> conflictingActions, Reason reason) {
+        if (!conflictingActions.isEmpty()) {
+            throw new RejectionException(reason, conflictingActions.get(0).position());
+        }
+    }
+
+    Result getResult() {
+        return result;
+    }
+
+    List<RowChange> getNamedRows() {
+        return namedRows;
     }
 }

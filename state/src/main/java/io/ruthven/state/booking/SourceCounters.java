@@ -2,6 +2,7 @@ package io.ruthven.state.booking;
 
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.state.collection.KeyIndexer;
@@ -9,12 +10,18 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Accumulates {@link SourceStatistics} without allocation per fill. */
 final class SourceCounters {
     private final long hashSeed;
     private final List<Counter> counters = new ArrayList<>();
+
+    private final Map<Integer, List<Integer>> epochDaysBySource = new HashMap<>();
 
     /** Maps (epoch day, source) to an index of {@code counters}. */
     private KeyIndexer indexes;
@@ -96,11 +103,27 @@ final class SourceCounters {
         }
     }
 
-    void countBooking(Booking booking, long position, long timestampMicros) {
-        BigDecimal quantity = booking instanceof Fill fill ? fill.execution().quantity() : BigDecimal.ZERO;
+    /** Every entry extends the range of positions of its date and source. A continuation or retirement adds no booking. */
+    void countEntry(Booking booking, boolean isContinuation, long position, long timestampMicros) {
+        boolean isCounted = !isContinuation && !(booking instanceof Retirement);
         Counter counter = getCounter(booking.id().getEpochDay(), booking.id().source(), position);
-        counter.addQuantity(Decimals.getUnscaledLong(quantity), quantity.scale());
-        counter.addBookings(1, position, timestampMicros);
+        if (isCounted && booking instanceof Fill fill) {
+            BigDecimal quantity = fill.execution().quantity();
+            counter.addQuantity(Decimals.getUnscaledLong(quantity), quantity.scale());
+        }
+        counter.addBookings(isCounted ? 1 : 0, position, timestampMicros);
+    }
+
+    /** Returns the open dates on which {@code source} has bookings, in no particular order. */
+    List<Integer> getEpochDays(int source) {
+        return epochDaysBySource.getOrDefault(source, List.of());
+    }
+
+    /** Returns the position of the first booking of each open date that has one. */
+    NavigableMap<Integer, Long> getFirstPositions() {
+        NavigableMap<Integer, Long> firstPositions = new TreeMap<>();
+        counters.forEach(counter -> firstPositions.merge(counter.epochDay, counter.firstPosition, Math::min));
+        return firstPositions;
     }
 
     /** Returns the statistics ordered by trade date, then source. */
@@ -116,6 +139,7 @@ final class SourceCounters {
                 .filter(counter -> counter.epochDay >= epochDay)
                 .toList();
         counters.clear();
+        epochDaysBySource.clear();
         lastIndex = KeyIndexer.NO_INDEX;
         indexes = new KeyIndexer(hashSeed);
         remaining.forEach(this::addCounter);
@@ -144,6 +168,9 @@ final class SourceCounters {
     private Counter addCounter(Counter counter) {
         indexes.addKey(packKey(counter.epochDay, counter.source));
         counters.add(counter);
+        epochDaysBySource
+                .computeIfAbsent(counter.source, source -> new ArrayList<>())
+                .add(counter.epochDay);
         return counter;
     }
 

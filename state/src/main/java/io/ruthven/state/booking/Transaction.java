@@ -2,175 +2,160 @@ package io.ruthven.state.booking;
 
 import static io.ruthven.state.booking.RejectionException.rejectIf;
 
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.Amendment;
-import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Booking;
-import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
-import io.ruthven.protocol.command.PendingAmendment;
+import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Retirement;
+import io.ruthven.protocol.command.Reversal;
+import io.ruthven.protocol.command.RowBooking;
 import io.ruthven.protocol.command.Status;
-import io.ruthven.protocol.history.EncodedChanges;
+import io.ruthven.protocol.command.Transfer;
+import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
-import io.ruthven.state.catalog.Catalogs;
-import io.ruthven.state.catalog.PendingAmendments;
-import java.util.ArrayDeque;
+import io.ruthven.state.position.Balance;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bookings of one command, whose identities are new. Staging changes no shared state, and a later booking sees the
- * earlier ones. Either a method throws {@link RejectionException} or {@link #commit} applies all of them.
+ * The bookings of one command, whose identities are new. Staging, by a visit, changes no shared state, and a later
+ * booking sees the earlier ones. Either a method throws {@link RejectionException} or {@link #commit} applies all.
  */
-final class Transaction {
-    /** Bounds the memory and checkpoint size that amendments without originals can take. */
-    private static final int MAX_PENDING_COUNT = 100_000;
-
-    private record StagedBooking(Booking booking, List<RowChange> changes) {}
-
-    private record Descendant(FillId id, int depth) {}
+final class Transaction implements Booking.Visitor {
+    /** The key of a reversed booking's identity and this revision holds the position of the reversal. */
+    private static final int REVERSAL_REVISION = 1;
 
     private final BookingContext context;
-    private final Catalogs catalogs;
-    private final long position;
-    private final ChainStore chains;
-    private final List<StagedBooking> staged = new ArrayList<>();
-    private final List<Delta> deltas = new ArrayList<>();
-    private final List<Amendment> deferredAmendments = new ArrayList<>();
-    private final List<Amendment> resolvedAmendments = new ArrayList<>();
-    private PendingAmendments pending;
+    private final ActionRules actions;
+    private final StagedChanges changes;
+    private final TradeRules trades;
+    private final List<Runnable> commitActions = new ArrayList<>();
 
-    Transaction(BookingContext context) {
+    /** Present if the only booking is a corporate action or its reversal. */
+    private @Nullable BulkChanges bulkChanges;
+
+    Transaction(BookingContext context, ActionRules actions) {
         this.context = context;
-        this.catalogs = context.catalogs();
-        this.position = catalogs.getLog().getPosition();
-        this.chains = new ChainStore(context.recorder());
-        this.pending = catalogs.getPending();
+        this.actions = actions;
+        this.changes = new StagedChanges(context);
+        this.trades = new TradeRules(context, changes);
     }
 
-    void stageBooking(Booking booking) {
-        List<RowChange> changes;
-        if (booking instanceof Fill fill) {
-            changes = stageFill(fill);
-        } else if (booking instanceof Amendment amendment) {
-            changes = stageAmendment(amendment);
+    @Override
+    public void visitFill(Fill fill) {
+        trades.stageFill(fill);
+    }
+
+    @Override
+    public void visitAmendment(Amendment amendment) {
+        trades.stageAmendment(amendment);
+    }
+
+    @Override
+    public void visitOpeningPosition(OpeningPosition opening) {
+        RowChange change = evaluateRowBooking(opening);
+        int epochDay = opening.id().getEpochDay();
+        Balance balance = context.book().findBalance(opening.accountId(), opening.instrumentId());
+        rejectIf(balance != null && balance.firstTradeDate() < epochDay, Reason.ROW_HAS_BALANCE);
+        changes.addBooking(opening, List.of(change), epochDay - 1);
+        if (!context.isVersion1()) {
+            commitActions.add(() -> context.book().raiseBoundaryDate(opening.instrumentId(), epochDay));
+        }
+    }
+
+    @Override
+    public void visitAdjustment(Adjustment adjustment) {
+        changes.addBooking(
+                adjustment,
+                List.of(evaluateRowBooking(adjustment)),
+                adjustment.id().getEpochDay());
+    }
+
+    @Override
+    public void visitTransfer(Transfer transfer) {
+        context.requireInstrument(transfer.instrumentId());
+        RowChange sale = evaluatePurchase(transfer, transfer.fromAccountId()).negate();
+        RowChange purchase = evaluatePurchase(transfer, transfer.toAccountId());
+        changes.addBooking(transfer, List.of(sale, purchase), transfer.id().getEpochDay());
+    }
+
+    @Override
+    public void visitCorporateAction(CorporateAction action) {
+        bulkChanges = actions.takePlan(action);
+        commitActions.add(() -> actions.registerAction(action, context.getPosition()));
+    }
+
+    @Override
+    public void visitReversal(Reversal reversal) {
+        FillId originalId = reversal.originalId();
+        HistoryEntry original = findReversibleEntry(originalId);
+        if (original.command() instanceof CorporateAction action) {
+            actions.checkReversal(action, original.position());
+            bulkChanges = actions.takePlan(reversal);
+            commitActions.add(
+                    () -> context.catalogs().getReference().removeAction(action.instrumentId(), original.position()));
+        } else if (original.command() instanceof OpeningPosition opening) {
+            negateChanges(reversal, original, originalId.getEpochDay() - 1);
+            commitActions.add(() -> context.positions()
+                    .clearOpening(opening.accountId(), opening.instrumentId(), originalId.getEpochDay()));
         } else {
-            changes = new BackOfficeRules(context).computeChanges((BackOfficeBooking) booking);
+            negateChanges(reversal, original, originalId.getEpochDay());
         }
-        for (RowChange change : changes) {
-            deltas.add(context.convertToDelta(change, booking));
-        }
-        staged.add(new StagedBooking(booking, changes));
+        commitActions.add(() -> context.recorder()
+                .recordChain(originalId, REVERSAL_REVISION, writer -> writer.writeVarLong(context.getPosition())));
     }
 
     Result commit(String principal) {
-        rejectIf(pending.getAll().size() > MAX_PENDING_COUNT, Reason.TOO_MANY_PENDING);
-        context.book().checkOverflow(deltas);
-
-        deltas.forEach(context.book()::addDelta);
-        catalogs.setPending(pending);
-        deferredAmendments.forEach(context.pendingFilter()::addAmendment);
-        resolvedAmendments.forEach(context.pendingFilter()::removeAmendment);
-        boolean hasPending = !deferredAmendments.isEmpty()
-                && deferredAmendments.stream().anyMatch(amendment -> pending.findAmendment(amendment.id()) != null);
-        Result result = new Result(Status.APPLIED, position, hasPending ? Reason.PENDING : Reason.NONE);
-        for (StagedBooking entry : staged) {
-            recordBooking(entry.booking(), entry.changes(), result, principal);
+        trades.checkPendingLimits();
+        Result result = new Result(Status.APPLIED, context.getPosition(), trades.getReason());
+        if (bulkChanges != null) {
+            bulkChanges.commit(context, result, principal);
+        } else {
+            changes.commit(result, principal);
         }
-        chains.recordChanges();
+        trades.commit();
+        commitActions.forEach(Runnable::run);
         return result;
     }
 
-    /** Returns the fill's own change, then those of the amendments that were waiting for it. */
-    private List<RowChange> stageFill(Fill fill) {
-        List<RowChange> changes = new ArrayList<>();
-        changes.add(context.evaluateExecution(fill.execution()));
-        Chain chain = chains.createChain(fill, position);
-        attachDescendants(chain, fill.id(), 0);
-        changes.addAll(replaceContents(fill.execution(), chain.getContents()));
-        return changes;
-    }
-
-    private List<RowChange> stageAmendment(Amendment amendment) {
-        rejectIfClosed(amendment.originalId());
-        if (amendment instanceof Correction correction) {
-            // Checked even if the correction loses or waits, so that validity does not depend on arrival order.
-            context.convertToDelta(context.evaluateExecution(correction.execution()), correction);
+    private HistoryEntry findReversibleEntry(FillId id) {
+        context.rejectIfClosed(id);
+        HistoryEntry entry = context.recorder().findBooking(id);
+        if (entry == null) {
+            throw new RejectionException(Reason.ORIGINAL_NOT_FOUND, 0);
         }
-        ChainStore.Link parent = chains.findLink(amendment.originalId());
-        if (parent == null) {
-            pending = pending.withAmendment(
-                    new PendingAmendment(position, catalogs.getLog().getTimestampMicros(), amendment));
-            deferredAmendments.add(amendment);
-            return List.of();
+        rejectIf(entry.command() instanceof Reversal || entry.command() instanceof Retirement, Reason.NOT_REVERSIBLE);
+        Long reversalPosition = context.recorder().findChain(id, REVERSAL_REVISION, ByteReader::readVarLong);
+        if (reversalPosition != null) {
+            throw new RejectionException(Reason.ALREADY_REVERSED, reversalPosition);
         }
-        rejectIfClosed(parent.rootId());
-        Chain chain = chains.getChain(parent.rootId());
-        Execution previous = chain.getContents();
-        attachAmendment(chain, amendment, parent.depth() + 1);
-        attachDescendants(chain, amendment.id(), parent.depth() + 1);
-        rejectIfSuperseded(chain, previous);
-        rejectIfSuperseded(chain, chain.getContents());
-        return replaceContents(previous, chain.getContents());
+        return entry;
     }
 
-    private void attachAmendment(Chain chain, Amendment amendment, int depth) {
-        chain.addAmendment(amendment, depth);
-        chains.addLink(amendment.id(), new ChainStore.Link(chain.getRootId(), depth));
+    private void negateChanges(Reversal reversal, HistoryEntry original, int unitsEpochDay) {
+        original.changes()
+                .forEach(change ->
+                        context.rejectIfSuperseded(change.instrumentId(), original.position(), unitsEpochDay));
+        changes.addBooking(
+                reversal, original.changes().stream().map(RowChange::negate).toList(), unitsEpochDay);
     }
 
-    /** Attaches the pending amendments that lead to {@code id}. Iterative, because a chain may be very long. */
-    private void attachDescendants(Chain chain, FillId id, int depth) {
-        Deque<Descendant> queue = new ArrayDeque<>();
-        for (Descendant parent = new Descendant(id, depth); parent != null; parent = queue.poll()) {
-            for (Amendment child : pending.getAmendmentsOf(parent.id())) {
-                pending = pending.withoutAmendment(child);
-                resolvedAmendments.add(child);
-                attachAmendment(chain, child, parent.depth() + 1);
-                queue.add(new Descendant(child.id(), parent.depth() + 1));
-            }
-        }
+    private RowChange evaluateRowBooking(RowBooking booking) {
+        context.requireInstrument(booking.instrumentId());
+        context.requireAccount(booking.accountId());
+        return new RowChange(booking.accountId(), booking.instrumentId(), booking.quantity(), booking.cash());
     }
 
-    private List<RowChange> replaceContents(@Nullable Execution previous, @Nullable Execution next) {
-        List<RowChange> changes = new ArrayList<>();
-        if (previous != null && !previous.equals(next)) {
-            changes.add(context.evaluateExecution(previous).negate());
-            if (next != null) {
-                changes.add(context.evaluateExecution(next));
-            }
-        }
-        return changes;
-    }
-
-    private void rejectIfClosed(FillId id) {
-        rejectIf(catalogs.getClosedDates().isClosed(id.getEpochDay()), Reason.ORIGINAL_DATE_CLOSED);
-    }
-
-    private void rejectIfSuperseded(Chain chain, @Nullable Execution contents) {
-        rejectIf(
-                contents != null
-                        && catalogs.getReference().getVersion1ActionPosition(contents.instrumentId())
-                                > chain.getRootPosition(),
-                Reason.ORIGINAL_BEFORE_SPLIT_OR_EXPIRY);
-    }
-
-    private void recordBooking(Booking booking, List<RowChange> changes, Result result, String principal) {
-        HistoryRecorder recorder = context.recorder();
-        if (booking instanceof Fill fill) {
-            recorder.recordFill(
-                    fill,
-                    context.requireInstrument(fill.execution().instrumentId()).multiplier());
-            recorder.recordContinuations(
-                    fill, result, principal, EncodedChanges.of(changes.subList(1, changes.size())), 0);
-        } else {
-            recorder.recordBooking(booking, result, principal, EncodedChanges.of(changes));
-        }
-        context.counters().countBooking(booking, position, catalogs.getLog().getTimestampMicros());
+    private RowChange evaluatePurchase(Transfer transfer, int accountId) {
+        return context.evaluateExecution(
+                new Execution(accountId, transfer.instrumentId(), transfer.quantity(), transfer.price(), 0));
     }
 }

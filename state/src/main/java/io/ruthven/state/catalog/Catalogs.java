@@ -79,10 +79,6 @@ public final class Catalogs {
         this.pending = pending;
     }
 
-    public void clearPending() {
-        pending = PendingAmendments.EMPTY;
-    }
-
     public List<Long> getRetainedCheckpoints() {
         return checkpoints.getRetainedCheckpoints(cuts);
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,15 @@ public final class CheckpointCatalog {
         return entries.values().stream()
                 .filter(entry -> isSegmentRetained(entry, cuts, closedDates))
                 .map(entry -> new HistorySegment(entry.startPosition(), entry.position()))
+                .toList();
+    }
+
+    /** Returns the segments with bookings of open dates, and then the unsealed one up to {@code lastPosition}. */
+    public List<HistorySegment> getOpenSegments(ClosedDates closedDates, long lastPosition) {
+        Stream<HistorySegment> sealed = entries.values().stream()
+                .filter(entry -> !closedDates.isClosed(entry.maxEpochDay()))
+                .map(entry -> new HistorySegment(entry.startPosition(), entry.position()));
+        return Stream.concat(sealed, Stream.of(new HistorySegment(getBaseCheckpoint(lastPosition), lastPosition)))
                 .toList();
     }
 

@@ -7,20 +7,36 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.state.collection.PersistentMap;
 import java.util.Collection;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable set of amendments whose chains do not reach a fill yet. */
 public final class PendingAmendments {
-    static final PendingAmendments EMPTY = new PendingAmendments(new PersistentMap<>(), new PersistentMap<>());
+    static final PendingAmendments EMPTY = new PendingAmendments(
+            new PersistentMap<>(), new PersistentMap<>(), new PersistentMap<>(), new PersistentMap<>());
 
     private final PersistentMap<FillId, PendingAmendment> byId;
     private final PersistentMap<FillId, PersistentMap<FillId, Amendment>> byOriginalId;
+    private final PersistentMap<Integer, Integer> countsBySource;
+    private final PersistentMap<Integer, Integer> countsByInstrument;
 
     private PendingAmendments(
             PersistentMap<FillId, PendingAmendment> byId,
-            PersistentMap<FillId, PersistentMap<FillId, Amendment>> byOriginalId) {
+            PersistentMap<FillId, PersistentMap<FillId, Amendment>> byOriginalId,
+            PersistentMap<Integer, Integer> countsBySource,
+            PersistentMap<Integer, Integer> countsByInstrument) {
         this.byId = byId;
         this.byOriginalId = byOriginalId;
+        this.countsBySource = countsBySource;
+        this.countsByInstrument = countsByInstrument;
+    }
+
+    public int countAmendments(int source) {
+        return Objects.requireNonNullElse(countsBySource.get(source), 0);
+    }
+
+    public boolean namesInstrument(int instrumentId) {
+        return countsByInstrument.get(instrumentId) != null;
     }
 
     public Collection<PendingAmendment> getAll() {
@@ -41,7 +57,9 @@ public final class PendingAmendments {
         FillId originalId = amendment.originalId();
         return new PendingAmendments(
                 byId.put(amendment.id(), pending),
-                byOriginalId.put(originalId, getSiblings(originalId).put(amendment.id(), amendment)));
+                byOriginalId.put(originalId, getSiblings(originalId).put(amendment.id(), amendment)),
+                addToCount(countsBySource, amendment.id().source(), 1),
+                addToCount(countsByInstrument, amendment.instrumentId(), 1));
     }
 
     public PendingAmendments withoutAmendment(Amendment amendment) {
@@ -49,7 +67,9 @@ public final class PendingAmendments {
         PersistentMap<FillId, Amendment> siblings = getSiblings(originalId).remove(amendment.id());
         return new PendingAmendments(
                 byId.remove(amendment.id()),
-                siblings.size() == 0 ? byOriginalId.remove(originalId) : byOriginalId.put(originalId, siblings));
+                siblings.size() == 0 ? byOriginalId.remove(originalId) : byOriginalId.put(originalId, siblings),
+                addToCount(countsBySource, amendment.id().source(), -1),
+                addToCount(countsByInstrument, amendment.instrumentId(), -1));
     }
 
     void encode(ByteWriter writer) {
@@ -67,5 +87,11 @@ public final class PendingAmendments {
     private PersistentMap<FillId, Amendment> getSiblings(FillId originalId) {
         PersistentMap<FillId, Amendment> siblings = byOriginalId.get(originalId);
         return siblings == null ? new PersistentMap<>() : siblings;
+    }
+
+    private static PersistentMap<Integer, Integer> addToCount(
+            PersistentMap<Integer, Integer> counts, int key, int difference) {
+        int count = Objects.requireNonNullElse(counts.get(key), 0) + difference;
+        return count == 0 ? counts.remove(key) : counts.put(key, count);
     }
 }

@@ -8,10 +8,12 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.state.collection.PackedMap;
 import io.ruthven.state.collection.PersistentMap;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Instruments with their splits and expiries, the IDs of retired instruments, and accounts. */
+/** Instruments with their splits and expiries, the IDs of retired instruments, accounts and principals. */
 public final class ReferenceCatalog {
     /** All that version 1 keeps of an instrument's latest split or expiry. */
     public record Version1Action(int instrumentId, long position) {}
@@ -20,6 +22,7 @@ public final class ReferenceCatalog {
     private PackedMap<Account> accounts;
     private PersistentMap<Integer, Version1Action> version1Actions;
     private ActionCatalog actions;
+    private List<String> principals = List.of();
     private PackedMap<IdBlock> retiredIds;
 
     /** Shared with copies. */
@@ -39,6 +42,7 @@ public final class ReferenceCatalog {
         accounts = original.accounts;
         version1Actions = original.version1Actions;
         actions = original.actions;
+        principals = original.principals;
         retiredIds = original.retiredIds;
         scaleCache = original.scaleCache;
     }
@@ -129,6 +133,15 @@ public final class ReferenceCatalog {
         return version1Actions.values();
     }
 
+    /** Returns the immutable list of the principals that fill records refer to by index. */
+    public List<String> getPrincipals() {
+        return principals;
+    }
+
+    public void addPrincipal(String principal) {
+        principals = Stream.concat(principals.stream(), Stream.of(principal)).toList();
+    }
+
     public ReferenceCatalog copy() {
         return new ReferenceCatalog(this);
     }
@@ -142,6 +155,7 @@ public final class ReferenceCatalog {
         if (version > 1) {
             actions.encode(writer);
             retiredIds.writeValues(writer);
+            writer.writeList(principals, (principal, output) -> output.writeString(principal));
         }
     }
 
@@ -157,6 +171,7 @@ public final class ReferenceCatalog {
         if (version > 1) {
             catalog.actions = ActionCatalog.decode(reader);
             catalog.retiredIds = catalog.retiredIds.readValues(reader, IdBlock::index);
+            catalog.principals = List.copyOf(reader.readList(ByteReader::readString));
         }
         return catalog;
     }

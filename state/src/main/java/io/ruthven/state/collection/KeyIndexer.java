@@ -2,13 +2,15 @@ package io.ruthven.state.collection;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 
 /**
- * Gives int keys consecutive indexes from 0, which never change. It uses extendible hashing: growth splits one page of
- * 256 slots, never the whole table.
+ * Gives int keys consecutive indexes from 0, and reuses those of removed keys. It uses extendible hashing: growth
+ * splits one page of 256 slots, never the whole table.
  *
- * <p>One thread adds keys. A lookup on another thread may miss a key, but never returns a wrong index.
+ * <p>One thread adds and removes keys. A lookup on another thread may miss a key, or find one that is being removed.
  */
 public final class KeyIndexer {
     public static final int NO_INDEX = -1;
@@ -28,7 +30,8 @@ public final class KeyIndexer {
     /** Indexed by the hash bits above the slot bits. A page of depth d appears at every 2^d-th index. */
     private volatile long[][] directory = {createPage(0)};
 
-    private int keyCount;
+    private int indexCount;
+    private final Deque<Integer> freeIndexes = new ArrayDeque<>();
 
     /** Creates a table whose layout cannot be predicted without {@code seed}. */
     public KeyIndexer(long seed) {
@@ -63,8 +66,22 @@ public final class KeyIndexer {
         while (getPage(hash)[PAGE_KEY_COUNT] == MAX_KEYS_PER_PAGE) {
             splitPage(hash);
         }
-        insertEntry(((long) key << Integer.SIZE) | (keyCount + 1));
-        return keyCount++;
+        index = freeIndexes.isEmpty() ? indexCount++ : freeIndexes.pop();
+        insertEntry(((long) key << Integer.SIZE) | (index + 1));
+        return index;
+    }
+
+    /** Requires that {@code key} is present. */
+    public void removeKey(int key) {
+        freeIndexes.push(findIndex(key));
+        int hash = hashKey(key);
+        long[] page = getPage(hash);
+        int slot = hash & SLOT_MASK;
+        while (getKey(page[slot]) != key) {
+            slot = (slot + 1) & SLOT_MASK;
+        }
+        LinearProbing.clearSlot(page, SLOT_MASK, slot, entry -> hashKey(getKey(entry)));
+        page[PAGE_KEY_COUNT]--;
     }
 
     private void insertEntry(long entry) {

@@ -9,29 +9,34 @@ import io.ruthven.protocol.cut.RowCodec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.IntBuffer;
+import java.nio.LongBuffer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The rows of a checkpoint: length-prefixed blocks, then a length of zero. A block holds a row count, the first trade
- * dates as (date delta, run length) pairs, and the rows in the encoding of a cut.
+ * dates as (date delta, run length) pairs, and the rows in the encoding of a cut. From state machine version 2 on,
+ * the last trade dates follow in the same way.
  */
 final class CheckpointRows {
     private static final int MAX_BLOCK_BYTES = 1 << 20;
 
     private CheckpointRows() {}
 
-    static void write(PositionSnapshot snapshot, OutputStream output) throws IOException {
+    static void write(PositionSnapshot snapshot, OutputStream output, int version) throws IOException {
         long totalRowCount = snapshot.getRowCount();
-        IntBuffer dates = IntBuffer.allocate((int) Math.min(RowCodec.CHUNK_ROW_COUNT, totalRowCount));
+        LongBuffer dates = LongBuffer.allocate((int) Math.min(RowCodec.CHUNK_ROW_COUNT, totalRowCount));
         ByteWriter block = new ByteWriter();
         for (long firstRow = 0; firstRow < totalRowCount; firstRow += dates.capacity()) {
             int rowCount = (int) Math.min(dates.capacity(), totalRowCount - firstRow);
             dates.clear();
-            snapshot.mergeRows(firstRow, rowCount, (cursor, runLength) -> cursor.copyFirstTradeDates(runLength, dates));
+            snapshot.mergeRows(firstRow, rowCount, (cursor, runLength) -> cursor.copyDates(runLength, dates));
             block.clear();
             block.writeInt(0).writeVarLong(rowCount);
-            writeDates(dates.array(), rowCount, block);
+            writeDates(row -> RowDates.getFirst(dates.get(row)), rowCount, block);
             snapshot.encodeRows(firstRow, rowCount, block);
+            if (version > 1) {
+                writeDates(row -> RowDates.getLast(dates.get(row)), rowCount, block);
+            }
             Bytes.putInt(block.getArray(), 0, block.getLength() - Integer.BYTES);
             output.write(block.getArray(), 0, block.getLength());
         }
@@ -46,15 +51,10 @@ final class CheckpointRows {
             ByteReader reader = new ByteReader(block.getArray(), 0, input.readNBytes(block.getArray(), 0, length));
             int[] dates = readDates(reader, reader.readVarInt(RowCodec.CHUNK_ROW_COUNT));
             RowCodec.decodeRows(reader, dates.length, rows);
+            int[] lastDates = reader.hasRemaining() ? readDates(reader, dates.length) : dates;
             reader.requireEnd();
             for (int row = 0; row < dates.length; row++) {
-                store.addDelta(
-                        rows.getAccountId(row),
-                        rows.getInstrumentId(row),
-                        dates[row],
-                        rows.getQuantity(row),
-                        rows.getCashHigh(row),
-                        rows.getCashLow(row));
+                store.restoreRow(rows, row, RowDates.pack(dates[row], lastDates[row]));
             }
         }
     }
@@ -67,15 +67,16 @@ final class CheckpointRows {
         return length;
     }
 
-    private static void writeDates(int[] dates, int rowCount, ByteWriter writer) {
+    private static void writeDates(IntUnaryOperator dates, int rowCount, ByteWriter writer) {
         long previousDate = 0;
         for (int start = 0; start < rowCount; ) {
+            int date = dates.applyAsInt(start);
             int end = start + 1;
-            while (end < rowCount && dates[end] == dates[start]) {
+            while (end < rowCount && dates.applyAsInt(end) == date) {
                 end++;
             }
-            writer.writeSignedVarLong(dates[start] - previousDate).writeVarLong(end - start);
-            previousDate = dates[start];
+            writer.writeSignedVarLong(date - previousDate).writeVarLong(end - start);
+            previousDate = date;
             start = end;
         }
     }

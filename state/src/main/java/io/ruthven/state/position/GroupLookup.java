@@ -1,5 +1,7 @@
 package io.ruthven.state.position;
 
+import io.ruthven.state.collection.Prefetch;
+
 /**
  * Locates the rows of a group of deltas. Each step of each binary search runs for the whole group before the next step
  * does, so the cache misses of different keys overlap.
@@ -14,9 +16,6 @@ final class GroupLookup {
     private final int[] pageIds = new int[MAX_KEY_COUNT];
     private final int[] slots = new int[MAX_KEY_COUNT];
     private int keyCount;
-
-    @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the prefetching loads.
-    private int prefetchSink;
 
     GroupLookup(PagePool pool) {
         this.pool = pool;
@@ -46,12 +45,14 @@ final class GroupLookup {
         for (int step = Page.ROW_CAPACITY / 2; step > 0; step /= 2) {
             probePages(step);
         }
+        int sum = 0;
         for (int index = 0; index < keyCount; index++) {
-            prefetchSink += Page.touchColumns(pool.getSlab(pageIds[index]), Page.getBase(pageIds[index]), slots[index]);
+            sum += Page.touchColumns(pool.getSlab(pageIds[index]), Page.getBase(pageIds[index]), slots[index]);
         }
         for (int index = 0; index < keyCount; index++) {
-            prefetchSink += Page.touchFields(pool.getSlab(pageIds[index]), Page.getBase(pageIds[index]), slots[index]);
+            sum += Page.touchFields(pool.getSlab(pageIds[index]), Page.getBase(pageIds[index]), slots[index]);
         }
+        Prefetch.keepLoads(sum);
     }
 
     int getDirectoryIndex(int index) {

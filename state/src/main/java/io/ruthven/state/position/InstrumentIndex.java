@@ -1,6 +1,7 @@
 package io.ruthven.state.position;
 
 import io.ruthven.protocol.Slabs;
+import io.ruthven.state.collection.LinearProbing;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -20,10 +21,13 @@ final class InstrumentIndex {
     private int instrumentCount;
     private int nodeCount = 1;
 
+    /** The head of the list of removed nodes. */
+    private int freeNodeIndex;
+
     void addRow(int accountId, int instrumentId) {
         int slot = findSlot(instrumentId);
         long previousHead = heads[slot];
-        heads[slot] = pack(instrumentId, appendNode(pack(accountId, (int) previousHead)));
+        heads[slot] = pack(instrumentId, addNode(pack(accountId, (int) previousHead)));
         if (previousHead == 0 && ++instrumentCount > heads.length / 2) {
             growHeads();
         }
@@ -33,6 +37,27 @@ final class InstrumentIndex {
         Arrays.fill(heads, 0);
         instrumentCount = 0;
         nodeCount = 1;
+        freeNodeIndex = 0;
+    }
+
+    /** {@code removedAccountIds} is sorted. Takes time in proportion to all rows of the instrument. */
+    void removeRows(int instrumentId, int[] removedAccountIds) {
+        if (removedAccountIds.length == 0) {
+            return;
+        }
+        int slot = findSlot(instrumentId);
+        int index = (int) heads[slot];
+        LinearProbing.clearSlot(heads, heads.length - 1, slot, head -> IdHash.hash(getId(head)));
+        instrumentCount--;
+        while (index != 0) {
+            long node = blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH];
+            blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH] = freeNodeIndex;
+            freeNodeIndex = index;
+            if (Arrays.binarySearch(removedAccountIds, getId(node)) < 0) {
+                addRow(getId(node), instrumentId);
+            }
+            index = (int) node;
+        }
     }
 
     int[] findAccounts(int instrumentId) {
@@ -62,6 +87,16 @@ final class InstrumentIndex {
                 heads[findSlot(getId(head))] = head;
             }
         }
+    }
+
+    private int addNode(long node) {
+        int index = freeNodeIndex;
+        if (index == 0) {
+            return appendNode(node);
+        }
+        freeNodeIndex = (int) blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH];
+        blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH] = node;
+        return index;
     }
 
     private int appendNode(long node) {

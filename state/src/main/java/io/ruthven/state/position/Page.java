@@ -10,7 +10,7 @@ import io.ruthven.protocol.cut.RowFormat;
  *
  * <pre>
  * keys         256 x u64  ascending; unused slots hold NO_KEY, so a search needs no row count
- * dates        256 x u32  the first trade date of each row
+ * dates        256 x u48  the RowDates of each row
  * offsets      257 x u16  the start of each row's fields in the page; unused slots hold the end of the last row
  * descriptors  256 x u16  the first row always starts an account, so a page does not depend on its predecessor
  * fields                 without gaps
@@ -23,10 +23,11 @@ final class Page {
     static final long NO_KEY = Long.MAX_VALUE;
 
     /** Leaves 10 bytes per row for fields, which typically take 7. A page of longer rows splits earlier. */
-    static final int BYTES = 27 * ROW_CAPACITY;
+    static final int BYTES = 29 * ROW_CAPACITY;
 
+    private static final int DATES_BYTES = Integer.BYTES + Short.BYTES;
     private static final int DATES_START = ROW_CAPACITY * Long.BYTES;
-    private static final int OFFSETS_START = DATES_START + ROW_CAPACITY * Integer.BYTES;
+    private static final int OFFSETS_START = DATES_START + ROW_CAPACITY * DATES_BYTES;
     private static final int DESCRIPTORS_START = OFFSETS_START + (ROW_CAPACITY + 1) * Short.BYTES;
     private static final int FIELDS_START = DESCRIPTORS_START + ROW_CAPACITY * RowFormat.DESCRIPTOR_BYTES;
 
@@ -83,8 +84,14 @@ final class Page {
         return Bytes.getLong(slab, base + slot * Long.BYTES);
     }
 
-    static int getFirstTradeDate(byte[] slab, int base, int slot) {
-        return Bytes.getInt(slab, locateDate(base, slot));
+    static long getDates(byte[] slab, int base, int slot) {
+        int offset = locateDate(base, slot);
+        return RowDates.pack(Bytes.getInt(slab, offset), Bytes.getUnsignedShort(slab, offset + Integer.BYTES));
+    }
+
+    static void setDates(byte[] slab, int base, int slot, int firstTradeDate, int lastTradeDate) {
+        Bytes.putInt(slab, locateDate(base, slot), firstTradeDate);
+        Bytes.putShort(slab, locateDate(base, slot) + Integer.BYTES, lastTradeDate);
     }
 
     static long getQuantity(byte[] slab, int base, int slot) {
@@ -163,9 +170,12 @@ final class Page {
         Bytes.putShort(slab, locateDescriptor(base, slot), descriptor);
     }
 
-    static void recordTradeDate(byte[] slab, int base, int slot, int tradeDate) {
-        if (tradeDate < getFirstTradeDate(slab, base, slot)) {
-            Bytes.putInt(slab, locateDate(base, slot), tradeDate);
+    static void extendDates(byte[] slab, int base, int slot, long addedDates) {
+        long dates = getDates(slab, base, slot);
+        int first = Math.min(RowDates.getFirst(dates), RowDates.getFirst(addedDates));
+        int last = Math.max(RowDates.getLast(dates), RowDates.getLast(addedDates));
+        if (RowDates.pack(first, last) != dates) {
+            setDates(slab, base, slot, first, last);
         }
     }
 
@@ -174,7 +184,7 @@ final class Page {
         int movedCount = rowCount - slot;
         moveColumns(slab, base, slot, slot + 1, movedCount);
         Bytes.putLong(slab, base + slot * Long.BYTES, key);
-        Bytes.putInt(slab, locateDate(base, slot), Integer.MAX_VALUE);
+        setDates(slab, base, slot, Integer.MAX_VALUE, 0);
         Bytes.putShort(slab, locateDescriptor(base, slot), 0);
         if (movedCount > 0) {
             reencodeKey(slab, base, slot + 1);
@@ -187,6 +197,16 @@ final class Page {
         moveColumns(slab, base, removedCount, 0, rowCount - removedCount);
         truncate(slab, base, rowCount - removedCount);
         reencodeKey(slab, base, 0);
+    }
+
+    /** Removes one of {@code rowCount} rows. Requires {@link #hasFreeBytes}, because the next key may grow. */
+    static void removeRow(byte[] slab, int base, int slot, int rowCount) {
+        moveFields(slab, base, slot + 1, getFieldsOffset(slab, base, slot) - getFieldsOffset(slab, base, slot + 1));
+        moveColumns(slab, base, slot + 1, slot, rowCount - slot - 1);
+        truncate(slab, base, rowCount - 1);
+        if (slot < rowCount - 1) {
+            reencodeKey(slab, base, slot);
+        }
     }
 
     static void truncate(byte[] slab, int base, int rowCount) {
@@ -210,7 +230,7 @@ final class Page {
     /** Moves everything but the fields of {@code count} rows. */
     private static void moveColumns(byte[] slab, int base, int fromSlot, int toSlot, int count) {
         System.arraycopy(slab, base + fromSlot * Long.BYTES, slab, base + toSlot * Long.BYTES, count * Long.BYTES);
-        System.arraycopy(slab, locateDate(base, fromSlot), slab, locateDate(base, toSlot), count * Integer.BYTES);
+        System.arraycopy(slab, locateDate(base, fromSlot), slab, locateDate(base, toSlot), count * DATES_BYTES);
         System.arraycopy(
                 slab, locateOffset(base, fromSlot), slab, locateOffset(base, toSlot), (count + 1) * Short.BYTES);
         System.arraycopy(
@@ -244,7 +264,7 @@ final class Page {
     }
 
     private static int locateDate(int base, int slot) {
-        return base + DATES_START + slot * Integer.BYTES;
+        return base + DATES_START + slot * DATES_BYTES;
     }
 
     private static int locateOffset(int base, int slot) {

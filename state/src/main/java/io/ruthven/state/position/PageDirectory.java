@@ -31,6 +31,11 @@ final class PageDirectory {
         pageCount++;
     }
 
+    void removePage(int index) {
+        copyEntries(index + 1, this, index);
+        lowerBounds[--pageCount] = Page.NO_KEY;
+    }
+
     /** Moves the upper half of the pages to a new directory. */
     PageDirectory split() {
         PageDirectory upper = new PageDirectory();

@@ -5,6 +5,7 @@ import io.ruthven.protocol.cut.ChunkWriter;
 import io.ruthven.protocol.cut.RowBatch;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.LongBuffer;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 
@@ -36,6 +37,16 @@ public final class PositionSnapshot implements AutoCloseable {
         mergeRows(firstRow, count, (cursor, runLength) -> cursor.decodeRows(runLength, output));
     }
 
+    /** Replaces the contents of {@code output} with the rows of {@link #copyRows}. */
+    void readDatedRows(long firstRow, int count, DatedRows output) {
+        LongBuffer dates = LongBuffer.wrap(output.dates);
+        output.rows.clear();
+        mergeRows(firstRow, count, (cursor, runLength) -> {
+            cursor.decodeRows(runLength, output.rows);
+            cursor.copyDates(runLength, dates);
+        });
+    }
+
     /** Appends the same rows as {@link #copyRows}, in the encoding of a cut. */
     public void encodeRows(long firstRow, int count, ByteWriter output) {
         ChunkWriter chunk = new ChunkWriter(output, count);
@@ -43,8 +54,8 @@ public final class PositionSnapshot implements AutoCloseable {
     }
 
     /** Writes the checkpoint form that {@link PositionStore#readFrom} loads. It depends on the rows alone. */
-    public void writeTo(OutputStream output) throws IOException {
-        CheckpointRows.write(this, output);
+    public void writeTo(OutputStream output, int stateMachineVersion) throws IOException {
+        CheckpointRows.write(this, output, stateMachineVersion);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,7 +55,41 @@ public final class PositionStore {
      * the caller has excluded overflow. Allocates nothing.
      */
     public void addDelta(int accountId, int instrumentId, int tradeDate, long quantity, long cashHigh, long cashLow) {
-        getShard(accountId).addDelta(RowKey.pack(accountId, instrumentId), tradeDate, quantity, cashHigh, cashLow);
+        getShard(accountId)
+                .addDelta(
+                        RowKey.pack(accountId, instrumentId),
+                        RowDates.pack(tradeDate, tradeDate),
+                        quantity,
+                        cashHigh,
+                        cashLow);
+    }
+
+    void restoreRow(RowBatch rows, int row, long dates) {
+        getShard(rows.getAccountId(row))
+                .addDelta(rows.getKey(row), dates, rows.getQuantity(row), rows.getCashHigh(row), rows.getCashLow(row));
+    }
+
+    /** Removes existing rows of one instrument, in constant time. {@code accountIds} is sorted and must not change. */
+    public void removeRows(int instrumentId, int[] accountIds) {
+        for (Shard shard : shards) {
+            shard.submitMarker(table -> table.removeRows(
+                    instrumentId,
+                    Arrays.stream(accountIds)
+                            .filter(accountId -> getShard(accountId) == shard)
+                            .toArray()));
+        }
+    }
+
+    /** If an existing row was opened on {@code epochDay}, makes that an ordinary trade date. */
+    public void clearOpening(int accountId, int instrumentId, int epochDay) {
+        getShard(accountId).submitMarker(table -> table.clearOpening(RowKey.pack(accountId, instrumentId), epochDay));
+    }
+
+    /** Gives every row the same last trade date, in constant time. */
+    public void setLastTradeDates(int epochDay) {
+        for (Shard shard : shards) {
+            shard.submitMarker(table -> table.setLastTradeDates(epochDay));
+        }
     }
 
     /** Returns one row, or null if it does not exist. Drains the shard on the calling thread. */
@@ -70,26 +105,25 @@ public final class PositionStore {
     }
 
     /** Returns the rows of an instrument, as one batch in key order for each shard. Drains every shard. */
-    public List<RowBatch> findInstrumentRows(int instrumentId) {
+    public List<DatedRows> findInstrumentRows(int instrumentId) {
         return Arrays.stream(shards)
                 .map(shard -> shard.queryNow(table -> copyInstrumentRows(table, instrumentId)))
                 .toList();
     }
 
     /** Does {@link #findInstrumentRows} on the workers. */
-    public CompletableFuture<List<RowBatch>> readInstrumentRows(int instrumentId) {
+    public CompletableFuture<List<DatedRows>> readInstrumentRows(int instrumentId) {
         return queryShards(table -> copyInstrumentRows(table, instrumentId));
     }
 
     /** Passes every row to {@code consumer}, in reused batches and in no particular order. Drains every shard. */
-    public void scanRows(Consumer<RowBatch> consumer) {
-        RowBatch rows = new RowBatch();
+    public void scanRows(Consumer<DatedRows> consumer) {
         for (Shard shard : shards) {
             try (PositionSnapshot snapshot =
                     new PositionSnapshot(new ShardSnapshot[] {shard.queryNow(PositionTable::takeSnapshot)})) {
+                DatedRows rows = new DatedRows((int) Math.min(SCAN_ROW_COUNT, snapshot.getRowCount()));
                 for (long firstRow = 0; firstRow < snapshot.getRowCount(); firstRow += SCAN_ROW_COUNT) {
-                    rows.clear();
-                    snapshot.copyRows(
+                    snapshot.readDatedRows(
                             firstRow, (int) Math.min(SCAN_ROW_COUNT, snapshot.getRowCount() - firstRow), rows);
                     consumer.accept(rows);
                 }
@@ -170,13 +204,15 @@ public final class PositionStore {
         }
     }
 
-    private static RowBatch copyInstrumentRows(PositionTable table, int instrumentId) {
+    private static DatedRows copyInstrumentRows(PositionTable table, int instrumentId) {
         int[] accountIds = table.findAccounts(instrumentId);
         Arrays.sort(accountIds);
-        RowBatch rows = new RowBatch(accountIds.length);
+        DatedRows rows = new DatedRows(accountIds.length);
         for (int accountId : accountIds) {
             long key = RowKey.pack(accountId, instrumentId);
-            table.copyRange(key, key, Integer.MAX_VALUE, rows);
+            Balance balance = Objects.requireNonNull(table.findBalance(key));
+            rows.dates[rows.getRowCount()] = RowDates.pack(balance.firstTradeDate(), balance.lastTradeDate());
+            rows.rows.addRow(key, balance.quantity(), balance.cashHigh(), balance.cashLow());
         }
         return rows;
     }

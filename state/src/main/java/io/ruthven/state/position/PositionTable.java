@@ -6,15 +6,18 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one shard in key order: a B+ tree of fixed height (root, directories, pages). No single row is deleted.
+ * The rows of one shard in key order: a B+ tree of fixed height (root, directories, pages).
  * Only pages are copy-on-write; a snapshot copies the list of pages, 16 bytes for each. Not thread-safe.
  */
 final class PositionTable {
-    /** The words of a queued delta: key, trade date, quantity, high half of cash, low half of cash. */
+    /** The words of a queued delta: key, trade dates, quantity, high half of cash, low half of cash. */
     static final int DELTA_LENGTH = 5;
 
     /** Ascending inserts move this many rows out of a full page, so that later inserts do not split every page. */
     private static final int ASCENDING_SPLIT_ROW_COUNT = 4;
+
+    /** A removal that leaves fewer rows in a page moves them to a neighbor, so that no page is empty or sparse. */
+    private static final int MIN_PAGE_ROW_COUNT = 32;
 
     private final PagePool pool = new PagePool();
     private final InstrumentIndex instrumentIndex = new InstrumentIndex();
@@ -72,7 +75,12 @@ final class PositionTable {
         }
         // Copying a page or inserting a row invalidates the locations above, so these deltas come last.
         for (; deferredBits != 0; deferredBits &= deferredBits - 1) {
-            addDelta(deltas, offset + Long.numberOfTrailingZeros(deferredBits) * DELTA_LENGTH);
+            int deltaOffset = offset + Long.numberOfTrailingZeros(deferredBits) * DELTA_LENGTH;
+            if (addDelta(deltas, deltaOffset)) {
+                instrumentIndex.addRow(
+                        RowKey.getAccountId(deltas[deltaOffset]), RowKey.getInstrumentId(deltas[deltaOffset]));
+                rowCount++;
+            }
         }
     }
 
@@ -96,33 +104,121 @@ final class PositionTable {
         return pool.hasPins() && pool.isPinned(directory.allocationEpochs[pageIndex]);
     }
 
-    private void addDelta(long[] deltas, int deltaOffset) {
+    /** Returns whether the delta created its row. */
+    private boolean addDelta(long[] deltas, int deltaOffset) {
         long key = deltas[deltaOffset];
         int directoryIndex = findDirectory(key);
         PageDirectory directory = directories[directoryIndex];
         int pageIndex = directory.findPage(key);
-        if (isPinned(directory, pageIndex)) {
-            copyPage(directory, pageIndex);
-        }
-        int pageId = directory.pageIds[pageIndex];
+        int pageId = getWritablePage(directory, pageIndex);
         byte[] slab = pool.getSlab(pageId);
         int base = Page.getBase(pageId);
         int slot = Page.countKeysBelow(slab, base, key);
         boolean isNewRow = !Page.hasKeyAt(slab, base, slot, key);
         if (!Page.hasFreeBytes(slab, base) || (isNewRow && directory.rowCounts[pageIndex] == Page.ROW_CAPACITY)) {
             splitPage(directoryIndex, pageIndex, slot);
-            addDelta(deltas, deltaOffset);
-            return;
+            return addDelta(deltas, deltaOffset);
         }
         if (isNewRow) {
-            insertRow(slab, base, slot, directory.rowCounts[pageIndex]++, key);
+            Page.insertRow(slab, base, slot, directory.rowCounts[pageIndex]++, key);
         }
         updateRow(slab, base, slot, deltas, deltaOffset);
+        return isNewRow;
     }
 
     private static void updateRow(byte[] slab, int base, int slot, long[] deltas, int deltaOffset) {
         Page.addToRow(slab, base, slot, deltas[deltaOffset + 2], deltas[deltaOffset + 3], deltas[deltaOffset + 4]);
-        Page.recordTradeDate(slab, base, slot, (int) deltas[deltaOffset + 1]);
+        Page.extendDates(slab, base, slot, deltas[deltaOffset + 1]);
+    }
+
+    /** Removes existing rows of one instrument. {@code accountIds} is sorted. */
+    void removeRows(int instrumentId, int[] accountIds) {
+        for (int accountId : accountIds) {
+            removeRow(RowKey.pack(accountId, instrumentId));
+        }
+        instrumentIndex.removeRows(instrumentId, accountIds);
+        rowCount -= accountIds.length;
+    }
+
+    private void removeRow(long key) {
+        int directoryIndex = findDirectory(key);
+        PageDirectory directory = directories[directoryIndex];
+        int pageIndex = directory.findPage(key);
+        int pageId = getWritablePage(directory, pageIndex);
+        byte[] slab = pool.getSlab(pageId);
+        int base = Page.getBase(pageId);
+        int slot = Page.countKeysBelow(slab, base, key);
+        if (!Page.hasFreeBytes(slab, base)) {
+            splitPage(directoryIndex, pageIndex, slot);
+            removeRow(key);
+            return;
+        }
+        Page.removeRow(slab, base, slot, directory.rowCounts[pageIndex]--);
+        int remainingCount = directory.rowCounts[pageIndex];
+        if (remainingCount < MIN_PAGE_ROW_COUNT && pageCount > 1) {
+            long[] remainingRows = readAsDeltas(slab, base, remainingCount);
+            removePage(directoryIndex, pageIndex);
+            for (int offset = 0; offset < remainingRows.length; offset += DELTA_LENGTH) {
+                addDelta(remainingRows, offset);
+            }
+        }
+    }
+
+    /** Passes the page's range of keys to the previous page or, if it is the first of its directory, to the next. */
+    private void removePage(int directoryIndex, int pageIndex) {
+        PageDirectory directory = directories[directoryIndex];
+        pool.retirePage(directory.pageIds[pageIndex], directory.allocationEpochs[pageIndex]);
+        directory.removePage(pageIndex);
+        pageCount--;
+        if (directory.pageCount == 0) {
+            int movedCount = --directoryCount - directoryIndex;
+            System.arraycopy(directories, directoryIndex + 1, directories, directoryIndex, movedCount);
+            System.arraycopy(lowerBounds, directoryIndex + 1, lowerBounds, directoryIndex, movedCount);
+            lowerBounds[0] = 0;
+            directories[0].lowerBounds[0] = 0;
+        } else {
+            directory.lowerBounds[0] = lowerBounds[directoryIndex];
+        }
+    }
+
+    private static long[] readAsDeltas(byte[] slab, int base, int pageRowCount) {
+        long[] deltas = new long[pageRowCount * DELTA_LENGTH];
+        for (int slot = 0; slot < pageRowCount; slot++) {
+            Shard.writeDelta(
+                    deltas,
+                    slot * DELTA_LENGTH,
+                    Page.getKey(slab, base, slot),
+                    Page.getDates(slab, base, slot),
+                    Page.getQuantity(slab, base, slot),
+                    Page.getCashHigh(slab, base, slot),
+                    Page.getCashLow(slab, base, slot));
+        }
+        return deltas;
+    }
+
+    void clearOpening(long key, int epochDay) {
+        PageDirectory directory = directories[findDirectory(key)];
+        int pageId = getWritablePage(directory, directory.findPage(key));
+        byte[] slab = pool.getSlab(pageId);
+        int base = Page.getBase(pageId);
+        int slot = Page.countKeysBelow(slab, base, key);
+        long dates = Page.getDates(slab, base, slot);
+        if (RowDates.getFirst(dates) == RowDates.encodeOpening(epochDay)) {
+            Page.setDates(slab, base, slot, epochDay, RowDates.getLast(dates));
+        }
+    }
+
+    void setLastTradeDates(int epochDay) {
+        for (PageDirectory directory : Arrays.copyOf(directories, directoryCount)) {
+            for (int pageIndex = 0; pageIndex < directory.pageCount; pageIndex++) {
+                int pageId = getWritablePage(directory, pageIndex);
+                byte[] slab = pool.getSlab(pageId);
+                int base = Page.getBase(pageId);
+                for (int slot = 0; slot < directory.rowCounts[pageIndex]; slot++) {
+                    Page.setDates(slab, base, slot, RowDates.getFirst(Page.getDates(slab, base, slot)), epochDay);
+                }
+            }
+        }
     }
 
     @Nullable
@@ -135,11 +231,13 @@ final class PositionTable {
         if (!Page.hasKeyAt(slab, base, slot, key)) {
             return null;
         }
+        long dates = Page.getDates(slab, base, slot);
         return new Balance(
                 Page.getQuantity(slab, base, slot),
                 Page.getCashHigh(slab, base, slot),
                 Page.getCashLow(slab, base, slot),
-                Page.getFirstTradeDate(slab, base, slot));
+                RowDates.getFirst(dates),
+                RowDates.getLast(dates));
     }
 
     /**
@@ -188,17 +286,15 @@ final class PositionTable {
         return SortedKeys.findFloor(lowerBounds, 0, directoryCount, key);
     }
 
-    private void copyPage(PageDirectory directory, int pageIndex) {
-        int original = directory.pageIds[pageIndex];
-        directory.pageIds[pageIndex] = pool.copyPage(original);
-        pool.retirePage(original, directory.allocationEpochs[pageIndex]);
-        directory.allocationEpochs[pageIndex] = pool.getEpoch();
-    }
-
-    private void insertRow(byte[] slab, int base, int slot, int pageRowCount, long key) {
-        Page.insertRow(slab, base, slot, pageRowCount, key);
-        instrumentIndex.addRow(RowKey.getAccountId(key), RowKey.getInstrumentId(key));
-        rowCount++;
+    /** Returns the ID of a page, after copying it if a snapshot can see it. */
+    private int getWritablePage(PageDirectory directory, int pageIndex) {
+        if (isPinned(directory, pageIndex)) {
+            int original = directory.pageIds[pageIndex];
+            directory.pageIds[pageIndex] = pool.copyPage(original);
+            pool.retirePage(original, directory.allocationEpochs[pageIndex]);
+            directory.allocationEpochs[pageIndex] = pool.getEpoch();
+        }
+        return directory.pageIds[pageIndex];
     }
 
     private void splitPage(int directoryIndex, int pageIndex, int insertSlot) {

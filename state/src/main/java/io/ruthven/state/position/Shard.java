@@ -58,8 +58,8 @@ final class Shard {
         batchEnd = batchSize;
     }
 
-    void addDelta(long key, int tradeDate, long quantity, long cashHigh, long cashLow) {
-        writeDelta(ring, getOffset(producedCount), key, tradeDate, quantity, cashHigh, cashLow);
+    void addDelta(long key, long dates, long quantity, long cashHigh, long cashLow) {
+        writeDelta(ring, getOffset(producedCount), key, dates, quantity, cashHigh, cashLow);
         if (++producedCount == batchEnd) {
             onBatchFull.run();
         }
@@ -75,7 +75,7 @@ final class Shard {
                             delta,
                             0,
                             deltas.getKey(row),
-                            tradeDate,
+                            RowDates.pack(tradeDate, tradeDate),
                             deltas.getQuantity(row),
                             deltas.getCashHigh(row),
                             deltas.getCashLow(row));
@@ -187,10 +187,10 @@ final class Shard {
         consumedCount = endCount;
     }
 
-    private static void writeDelta(
-            long[] target, int offset, long key, int tradeDate, long quantity, long cashHigh, long cashLow) {
+    static void writeDelta(
+            long[] target, int offset, long key, long dates, long quantity, long cashHigh, long cashLow) {
         target[offset] = key;
-        target[offset + 1] = tradeDate;
+        target[offset + 1] = dates;
         target[offset + 2] = quantity;
         target[offset + 3] = cashHigh;
         target[offset + 4] = cashLow;

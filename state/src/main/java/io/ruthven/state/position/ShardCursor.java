@@ -3,7 +3,8 @@ package io.ruthven.state.position;
 import io.ruthven.protocol.cut.ChunkWriter;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowKey;
-import java.nio.IntBuffer;
+import io.ruthven.state.collection.Prefetch;
+import java.nio.LongBuffer;
 
 /** Iterates over a {@link ShardSnapshot} in runs. A run is the adjacent rows of one account in one page. */
 final class ShardCursor {
@@ -19,9 +20,6 @@ final class ShardCursor {
     private long accountId;
     private long writtenAccountId;
     private int prefetchEnd;
-
-    @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the prefetching loads.
-    private int prefetchSink;
 
     ShardCursor(ShardSnapshot snapshot, long firstKey) {
         this.snapshot = snapshot;
@@ -67,9 +65,9 @@ final class ShardCursor {
         writtenAccountId = accountId;
     }
 
-    void copyFirstTradeDates(int rowCount, IntBuffer output) {
+    void copyDates(int rowCount, LongBuffer output) {
         for (int index = 0; index < rowCount; index++) {
-            output.put(Page.getFirstTradeDate(slab, base, slot + index));
+            output.put(Page.getDates(slab, base, slot + index));
         }
     }
 
@@ -91,8 +89,8 @@ final class ShardCursor {
         if (index >= prefetchEnd) {
             prefetchEnd = Math.min(index + PREFETCH_PAGE_COUNT, snapshot.pageIds().length);
             for (int next = index; next < prefetchEnd; next++) {
-                prefetchSink += Page.touchEncodedRows(
-                        snapshot.getSlab(next), snapshot.getBase(next), snapshot.countPageRows(next));
+                Prefetch.keepLoads(Page.touchEncodedRows(
+                        snapshot.getSlab(next), snapshot.getBase(next), snapshot.countPageRows(next)));
             }
         }
         pageIndex = index;

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +74,34 @@ class PositionStoreTest {
             assertThat(store.findInstrumentRows(instrumentId)).allMatch(rows -> rows.getRowCount() == 0);
         }
         open.forEach(snapshot -> verifyAndClose(snapshot));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 60000", "60000, 1", "300, 200", "3, 10"})
+    void removedRowsLeaveTheTableAndItsIndexButNotOpenSnapshots(int accountCount, int instrumentCount) {
+        PositionStore store = new PositionStore(PositionSettings.createSmall(2), Runnable::run);
+        for (int round = 0; round < 4; round++) {
+            for (int count = 0; count < accountCount * instrumentCount; count++) {
+                addDelta(store, 1 + random.nextInt(accountCount), 1 + random.nextInt(instrumentCount));
+            }
+            OpenSnapshot before = new OpenSnapshot(store.takeSnapshot(), toRows(model));
+            removeRandomRows(store, new int[] {50, 99, 100, 90}[round]);
+            verifyAndClose(before);
+            try (PositionSnapshot snapshot = store.takeSnapshot().join()) {
+                assertThat(copyAllRows(snapshot)).isEqualTo(toRows(model));
+                ByteWriter encoded = new ByteWriter();
+                snapshot.encodeRows(0, model.size(), encoded);
+                assertThat(encoded.toByteArray()).isEqualTo(encodeRows(toRows(model)));
+            }
+            assertThat(findAccounts(store, 1))
+                    .isEqualTo(model.keySet().stream()
+                            .filter(key -> RowKey.getInstrumentId(key) == 1)
+                            .mapToInt(RowKey::getAccountId)
+                            .toArray());
+        }
+        model.forEach(
+                (key, balance) -> assertThat(store.findBalance(RowKey.getAccountId(key), RowKey.getInstrumentId(key)))
+                        .isEqualTo(balance));
     }
 
     @Test
@@ -236,11 +265,11 @@ class PositionStoreTest {
             for (int index = 0; index < 500; index++) {
                 int accountId = 1 << random.nextInt(31);
                 int instrumentId = random.nextInt(1, 32) << random.nextInt(27);
-                Balance old = model.getOrDefault(RowKey.pack(accountId, instrumentId), new Balance(0, 0, 0, 0));
+                Balance old = model.getOrDefault(RowKey.pack(accountId, instrumentId), new Balance(0, 0, 0, 0, 0));
                 long quantity = generateValue(Math.min(60, maxBitCount)).longValueExact() - old.quantity();
                 Int128 cash = Int128.valueOf(
                         generateValue(maxBitCount).subtract(new Int128(old.cashHigh(), old.cashLow()).toBigInteger()));
-                addDelta(store, accountId, instrumentId, new Balance(quantity, cash.high(), cash.low(), 1));
+                addDelta(store, accountId, instrumentId, new Balance(quantity, cash.high(), cash.low(), 1, 1));
             }
             int firstRow = random.nextInt(model.size());
             List<Row> expectedRows = toRows(model).subList(firstRow, random.nextInt(firstRow, model.size()) + 1);
@@ -274,8 +303,8 @@ class PositionStoreTest {
     }
 
     private void addDelta(PositionStore store, int accountId, int instrumentId) {
-        Balance delta =
-                new Balance(random.nextInt(), random.nextInt(-1, 1), random.nextLong(), random.nextInt(20_000, 20_003));
+        int tradeDate = random.nextInt(20_000, 20_003);
+        Balance delta = new Balance(random.nextInt(), random.nextInt(-1, 1), random.nextLong(), tradeDate, tradeDate);
         addDelta(store, accountId, instrumentId, delta);
     }
 
@@ -289,7 +318,8 @@ class PositionStoreTest {
                     left.quantity() + right.quantity(),
                     cash.high(),
                     cash.low(),
-                    Math.min(left.firstTradeDate(), right.firstTradeDate()));
+                    Math.min(left.firstTradeDate(), right.firstTradeDate()),
+                    Math.max(left.lastTradeDate(), right.lastTradeDate()));
         });
     }
 
@@ -298,6 +328,18 @@ class PositionStoreTest {
         BigInteger value = new BigInteger(random.nextInt(maxBitCount + 1), random);
         BigInteger rounded = value.subtract(value.mod(BigInteger.TEN.pow(random.nextInt(6))));
         return random.nextBoolean() ? rounded : rounded.negate();
+    }
+
+    private void removeRandomRows(PositionStore store, int percentage) {
+        List<Long> removedKeys = model.keySet().stream()
+                .filter(key -> random.nextInt(100) < percentage)
+                .toList();
+        removedKeys.forEach(model::remove);
+        removedKeys.stream()
+                .collect(Collectors.groupingBy(RowKey::getInstrumentId))
+                .forEach((instrumentId, keys) -> store.removeRows(
+                        instrumentId,
+                        keys.stream().mapToInt(RowKey::getAccountId).toArray()));
     }
 
     private static byte[] encodeRows(List<Row> rows) {
@@ -325,7 +367,7 @@ class PositionStoreTest {
     private static byte[] writeCheckpoint(PositionStore store) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try (PositionSnapshot snapshot = store.takeSnapshot().join()) {
-            snapshot.writeTo(output);
+            snapshot.writeTo(output, 2);
         }
         return output.toByteArray();
     }
@@ -347,7 +389,7 @@ class PositionStoreTest {
 
     private static int[] findAccounts(PositionStore store, int instrumentId) {
         return store.findInstrumentRows(instrumentId).stream()
-                .flatMapToInt(rows -> IntStream.range(0, rows.getRowCount()).map(rows::getAccountId))
+                .flatMapToInt(rows -> IntStream.range(0, rows.getRowCount()).map(rows.getRows()::getAccountId))
                 .sorted()
                 .toArray();
     }

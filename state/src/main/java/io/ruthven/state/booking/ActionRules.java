@@ -1,0 +1,154 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.command.BackOfficeBooking;
+import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.CorporateAction;
+import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Retirement;
+import io.ruthven.protocol.command.Reversal;
+import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.position.DatedRows;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Plans corporate actions and their reversals, on workers if asked in time, and keeps the catalog of actions. */
+final class ActionRules {
+    /** {@code outcome} returns the changes or throws the rejection. */
+    private record Plan(BackOfficeBooking booking, long position, Supplier<BulkChanges> outcome) {}
+
+    private final BookingContext context;
+
+    /** Set by a worker, which {@link #planAhead} has started. */
+    private volatile @Nullable Plan preparedPlan;
+
+    ActionRules(BookingContext context) {
+        this.context = context;
+    }
+
+    /** Implements {@link Ledger#planAhead}. */
+    CompletableFuture<Void> planAhead(BackOfficeBooking booking, Executor workers) {
+        long position = context.getPosition() + 1;
+        Function<List<DatedRows>, BulkChanges> planner = createPlanner(booking, position);
+        CompletableFuture<List<DatedRows>> read = booking instanceof CorporateAction action
+                ? context.positions().readInstrumentRows(action.instrumentId())
+                : CompletableFuture.completedFuture(List.of());
+        return read.thenAcceptAsync(
+                rows -> {
+                    try {
+                        BulkChanges changes = planner.apply(rows);
+                        preparedPlan = new Plan(booking, position, () -> changes);
+                    } catch (RejectionException e) {
+                        preparedPlan = new Plan(booking, position, () -> {
+                            throw e;
+                        });
+                    }
+                },
+                workers);
+    }
+
+    /** Returns the changes of an action, or of the reversal of one, at the current position. */
+    BulkChanges takePlan(BackOfficeBooking booking) {
+        Plan plan = preparedPlan;
+        preparedPlan = null;
+        if (plan != null
+                && plan.position() == context.getPosition()
+                && plan.booking().equals(booking)) {
+            return plan.outcome().get();
+        }
+        List<DatedRows> rows = booking instanceof CorporateAction action
+                ? context.positions().findInstrumentRows(action.instrumentId())
+                : List.of();
+        return createPlanner(booking, context.getPosition()).apply(rows);
+    }
+
+    /** Rejects the reversal of the action at {@code position} if a later action has used its result. */
+    void checkReversal(CorporateAction action, long position) {
+        context.rejectIfSuperseded(action.instrumentId(), position, action.id().getEpochDay());
+        Expiry.Delivery delivery = action instanceof Expiry expiry ? expiry.delivery() : null;
+        if (delivery != null) {
+            context.rejectIfSuperseded(
+                    delivery.instrumentId(), position, action.id().getEpochDay());
+        }
+    }
+
+    /** Updates the reference data for an action that was applied at {@code position}. */
+    void registerAction(CorporateAction action, long position) {
+        ReferenceCatalog reference = context.catalogs().getReference();
+        if (context.isVersion1()) {
+            reference.putVersion1Action(action.instrumentId(), position);
+            return;
+        }
+        action.acceptAction(new CorporateAction.ActionVisitor() {
+            @Override
+            public void visitExpiry(Expiry expiry) {
+                reference.setActions(reference.getActions().withExpiry(new BookedAction<>(position, position, expiry)));
+            }
+
+            @Override
+            public void visitSplit(Split split) {
+                reference.setActions(reference.getActions().withSplit(new BookedAction<>(position, position, split)));
+                context.book()
+                        .raiseBoundaryDate(split.instrumentId(), split.id().getEpochDay());
+            }
+
+            @Override
+            public void visitRetirement(Retirement retirement) {
+                if (retirement.removesInstrument()) {
+                    reference.retireInstrument(retirement.instrumentId());
+                    context.book().removeInstrument(retirement.instrumentId());
+                }
+            }
+        });
+    }
+
+    /** Registers each instrument's latest action of version 1 if its date is open, so that every replica has its record. */
+    void importVersion1Actions() {
+        OpenHistory history = new OpenHistory(context, context.catalogs().copy(), context.getPosition() - 1);
+        for (ReferenceCatalog.Version1Action known :
+                context.catalogs().getReference().getVersion1Actions()) {
+            history.findAction(known.position()).ifPresent(action -> registerAction(action, known.position()));
+        }
+    }
+
+    /** Captures the state, so that any thread may apply the result to the rows of the booking's instrument. */
+    private Function<List<DatedRows>, BulkChanges> createPlanner(BackOfficeBooking booking, long position) {
+        Catalogs catalogs = context.catalogs().copy();
+        OpenHistory history = new OpenHistory(context, catalogs, position - 1);
+        if (booking instanceof CorporateAction action) {
+            return rows -> new CorporateActionPlan(action, position, catalogs, history, rows).computeChanges();
+        }
+        BookedAction<?> reversed = booking instanceof Reversal reversal ? findAction(reversal.originalId()) : null;
+        return rows -> {
+            BulkChanges changes = new BulkChanges(booking);
+            if (reversed != null) {
+                history.readChanges(
+                        reversed,
+                        change -> changes.addChange(
+                                change.negate(),
+                                CorporateActionPlan.requireInstrument(catalogs, change.instrumentId())));
+            }
+            return changes;
+        };
+    }
+
+    private @Nullable BookedAction<?> findAction(FillId id) {
+        HistoryEntry entry = context.recorder().findBooking(id);
+        if (entry == null || !(entry.command() instanceof CorporateAction action)) {
+            return null;
+        }
+        for (BookedAction<Split> split : context.getActions().getSplits(action.instrumentId())) {
+            if (split.position() == entry.position()) {
+                return split;
+            }
+        }
+        return new BookedAction<>(entry.position(), entry.position(), action);
+    }
+}

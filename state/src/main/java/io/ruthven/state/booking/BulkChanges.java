@@ -1,0 +1,81 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.command.BackOfficeBooking;
+import io.ruthven.protocol.command.CorporateAction;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.history.EncodedChanges;
+import io.ruthven.protocol.history.RowChange;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of a corporate action or its reversal. They can be millions, so a worker can collect them, no object is
+ * kept per row, and committing them only copies bytes.
+ */
+final class BulkChanges {
+    private final BackOfficeBooking booking;
+    private final EncodedChanges changes = new EncodedChanges();
+    private final Map<Integer, DeltaSet> deltasByInstrument = new LinkedHashMap<>();
+    private final RowRemovals removals = new RowRemovals();
+    private @Nullable Instrument generatedInstrument;
+
+    BulkChanges(BackOfficeBooking booking) {
+        this.booking = booking;
+    }
+
+    /** Adds a change and returns it in the units of {@code instrument}, or throws {@link RejectionException}. */
+    Delta addChange(RowChange change, Instrument instrument) {
+        int epochDay = booking.id().getEpochDay();
+        Delta delta = Delta.of(change, instrument.getUnits(), epochDay);
+        changes.addChange(change);
+        if (change.removed()) {
+            removals.addRow(change);
+        } else {
+            deltasByInstrument
+                    .computeIfAbsent(instrument.id(), id -> new DeltaSet(id, epochDay))
+                    .addDelta(delta);
+        }
+        return delta;
+    }
+
+    /** Makes the commit define {@code instrument}, each of whose rows gets at most one change. */
+    void setGeneratedInstrument(Instrument instrument) {
+        generatedInstrument = instrument;
+    }
+
+    boolean isEmpty() {
+        return changes.getChunkCount() == 0;
+    }
+
+    /** Applies and records the changes, or throws {@link RejectionException} before it has changed anything. */
+    void commit(BookingContext context, Result result, String principal) {
+        for (DeltaSet deltas : deltasByInstrument.values()) {
+            if (context.book().hasRows(deltas.getInstrumentId())) {
+                checkOpenings(context, deltas);
+                context.book().checkSetOverflow(deltas);
+            }
+        }
+        if (generatedInstrument != null) {
+            context.defineInstrument(generatedInstrument);
+            context.recorder().recordCommand(new PutInstrument(generatedInstrument), result, principal);
+        }
+        deltasByInstrument.values().forEach(context.book()::addDeltas);
+        removals.flushTo(context.positions());
+        context.recorder().recordBooking(booking, result, principal, changes);
+        context.countEntry(booking, false);
+    }
+
+    /** An action has seen the dates of its own instrument's rows, but not those of the rows that it delivers to. */
+    private void checkOpenings(BookingContext context, DeltaSet deltas) {
+        int instrumentId = deltas.getInstrumentId();
+        boolean isChecked = booking instanceof CorporateAction action && action.instrumentId() == instrumentId;
+        if (!isChecked && context.book().mayPrecedeBoundary(instrumentId, deltas.getEpochDay())) {
+            for (int row = 0; row < deltas.getRows().getRowCount(); row++) {
+                context.rejectIfOpenedAfter(deltas.getRows().getAccountId(row), instrumentId, deltas.getEpochDay());
+            }
+        }
+    }
+}

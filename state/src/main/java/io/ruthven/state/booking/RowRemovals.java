@@ -1,0 +1,25 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.history.RowChange;
+import io.ruthven.state.position.PositionStore;
+import java.util.stream.IntStream;
+
+/** The rows that one retirement removes. Removing them together visits the instrument's index only once. Reusable. */
+final class RowRemovals {
+    private IntStream.Builder accountIds = IntStream.builder();
+    private int instrumentId;
+
+    /** Requires that the changes since the last flush have one instrument and ascending accounts. */
+    void addRow(RowChange removal) {
+        instrumentId = removal.instrumentId();
+        accountIds.add(removal.accountId());
+    }
+
+    void flushTo(PositionStore positions) {
+        if (instrumentId != 0) {
+            positions.removeRows(instrumentId, accountIds.build().toArray());
+            accountIds = IntStream.builder();
+            instrumentId = 0;
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.history.EncodedChanges;
+import io.ruthven.protocol.history.RowChange;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The row changes of a {@link Transaction}, as the history entries that will record them. */
+final class StagedChanges {
+    private record Entry(Booking booking, List<RowChange> changes, boolean isContinuation) {}
+
+    private final BookingContext context;
+    private final List<Entry> entries = new ArrayList<>();
+    private final List<Delta> deltas = new ArrayList<>();
+    private final List<BookedAction<Split>> convertingSplits = new ArrayList<>();
+
+    StagedChanges(BookingContext context) {
+        this.context = context;
+    }
+
+    /** Stages a new booking, whose quantities are in the units of {@code unitsEpochDay}. */
+    void addBooking(Booking booking, List<RowChange> changes, int unitsEpochDay) {
+        addEntry(booking, changes, unitsEpochDay, false);
+    }
+
+    /** Stages further changes of a booking that was applied earlier. */
+    void addContinuation(Booking booking, List<RowChange> changes, int unitsEpochDay) {
+        if (!changes.isEmpty()) {
+            addEntry(booking, changes, unitsEpochDay, true);
+        }
+    }
+
+    /** Applies and records the changes, or throws {@link RejectionException} before it has changed anything. */
+    void commit(Result result, String principal) {
+        context.book().checkOverflow(deltas);
+        deltas.forEach(context.book()::addDelta);
+        for (BookedAction<Split> split : convertingSplits) {
+            BookedAction<Split> extended = new BookedAction<>(split.position(), context.getPosition(), split.action());
+            context.catalogs().getReference().setActions(context.getActions().withSplit(extended));
+        }
+        entries.forEach(entry -> recordEntry(entry, result, principal));
+    }
+
+    private void addEntry(Booking booking, List<RowChange> changes, int unitsEpochDay, boolean isContinuation) {
+        entries.add(new Entry(booking, changes, isContinuation));
+        for (RowChange change : changes) {
+            deltas.add(context.convertToDelta(change, booking));
+            context.rejectIfOpenedAfter(
+                    change.accountId(), change.instrumentId(), booking.id().getEpochDay());
+            applySplits(change, unitsEpochDay);
+        }
+    }
+
+    /** Each split adds its difference in an entry of its ex-date, so every trade date's positions are in its own units. */
+    private void applySplits(RowChange change, int unitsEpochDay) {
+        BigDecimal quantity = change.quantity();
+        for (BookedAction<Split> split : context.getActions().getSplitsAfter(change.instrumentId(), unitsEpochDay)) {
+            BigDecimal converted = split.action()
+                    .convertQuantity(
+                            quantity,
+                            context.requireInstrument(change.instrumentId()).quantityScale());
+            if (converted == null) {
+                throw new RejectionException(Reason.INEXACT_SPLIT, split.position());
+            }
+            if (quantity.signum() != 0) {
+                RowChange difference = new RowChange(
+                        change.accountId(), change.instrumentId(), converted.subtract(quantity), BigDecimal.ZERO);
+                deltas.add(context.convertToDelta(difference, split.action()));
+                entries.add(new Entry(split.action(), List.of(difference), true));
+                convertingSplits.add(split);
+            }
+            quantity = converted;
+        }
+    }
+
+    private void recordEntry(Entry entry, Result result, String principal) {
+        HistoryRecorder recorder = context.recorder();
+        if (entry.isContinuation()) {
+            recorder.recordContinuations(entry.booking(), result, principal, EncodedChanges.of(entry.changes()), 0);
+        } else if (entry.booking() instanceof Fill fill) {
+            BigDecimal multiplier =
+                    context.requireInstrument(fill.execution().instrumentId()).multiplier();
+            recorder.recordFill(fill, multiplier, context.attribution().createStamp());
+            List<RowChange> otherChanges =
+                    entry.changes().subList(1, entry.changes().size());
+            if (!otherChanges.isEmpty() || context.attribution().needsEntry()) {
+                recorder.recordContinuations(fill, result, principal, EncodedChanges.of(otherChanges), 0);
+            }
+        } else {
+            recorder.recordBooking(entry.booking(), result, principal, EncodedChanges.of(entry.changes()));
+        }
+        context.countEntry(entry.booking(), entry.isContinuation());
+    }
+}

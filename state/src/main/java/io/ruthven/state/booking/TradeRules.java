@@ -1,0 +1,240 @@
+package io.ruthven.state.booking;
+
+import static io.ruthven.state.booking.RejectionException.rejectIf;
+
+import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.PendingAmendment;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.command.Trade;
+import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.history.RowChange;
+import io.ruthven.state.catalog.PendingAmendments;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The fills, cancels and corrections of one {@link Transaction}. */
+final class TradeRules {
+    /** Bounds the memory that one source's amendments without originals can take. In version 1 all sources share it. */
+    private static final int MAX_PENDING_COUNT = 100_000;
+
+    /** Above this count for all sources together, each source may have only {@link #RESERVED_PENDING_COUNT}. */
+    private static final int SHARED_PENDING_COUNT = 250_000;
+
+    private static final int RESERVED_PENDING_COUNT = 1000;
+    private static final Comparator<Amendment> DATE_ORDER = Comparator.comparing(
+            Amendment::id, Comparator.comparingInt(FillId::getEpochDay).thenComparing(FillId::text));
+
+    private final BookingContext context;
+    private final StagedChanges changes;
+    private final ChainStore chains;
+    private final List<Amendment> deferredAmendments = new ArrayList<>();
+
+    /** The identities whose sets of pending amendments have changed. */
+    private final Set<FillId> changedOriginalIds = new HashSet<>();
+
+    private PendingAmendments pending;
+    private boolean correctsCancelledFill;
+
+    TradeRules(BookingContext context, StagedChanges changes) {
+        this.context = context;
+        this.changes = changes;
+        this.chains = new ChainStore(context.recorder());
+        this.pending = context.catalogs().getPending();
+    }
+
+    /** Returns the result of a retry, whose reason tells the sender if a booking currently has no effect. */
+    static Result explainDuplicate(BookingContext context, List<? extends Booking> bookings, long position) {
+        ChainStore chains = new ChainStore(context.recorder());
+        Reason reason = Reason.NONE;
+        for (Booking booking : bookings) {
+            if (context.catalogs().getPending().findAmendment(booking.id()) != null) {
+                return new Result(Status.DUPLICATE, position, Reason.PENDING);
+            }
+            ChainStore.Link link =
+                    booking instanceof Fill || booking instanceof Correction ? chains.findLink(booking.id()) : null;
+            if (link != null
+                    && !context.catalogs()
+                            .getClosedDates()
+                            .isClosed(link.rootId().getEpochDay())
+                    && chains.getChain(link.rootId()).getContents() == null) {
+                reason = Reason.CANCELLED;
+            }
+        }
+        return new Result(Status.DUPLICATE, position, reason);
+    }
+
+    void stageFill(Fill fill) {
+        RowChange change = context.evaluateExecution(fill.execution());
+        Chain chain = chains.createChain(fill, context.getPosition());
+        if (context.isVersion1()) {
+            attachDescendants(chain, fill, (amendment, previous) -> {});
+            List<RowChange> netChanges = replaceContents(fill.execution(), chain.getContents());
+            netChanges.add(0, change);
+            changes.addBooking(fill, netChanges, chain.getEpochDay());
+        } else {
+            changes.addBooking(fill, List.of(change), chain.getEpochDay());
+            stageDescendants(chain, fill);
+        }
+    }
+
+    void stageAmendment(Amendment amendment) {
+        context.rejectIfClosed(amendment.originalId());
+        if (amendment instanceof Correction correction) {
+            // Checked even if the correction loses or waits, so that validity does not depend on arrival order.
+            context.convertToDelta(context.evaluateExecution(correction.execution()), correction);
+        }
+        ChainStore.Link parent = chains.findLink(amendment.originalId());
+        if (parent == null) {
+            deferAmendment(amendment);
+            return;
+        }
+        context.rejectIfClosed(parent.rootId());
+        Chain chain = chains.getChain(parent.rootId());
+        if (!chain.acceptsAmendment(amendment)) {
+            throw new RejectionException(Reason.ORIGINAL_MISMATCH, chain.getRootPosition());
+        }
+        Execution previous = chain.getContents();
+        attachAmendment(chain, amendment);
+        if (context.isVersion1()) {
+            attachDescendants(chain, amendment, (descendant, contents) -> {});
+        } else {
+            correctsCancelledFill |= previous == null && amendment instanceof Correction;
+        }
+        rejectIfSuperseded(chain, previous);
+        rejectIfSuperseded(chain, chain.getContents());
+        changes.addBooking(amendment, replaceContents(previous, chain.getContents()), chain.getEpochDay());
+        stageDescendants(chain, amendment);
+        rejectIfSuperseded(chain, chain.getContents());
+    }
+
+    void checkPendingLimits() {
+        int totalCount = pending.getAll().size();
+        int limit = totalCount > SHARED_PENDING_COUNT ? RESERVED_PENDING_COUNT : MAX_PENDING_COUNT;
+        for (Amendment amendment : deferredAmendments) {
+            int count = context.isVersion1()
+                    ? totalCount
+                    : pending.countAmendments(amendment.id().source());
+            rejectIf(count > limit, Reason.TOO_MANY_PENDING);
+        }
+    }
+
+    /** Returns the reason for the status {@code applied}. */
+    Reason getReason() {
+        for (Amendment amendment : deferredAmendments) {
+            if (pending.findAmendment(amendment.id()) != null) {
+                return Reason.PENDING;
+            }
+        }
+        return correctsCancelledFill ? Reason.CANCELLED : Reason.NONE;
+    }
+
+    void commit() {
+        for (FillId originalId : changedOriginalIds) {
+            context.pendingFilter()
+                    .updateOriginal(originalId, context.catalogs().getPending(), pending);
+        }
+        context.catalogs().setPending(pending);
+        chains.recordChanges();
+    }
+
+    private void deferAmendment(Amendment amendment) {
+        if (amendment.isOriginalDateAssumed() && context.recorder().findBooking(amendment.originalId()) == null) {
+            rejectIfBookedEarlier(amendment.originalId());
+        }
+        pending = pending.withAmendment(new PendingAmendment(
+                context.getPosition(), context.catalogs().getLog().getTimestampMicros(), amendment));
+        deferredAmendments.add(amendment);
+        changes.addBooking(amendment, List.of(), amendment.id().getEpochDay());
+        changedOriginalIds.add(amendment.originalId());
+    }
+
+    /** Left pending, an amendment that was meant for an earlier date would apply to a later fill with the same ID. */
+    private void rejectIfBookedEarlier(FillId id) {
+        long position = 0;
+        for (int epochDay : context.counters().getEpochDays(id.source())) {
+            if (epochDay < id.getEpochDay()) {
+                HistoryEntry entry = context.recorder()
+                        .findBooking(new FillId(LocalDate.ofEpochDay(epochDay), id.source(), id.text()));
+                position = Math.max(position, entry == null ? 0 : entry.position());
+            }
+        }
+        if (position > 0) {
+            throw new RejectionException(Reason.ORIGINAL_DATE_REQUIRED, position);
+        }
+    }
+
+    /** Each change has the trade date of its amendment or, if that is closed by now, of the {@code arrived} trade. */
+    private void stageDescendants(Chain chain, Trade arrived) {
+        attachDescendants(chain, arrived, (amendment, previous) -> {
+            boolean isClosed =
+                    context.catalogs().getClosedDates().isClosed(amendment.id().getEpochDay());
+            changes.addContinuation(
+                    isClosed ? arrived : amendment,
+                    replaceContents(previous, chain.getContents()),
+                    chain.getEpochDay());
+        });
+    }
+
+    /**
+     * Attaches the pending amendments that lead to {@code arrived}, the earliest date first, and passes each to {@code
+     * listener} with the contents before it. A cancel of another account or instrument stays pending.
+     */
+    private void attachDescendants(Chain chain, Trade arrived, AttachmentListener listener) {
+        Queue<Amendment> attachable = new PriorityQueue<>(DATE_ORDER);
+        attachable.addAll(pending.getAmendmentsOf(arrived.id()));
+        for (Amendment amendment = attachable.poll(); amendment != null; amendment = attachable.poll()) {
+            if (chain.acceptsAmendment(amendment)) {
+                Execution previous = chain.getContents();
+                pending = pending.withoutAmendment(amendment);
+                changedOriginalIds.add(amendment.originalId());
+                attachAmendment(chain, amendment);
+                listener.onAttached(amendment, previous);
+                attachable.addAll(pending.getAmendmentsOf(amendment.id()));
+            }
+        }
+    }
+
+    private void attachAmendment(Chain chain, Amendment amendment) {
+        int depth =
+                Objects.requireNonNull(chains.findLink(amendment.originalId())).depth() + 1;
+        chain.addAmendment(amendment, depth, context.isVersion1() ? SiblingOrder.VERSION_1 : SiblingOrder.CURRENT);
+        chains.addLink(amendment.id(), new ChainStore.Link(chain.getRootId(), depth));
+    }
+
+    private List<RowChange> replaceContents(@Nullable Execution previous, @Nullable Execution next) {
+        List<RowChange> replacement = new ArrayList<>();
+        if (previous != null && !previous.equals(next)) {
+            replacement.add(context.evaluateExecution(previous).negate());
+            if (next != null) {
+                replacement.add(context.evaluateExecution(next));
+            }
+        }
+        return replacement;
+    }
+
+    private void rejectIfSuperseded(Chain chain, @Nullable Execution contents) {
+        if (contents != null) {
+            context.rejectIfSuperseded(contents.instrumentId(), chain.getRootPosition(), chain.getEpochDay());
+        }
+    }
+
+    @FunctionalInterface
+    private interface AttachmentListener {
+        void onAttached(Amendment amendment, @Nullable Execution previous);
+    }
+}
