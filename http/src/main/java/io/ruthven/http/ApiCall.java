@@ -1,5 +1,6 @@
 package io.ruthven.http;
 
+import io.ruthven.http.transport.Exchange;
 import com.sun.net.httpserver.HttpExchange;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.handshake.Purpose;
@@ -32,22 +33,29 @@ import org.jspecify.annotations.Nullable;
 final class ApiCall implements AutoCloseable {
     static final String JSON = "application/json";
 
-    private static final int MAX_BODY_BYTES = 1 << 20;
+    /** Estimates for a body with its JSON tree, and for an encoded answer with its objects and its JSON text. */
+private static final long MEMORY_PER_BODY_BYTE = 8;
+
+private static final long MEMORY_PER_ANSWER_BYTE = 24;
     private static final int TEMPORARY_REDIRECT = 307;
     private static final String CLUSTER_ID = "cluster_id";
 
-    private final HttpExchange exchange;
+    private final Exchange exchange;
+private final URI uri;
+private final RequestBudget.Reservation reservation;
     private final ReplicaProcess process;
     private final Principal principal;
     private final Map<String, String> parameters;
     private final ReplicaStatus status;
     private final Map<Purpose, LocalSession> sessions = new TreeMap<>();
 
-    ApiCall(HttpExchange exchange, Set<String> parameterNames, ReplicaProcess process, Principal principal) {
+    ApiCall(Exchange exchange, Set<String> parameterNames, ReplicaProcess process, Principal principal, RequestBudget.Reservation reservation) {
         this.exchange = exchange;
         this.process = process;
         this.principal = principal;
-        parameters = parseQuery(exchange.getRequestURI().getRawQuery(), parameterNames);
+        this.reservation = reservation;
+uri = exchange.parseUri();
+parameters = parseQuery(uri.getRawQuery(), parameterNames);
         status = LocalSession.awaitResult(process.getReplica().getStatus());
         checkClusterId();
     }
@@ -66,8 +74,9 @@ final class ApiCall implements AutoCloseable {
         return clusterId;
     }
 
-    Optional<Long> findParameter(String name, long min, long max) {
-        return Optional.ofNullable(parameters.get(name)).map(text -> {
+    Optional<String> findParameter(String name) { return Optional.ofNullable(parameters.get(name)); }
+
+Optional<Long> findParameter(String name, long min, long max) { return findParameter(name).map(text -> {
             if (!text.matches("\\d{1,18}") || Long.parseLong(text) < min || Long.parseLong(text) > max) {
                 throw ApiException.ofBadRequest(
                         "parameter " + name + " is '" + text + "'; expected an integer from " + min + " to " + max);
@@ -77,25 +86,26 @@ final class ApiCall implements AutoCloseable {
     }
 
     long getPathPosition() {
-        String path = exchange.getRequestURI().getRawPath();
+        String path = uri.getRawPath();
         return Long.parseLong(path.substring(path.lastIndexOf('/') + 1));
     }
 
     /** The media type is mandatory because a cross-site form, which may carry a browser's credentials, cannot set it. */
-    JsonFields readBody(Set<String> fieldNames) throws IOException {
-        String mediaType = String.valueOf(exchange.getRequestHeaders().getFirst("Content-Type"));
-        if (!mediaType.toLowerCase(Locale.ROOT).startsWith(JSON)) {
+    JsonFields readBody(Set<String> fieldNames, int maxBytes) throws IOException {
+String mediaType = exchange.getRequestHeader("Content-Type");
+if (!mediaType.toLowerCase(Locale.ROOT).startsWith(JSON)) {
             throw new ApiException(
                     HttpURLConnection.HTTP_UNSUPPORTED_TYPE, "unsupported_media_type", "Content-Type must be " + JSON);
         }
-        byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
-        if (body.length > MAX_BODY_BYTES) {
-            throw ApiException.ofTooLarge("the body exceeds the limit of " + MAX_BODY_BYTES + " bytes");
-        }
-        return new JsonFields(Json.parseTree(body), "body", fieldNames);
-    }
+        long declaredLength = exchange.getBodyLength();
+checkBodyLength(declaredLength, maxBytes);
+reservation.reserveMemory(MEMORY_PER_BODY_BYTE * (declaredLength == Exchange.UNKNOWN_LENGTH ? maxBytes : declaredLength));
+byte[] body = exchange.readBody(maxBytes + 1);
+checkBodyLength(body.length, maxBytes);
+return reservation.runParser(() -> new JsonFields(Json.parseTree(body), "body").checkNames(fieldNames));
+}
 
-    LocalSession openSession(Purpose purpose) {
+LocalSession openSession(Purpose purpose) {
         return sessions.computeIfAbsent(
                 purpose, key -> new LocalSession(process.getReplica().routeConnection(key, principal)));
     }
@@ -103,8 +113,9 @@ final class ApiCall implements AutoCloseable {
     /** Always obtains a read index: requests share no history, and curl must see its own writes too. */
     Response.Answer runQuery(Query query) {
         Request read = new Request.Read(new ReadBarrier(getWatermark(), true), query);
-        return openSession(Purpose.SESSION).call(read, Response.Answer.class);
-    }
+        Response.Answer answer = openSession(Purpose.SESSION).call(read, Response.Answer.class);
+reservation.reserveMemory(MEMORY_PER_ANSWER_BYTE * answer.fragment().length);
+return answer; }
 
     /** Checks the request's watermark and returns the applied one. Unlike a query, it needs no majority. */
     Watermark verifyHistory() {
@@ -121,7 +132,7 @@ final class ApiCall implements AutoCloseable {
                 throw new ApiException(
                         ErrorCode.NOT_LEADER, "replica " + status.replicaId() + " knows no leader that serves HTTP");
             }
-            URI uri = exchange.getRequestURI();
+            
             setHeader(
                     "Location",
                     leaderUrl + uri.getRawPath() + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery()));
@@ -143,7 +154,7 @@ final class ApiCall implements AutoCloseable {
     }
 
     void setHeader(String name, String value) {
-        exchange.getResponseHeaders().set(name, value);
+        exchange.setResponseHeader(name, value);
     }
 
     void sendJson(Object body) throws IOException {
@@ -151,26 +162,17 @@ final class ApiCall implements AutoCloseable {
     }
 
     void sendBytes(String mediaType, byte[] body) throws IOException {
-        sendResponse(exchange, HttpURLConnection.HTTP_OK, mediaType, body);
-    }
+        OutputStream output = startResponse(mediaType, body.length);
+output.write(body);
+output.close();
+}
 
-    /** Starts a response with a Content-Length, so that every HTTP client detects truncation. */
-    OutputStream startResponse(String mediaType, long byteCount) throws IOException {
-        setHeader("Content-Type", mediaType);
-        exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, byteCount);
-        return exchange.getResponseBody();
-    }
+/** Close the stream only after the last byte. A response that is left open is aborted, which every HTTP client detects. */
+OutputStream startResponse(String mediaType, long byteCount) {
+return exchange.startResponse(mediaType, byteCount);
+}
 
-    static void sendResponse(HttpExchange exchange, int statusCode, String mediaType, byte[] body) throws IOException {
-        boolean hasBody = !exchange.getRequestMethod().equals("HEAD");
-        exchange.getResponseHeaders().set("Content-Type", mediaType);
-        exchange.sendResponseHeaders(statusCode, hasBody ? body.length : -1);
-        if (hasBody) {
-            exchange.getResponseBody().write(body);
-        }
-    }
-
-    @Override
+@Override
     public void close() {
         sessions.values().forEach(LocalSession::close);
     }
@@ -181,7 +183,11 @@ final class ApiCall implements AutoCloseable {
                 findParameter("min_term", 0, Long.MAX_VALUE).orElse(0L));
     }
 
-    private void checkClusterId() {
+    private static void checkBodyLength(long length, int maxBytes) {
+if (length > maxBytes) { throw ApiException.ofTooLarge("the body exceeds the limit of " + maxBytes + " bytes"); }
+}
+
+private void checkClusterId() {
         String expected = parameters.get(CLUSTER_ID);
         if (expected != null && !expected.equalsIgnoreCase(getClusterId().toString())) {
             throw new ApiException(

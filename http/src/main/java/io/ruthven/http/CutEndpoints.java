@@ -26,7 +26,8 @@ import java.util.function.Function;
 
 /** Cut creation, listing and download. */
 final class CutEndpoints {
-    private static final int MAX_CONCURRENT_DOWNLOADS = 32;
+    private static final int MAX_BODY_BYTES = 4096;
+private static final int MAX_CONCURRENT_DOWNLOADS = 32;
 
     record CreatedBody(
             UUID clusterId,
@@ -63,11 +64,11 @@ final class CutEndpoints {
 
     static void createCut(ApiCall call) throws IOException {
         call.requireCategory(CommandType.Category.CUT);
-        JsonFields body = call.readBody(Set.of("request_id", "marks_version"));
+        JsonFields body = call.readBody(Set.of("request_id", "marks_version"), MAX_BODY_BYTES);
         CreateCut command = new CreateCut(
-                body.findValue("request_id", Function.identity())
+                body.findText("request_id")
                         .orElseGet(() -> UUID.randomUUID().toString()),
-                body.findValue("marks_version", Function.identity()).orElse(""));
+                body.findText("marks_version").orElse(""));
         Result result = Result.decode(
                 new ByteReader(call.submitCommands(command.toBytes()).results()));
         if (!result.isSuccess()) {
@@ -116,9 +117,8 @@ final class CutEndpoints {
             OutputStream output = call.startResponse("application/octet-stream", manifest.getFileLength());
             output.write(manifest.getBytes());
             for (int index = 0; index < manifest.getPartCount(); index++) {
-                output.write(fetchBytes(call, new Request.GetCutPart(position, index)));
-            }
-        } finally {
+                output.write(fetchBytes(call, new Request.GetCutPart(position, index))); }
+output.close(); } finally {
             downloadPermits.release();
         }
     }

@@ -1,5 +1,16 @@
 package io.ruthven.http;
 
+import io.ruthven.protocol.wire.ReferenceFilter;
+import io.ruthven.protocol.wire.Query;
+import java.util.stream.Stream;
+import java.util.Collections;
+import io.ruthven.csv.InputField;
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.booking.RowRejectedException;
+import io.ruthven.csv.booking.ColumnChecks;
+import io.ruthven.csv.booking.ReferenceIndex;
+import io.ruthven.csv.booking.FieldResolver;
+import io.ruthven.csv.booking.FillParser;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.EpochMicros;
@@ -33,21 +44,9 @@ final class FillEndpoint {
     /** This many of the largest possible corrections fit in one submission. */
     private static final int MAX_FILL_COUNT = 1024;
 
-    private static final Set<String> FIELD_NAMES = Set.of(
-            "trade_date",
-            "source",
-            "fill_id",
-            "account_id",
-            "instrument_id",
-            "quantity",
-            "price",
-            "execution_time",
-            "action",
-            "original_fill_id",
-            "original_trade_date",
-            "group_id");
+    private static final int MAX_BODY_BYTES = 1 << 20;
 
-    record ResultsBody(UUID clusterId, long position, long term, List<ResultBody> results) {}
+record ResultsBody(UUID clusterId, long position, long term, List<ResultBody> results) {}
 
     record ResultBody(String status, @Nullable Long position, String reason) {
         ResultBody(Result result) {
@@ -59,84 +58,79 @@ final class FillEndpoint {
     }
 
     /** Consecutive fills with one non-empty group ID, or a single fill with an empty one. */
-    private record Unit(String groupId, List<Trade> trades) {
-        Command toCommand() {
-            return groupId.isEmpty() ? trades.get(0) : new Group(trades);
-        }
-    }
+private static final class Unit {
+final String groupId;
+final List<Trade> trades = new ArrayList<>();
+int fillCount;
+/** Set if a fill has an unknown name, in which case the unit is not submitted. */
+@Nullable Result rejection;
 
-    private FillEndpoint() {}
+Unit(String groupId) { this.groupId = groupId; }
 
-    static void submitFills(ApiCall call) throws IOException {
-        call.requireCategory(CommandType.Category.TRADE);
-        List<Unit> units = parseUnits(call.readBody(Set.of("fills")).getObjects("fills", FIELD_NAMES));
-        ByteWriter commands = new ByteWriter();
-        units.forEach(unit -> unit.toCommand().encode(commands));
-        Response.Results response = call.submitCommands(commands.toByteArray());
+void addFill(FillParser parser) {
+fillCount++;
+try {
+trades.add(parser.parseTrade());
+} catch (RowRejectedException e) {
+rejection = Result.ofRejected(e.getReason());
+}
+}
 
-        ByteReader reader = new ByteReader(response.results());
-        List<ResultBody> results = new ArrayList<>();
-        for (Unit unit : units) {
-            ResultBody result = new ResultBody(Result.decode(reader));
-            unit.trades().forEach(trade -> results.add(result));
-        }
-        Watermark watermark = response.watermark();
-        call.sendJson(new ResultsBody(call.getClusterId(), watermark.position(), watermark.term(), results));
-    }
+Command toCommand() { return groupId.isEmpty() ? trades.get(0) : new Group(trades); }
+}
 
-    private static List<Unit> parseUnits(List<JsonFields> fills) {
-        if (fills.size() > MAX_FILL_COUNT) {
-            throw ApiException.ofTooLarge("the request has " + fills.size() + " fills; the limit is " + MAX_FILL_COUNT);
-        }
-        ArrayDeque<Unit> units = new ArrayDeque<>();
-        for (JsonFields fill : fills) {
-            String groupId = fill.findValue("group_id", Function.identity()).orElse("");
-            if (groupId.isEmpty()
-                    || units.isEmpty()
-                    || !units.getLast().groupId().equals(groupId)) {
-                units.add(new Unit(groupId, new ArrayList<>()));
-            }
-            try {
-                units.getLast().trades().add(parseTrade(fill));
-            } catch (InvalidCommandException e) {
-                throw fill.createError(String.valueOf(e.getMessage()));
-            }
-        }
-        return List.copyOf(units);
-    }
+private FillEndpoint() {}
 
-    private static Trade parseTrade(JsonFields fill) {
-        FillId id = new FillId(
-                fill.getValue("trade_date", LocalDate::parse),
-                fill.getValue("source", Integer::valueOf),
-                fill.getValue("fill_id", Function.identity()));
-        String action = fill.findValue("action", Function.identity()).orElse("new");
-        if (action.equals("new")
-                && fill.findValue("original_fill_id", Function.identity()).isPresent()) {
-            throw fill.createError("field original_fill_id requires the action cancel or correct");
-        }
-        return switch (action) {
-            case "new" -> new Fill(id, parseExecution(fill));
-            case "cancel" -> new Cancel(id, parseOriginalId(fill, id));
-            case "correct" -> new Correction(id, parseOriginalId(fill, id), parseExecution(fill));
-            default -> throw fill.createError("field action is '" + action + "'; expected new, cancel or correct");
-        };
-    }
+static void submitFills(ApiCall call) throws IOException {
+call.requireCategory(CommandType.Category.TRADE);
+List<Unit> units = parseUnits(call, call.readBody(Set.of("fills"), MAX_BODY_BYTES).getObjects("fills"));
+ByteWriter commands = new ByteWriter();
+units.stream().filter(unit -> unit.rejection == null).forEach(unit -> unit.toCommand().encode(commands));
+Watermark watermark;
+ByteReader reader;
+if (commands.getLength() == 0) {
+watermark = call.runQuery(new Query.Lookup(new ReferenceFilter(Query.Table.ACCOUNTS, List.of(), false))).watermark();
+reader = new ByteReader(new byte[0]);
+} else {
+Response.Results response = call.submitCommands(commands.toByteArray());
+watermark = response.watermark();
+reader = new ByteReader(response.results());
+}
+List<ResultBody> results = new ArrayList<>();
+for (Unit unit : units) {
+results.addAll(Collections.nCopies(unit.fillCount, new ResultBody(unit.rejection != null ? unit.rejection : Result.decode(reader))));
+}
+call.sendJson(new ResultsBody(call.getClusterId(), watermark.position(), watermark.term(), results));
+}
 
-    private static FillId parseOriginalId(JsonFields fill, FillId id) {
-        LocalDate tradeDate =
-                fill.findValue("original_trade_date", LocalDate::parse).orElse(id.tradeDate());
-        return new FillId(tradeDate, id.source(), fill.getValue("original_fill_id", Function.identity()));
-    }
+private static List<Unit> parseUnits(ApiCall call, List<JsonFields> fills) {
+if (fills.size() > MAX_FILL_COUNT) {
+throw ApiException.ofTooLarge("the request has " + fills.size() + " fills; the limit is " + MAX_FILL_COUNT);
+}
+FieldResolver resolver = new FieldResolver(
+ ReferenceLookup.indexAccounts(call, () -> listValues(fills, ReferenceIndex.ACCOUNT_COLUMN)),
+ ReferenceLookup.indexInstruments(call, () -> listValues(fills, ReferenceIndex.INSTRUMENT_COLUMN)));
+ArrayDeque<Unit> units = new ArrayDeque<>();
+for (JsonFields fill : fills) {
+FillParser parser = new FillParser(fill::getField, resolver);
+ColumnChecks.createUnitsCheck(fill::getField, fill.getField(ReferenceIndex.INSTRUMENT_COLUMN), resolver.instruments()).ifPresent(Runnable::run);
+fill.checkAllRequested();
+String groupId = parser.getGroupId();
+if (groupId.isEmpty() || units.isEmpty() || !units.getLast().groupId.equals(groupId)) {
+units.add(new Unit(groupId));
+}
+try {
+units.getLast().addFill(parser);
+} catch (InvalidCommandException e) {
+throw fill.createError(String.valueOf(e.getMessage()));
+}
+}
+return List.copyOf(units);
+}
 
-    private static Execution parseExecution(JsonFields fill) {
-        return new Execution(
-                fill.getValue("account_id", Integer::valueOf),
-                fill.getValue("instrument_id", Integer::valueOf),
-                fill.getValue("quantity", BigDecimal::new),
-                fill.getValue("price", BigDecimal::new),
-                fill.findValue("execution_time", Instant::parse)
-                        .map(EpochMicros::fromInstant)
-                        .orElse(0L));
-    }
+private static List<String> listValues(List<JsonFields> fills, CsvColumn column) {
+return fills.stream().map(fill -> fill.getField(column))
+ .flatMap(field -> Stream.concat(Stream.of(field), Stream.ofNullable(field.getSynonym())))
+ .filter(field -> !field.isEmpty()).map(InputField::getText).distinct().toList();
+}
 }

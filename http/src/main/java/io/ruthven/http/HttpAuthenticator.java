@@ -1,5 +1,6 @@
 package io.ruthven.http;
 
+import io.ruthven.http.transport.Exchange;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsExchange;
 import io.ruthven.protocol.handshake.Token;
@@ -19,16 +20,16 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 record HttpAuthenticator(Supplier<PrincipalRegistry> registry) {
     private static final Pattern AUTHORIZATION = Pattern.compile("(?i)(Bearer|Basic) +(\\S+)");
 
-    Principal authenticateRequest(HttpExchange exchange) throws SSLPeerUnverifiedException {
-        Credential credential = exchange instanceof HttpsExchange https
+    Principal authenticateRequest(Exchange exchange) { X509Certificate certificate = exchange.findPeerCertificate().orElse(null);
+Credential credential = certificate != null
                 ? registry.get()
-                        .findCertificate((X509Certificate) https.getSSLSession().getPeerCertificates()[0])
+                        .findCertificate(certificate)
                 : registry.get().findToken(new Token(extractSecret(exchange)).computeFingerprint());
         if (credential != null) {
             return credential.principal();
         }
-        if (!(exchange instanceof HttpsExchange)) {
-            exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Ruthven: the password is a token\"");
+        if (certificate == null) {
+            exchange.setResponseHeader("WWW-Authenticate", "Basic realm=\"Ruthven: the password is a token\"");
         }
         throw new ApiException(
                 HttpURLConnection.HTTP_UNAUTHORIZED,
@@ -37,9 +38,9 @@ record HttpAuthenticator(Supplier<PrincipalRegistry> registry) {
     }
 
     /** Returns the bearer token or, for browsers, the password of basic authentication; empty if there is none. */
-    private static String extractSecret(HttpExchange exchange) {
+    private static String extractSecret(Exchange exchange) {
         Matcher header = AUTHORIZATION.matcher(
-                String.valueOf(exchange.getRequestHeaders().getFirst("Authorization")));
+                exchange.getRequestHeader("Authorization"));
         if (!header.matches()) {
             return "";
         }

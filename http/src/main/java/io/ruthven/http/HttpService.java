@@ -1,6 +1,6 @@
 package io.ruthven.http;
 
-import com.sun.net.httpserver.HttpServer;
+import io.ruthven.http.transport.HttpServer;
 import com.sun.net.httpserver.HttpsServer;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ReplicaAddress;
@@ -20,13 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves HTTP for one replica until it is closed. */
 public final class HttpService implements AutoCloseable {
-    /** The JDK's server takes its limits only as system properties. Times are in seconds. */
-    private static final Map<String, String> SERVER_PROPERTIES = Map.of(
-            "sun.net.httpserver.nodelay", "true",
-            "sun.net.httpserver.maxReqTime", "30",
-            "sun.net.httpserver.maxRspTime", "600",
-            "jdk.httpserver.maxConnections", "256");
-
     private final HttpServer server;
     private final ExecutorService requestThreads = Executors.newCachedThreadPool(createThreadFactory("http"));
     private final ScheduledExecutorService sampler =
@@ -39,7 +32,7 @@ public final class HttpService implements AutoCloseable {
         ClusterConfig config = process.getConfig();
         status = new StatusEndpoints(config, metrics);
         CutEndpoints cuts = new CutEndpoints();
-        Router router = new Router(process)
+        Router router = new Router(process, requestThreads)
                 .addResource("/", "index.html", "text/html")
                 .addResource("/page.css", "page.css", "text/css")
                 .addResource("/page.js", "page.js", "text/javascript")
@@ -55,18 +48,15 @@ public final class HttpService implements AutoCloseable {
                         "/v1/positions",
                         ReadEndpoints::getPositions,
                         "account_id",
-                        "instrument_id",
+                        "account_name", "instrument_id", "symbol",
                         "min_position",
                         "min_term")
                 .addRoute("POST", "/v1/fills", FillEndpoint::submitFills, "min_position", "min_term")
                 .addRoute("GET", "/v1/cuts", CutEndpoints::listCuts, "limit")
                 .addRoute("POST", "/v1/cuts", CutEndpoints::createCut, "min_position", "min_term")
                 .addRoute("GET", "/v1/cuts/{position}", cuts::downloadCut, "min_position", "min_term");
-        server = bindServer(address, config.getTlsCredentials());
-        server.createContext("/", router);
-        server.setExecutor(requestThreads);
-        server.start();
-        sampler.scheduleWithFixedDelay(metrics::recordSample, 1, 1, TimeUnit.SECONDS);
+        server = bindServer(address, config.getTlsCredentials(), router);
+sampler.scheduleWithFixedDelay(metrics::recordSample, 1, 1, TimeUnit.SECONDS);
         // The delay leaves the CPU to the replica while it joins the cluster.
         sampler.schedule(() -> requestThreads.execute(Json::warmUp), 1, TimeUnit.SECONDS);
     }
@@ -86,17 +76,8 @@ public final class HttpService implements AutoCloseable {
         status.close();
     }
 
-    private static HttpServer bindServer(InetSocketAddress address, @Nullable TlsCredentials tls) throws IOException {
-        SERVER_PROPERTIES.forEach(System.getProperties()::putIfAbsent);
-        try {
-            InetSocketAddress resolved = Sockets.resolveAddress(address, tls != null);
-            if (tls == null) {
-                return HttpServer.create(resolved, 0);
-            }
-            HttpsServer server = HttpsServer.create(resolved, 0);
-            server.setHttpsConfigurator(new MutualTlsConfigurator(tls));
-            return server;
-        } catch (IOException e) {
+    private static HttpServer bindServer(InetSocketAddress address, @Nullable TlsCredentials tls, Router router) throws IOException {
+        try { return new HttpServer(Sockets.resolveAddress(address, tls != null), tls == null ? null : tls::loadContext, router::dispatchRequest);} catch (IOException e) {
             throw new IOException(
                     "cannot serve HTTP on " + ReplicaAddress.formatAddress(address) + ": " + e.getMessage(), e);
         }

@@ -45,13 +45,10 @@ final class ReadEndpoints {
     private ReadEndpoints() {}
 
     static void getPositions(ApiCall call) throws IOException {
-        int accountId = call.findParameter("account_id", 1, Integer.MAX_VALUE)
-                .orElseThrow(() -> ApiException.ofBadRequest("parameter account_id is missing"))
-                .intValue();
-        int instrumentId = call.findParameter("instrument_id", 1, Integer.MAX_VALUE)
-                .orElse(0L)
-                .intValue();
-        Response.Answer answer = call.runQuery(new Query.Positions(accountId, instrumentId));
+        int accountId = ReferenceLookup.resolveParameter(call, "account_id", "account_name", ReferenceLookup::indexAccounts)
+.orElseThrow(() -> ApiException.ofBadRequest("parameter account_id or account_name is missing"));
+int instrumentId = ReferenceLookup.resolveParameter(call, "instrument_id", "symbol", ReferenceLookup::indexInstruments).orElse(0);
+Response.Answer answer = call.runQuery(new Query.Positions(accountId, instrumentId));
         List<RowBody> rows = PositionRow.decodeAll(accountId, answer.fragment()).stream()
                 .map(RowBody::new)
                 .toList();

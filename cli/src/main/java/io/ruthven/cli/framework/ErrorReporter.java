@@ -42,8 +42,13 @@ public final class ErrorReporter implements IParameterExceptionHandler, IExecuti
         return message == null ? cause.toString() : message;
     }
 
-    @Override
-    public int handleParseException(ParameterException failure, String[] arguments) {
+    /** Reports an error that was found before parsing, and returns its exit status. */
+public int reportUsageError(CommandLine command, String message) {
+printError(command, message);
+return ExitStatus.USAGE.getCode();
+}
+
+@Override public int handleParseException(ParameterException failure, String[] arguments) {
         CommandLine command = failure.getCommandLine();
         PrintWriter err = command.getErr();
         printError(command, describeFailure(failure));

@@ -1,5 +1,6 @@
 package io.ruthven.cli.load;
 
+import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
@@ -27,7 +28,7 @@ final class CommandSpool implements Closeable {
     private final ByteWriter block = new ByteWriter(2 * BLOCK_BYTES);
 
     CommandSpool() throws IOException {
-        Path path = Files.createTempFile("ruthven-load-", ".tmp");
+        Path path = createTemporaryFile();
         try {
             file = new RandomAccessFile(path.toFile(), "rw");
         } finally {
@@ -86,10 +87,13 @@ final class CommandSpool implements Closeable {
             file.write(block.getArray(), 0, block.getLength());
             block.clear();
         } catch (IOException e) {
-            throw new CommandFailedException(
-                    "cannot write a temporary file in " + System.getProperty("java.io.tmpdir") + ": " + e.getMessage()
-                            + "; set TMPDIR to another directory. Nothing was loaded",
-                    e);
-        }
+            throw createWriteError(e);
+}
+}
+
+private static Path createTemporaryFile() { try { return Files.createTempFile("ruthven-load-", ".tmp"); } catch (IOException e) { throw createWriteError(e); } }
+
+private static CommandFailedException createWriteError(IOException cause) { return new CommandFailedException("cannot write a temporary file in " + System.getProperty("java.io.tmpdir") + ": " + ErrorReporter.describeFailure(cause)
+                            + "; set TMPDIR to another directory. Nothing was loaded", cause);
     }
 }

@@ -1,5 +1,6 @@
 package io.ruthven.cli.query;
 
+import io.ruthven.client.NameResolver;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.booking.ReferenceIndex;
@@ -7,30 +8,41 @@ import java.math.BigInteger;
 
 /** Resolves names against the cluster's reference data, which is fetched only if a name occurs. */
 public final class ClusterReferences {
-    private ClusterReferences() {}
+    private static final String ID_PREFIX = "id:";
+private static final String NAME_PREFIX = "name:";
+
+private ClusterReferences() {}
 
     public static ReferenceIndex indexAccounts(RuthvenClient client) {
-        return ReferenceIndex.ofAccounts(() -> client.listAccounts().join().value());
+        return ReferenceIndex.ofAccounts(() -> client.listAccounts().join().value(), () -> new NameResolver(client).listNumericAccounts().join());
     }
 
     public static ReferenceIndex indexInstruments(RuthvenClient client) {
         return ReferenceIndex.ofInstruments(
-                () -> client.listInstruments().join().value());
+                () -> client.listInstruments().join().value(), () -> new NameResolver(client).listNumericInstruments().join());
     }
 
-    /** Returns the ID that an option's {@code value} stands for. An integer is always an ID; other text is a name. */
-    public static int resolveOption(String optionName, String value, ReferenceIndex index) {
-        if (value.matches("-?\\d+")) {
-            BigInteger id = new BigInteger(value);
-            if (id.signum() <= 0 || id.bitLength() >= Integer.SIZE) {
-                throw new UsageException(optionName + " must be from 1 to " + Integer.MAX_VALUE + ", not " + value);
-            }
-            return id.intValue();
-        }
-        int id = index.findId(value);
-        if (id == ReferenceIndex.UNKNOWN) {
-            throw new UsageException(optionName + " '" + value + "' is not defined in the cluster");
-        }
-        return id;
-    }
+    /** Returns the ID that an option's {@code value} stands for. The prefix "id:" or "name:" settles an ambiguous number. */
+public static int resolveOption(String optionName, String value, ReferenceIndex index) {
+try {
+if (value.matches(ID_PREFIX + "\\d+") || (value.matches("-?\\d+") && !index.isNumericName(value))) {
+return parseId(optionName, value.replace(ID_PREFIX, ""));
+}
+int id = value.matches(NAME_PREFIX + "\\d+") ? index.findIdByName(value.substring(NAME_PREFIX.length())) : index.findId(value);
+if (id == ReferenceIndex.UNKNOWN) {
+throw new UsageException(optionName + " '" + value + "' is not defined in the cluster");
+}
+return id;
+} catch (IllegalArgumentException e) {
+throw new UsageException(optionName + " " + e.getMessage() + "; write an ID as id:NUMBER and a numeric name as name:NUMBER");
+}
+}
+
+private static int parseId(String optionName, String digits) {
+BigInteger id = new BigInteger(digits);
+if (id.signum() <= 0 || id.bitLength() >= Integer.SIZE) {
+throw new UsageException(optionName + " must be from 1 to " + Integer.MAX_VALUE + ", not " + digits);
+}
+return id.intValue();
+}
 }

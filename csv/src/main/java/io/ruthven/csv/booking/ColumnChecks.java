@@ -1,5 +1,6 @@
 package io.ruthven.csv.booking;
 
+import java.util.function.Function;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvException;
 import io.ruthven.csv.CsvField;
@@ -103,13 +104,8 @@ public final class ColumnChecks {
                 .get()
                 .map(found -> Currencies.isSignOf(sign, found.currency()))
                 .orElse(true));
-        CsvField currency = input.getField(Columns.CURRENCY);
-        CsvField multiplier = input.getField(Columns.MULTIPLIER);
-        if (currency.isPresent() || multiplier.isPresent()) {
-            input.addRowCheck(() -> instrument.get().ifPresent(found -> checkUnits(found, currency, multiplier)));
-        }
-        if (currency.getIndex() < 0) {
-            checkCurrencies(input, () -> instrument.get().map(Instrument::currency));
+        createUnitsCheck(input::getField, instrumentField, instruments).ifPresent(input::addRowCheck);
+if (input.getField(Columns.CURRENCY).getIndex() < 0) {checkCurrencies(input, () -> instrument.get().map(Instrument::currency));
         }
         BitSet contractHeaders = findHeaders(input, CONTRACT_HEADERS::contains);
         input.addIgnoredFieldCheck(field -> {
@@ -152,8 +148,16 @@ public final class ColumnChecks {
         });
     }
 
-    /** Refuses a stated {@code currency} or {@code multiplier} that differs from that of {@code instrument}. */
-    public static void checkUnits(Instrument instrument, InputField currency, InputField multiplier) {
+    /** Returns the check of a stated currency and multiplier against the instrument's, if the input has either field. */
+public static Optional<Runnable> createUnitsCheck(Function<CsvColumn, ? extends InputField> fields, InputField instrumentField, ReferenceIndex instruments) {
+InputField currency = fields.apply(Columns.CURRENCY);
+InputField multiplier = fields.apply(Columns.MULTIPLIER);
+return currency.isPresent() || multiplier.isPresent()
+ ? Optional.of(() -> instruments.findInstrument(instrumentField).ifPresent(instrument -> checkUnits(instrument, currency, multiplier)))
+ : Optional.empty();
+}
+
+private static void checkUnits(Instrument instrument, InputField currency, InputField multiplier) {
         if (!currency.isEmpty() && !Currencies.isSameCurrency(currency.getText(), instrument.currency())) {
             throw currency.createError("the currency of " + instrument.symbol() + " is " + instrument.currency());
         }

@@ -1,5 +1,6 @@
 package io.ruthven.csv.booking;
 
+import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.InputField;
 import io.ruthven.protocol.command.Account;
@@ -74,7 +75,7 @@ public final class ReferenceIndex {
         allEntries = new LazyEntries(() -> loader.get().stream().map(mapper));
         numericEntries = new LazyEntries(() -> numericLoader.get().stream()
                 .map(mapper)
-                .filter(entry -> DIGITS.matcher(entry.name()).matches()));
+                .filter(entry -> ReferenceFilter.isNumeric(entry.name())));
     }
 
     public static ReferenceIndex ofInstruments(Supplier<? extends Collection<Instrument>> loader) {
@@ -142,7 +143,13 @@ public final class ReferenceIndex {
         return (int) number;
     }
 
-    /** Returns the definition of the instrument in {@code field}, unless it is empty or unknown. */
+    /** Returns the ID or {@link #UNKNOWN}. Throws {@link IllegalArgumentException} if several entries have {@code name}. */
+public int findIdByName(String name) { return allEntries.get().names().findNumber(name).orElse(UNKNOWN); }
+
+/** Returns whether {@code number} is an entry's name. Throws {@link IllegalArgumentException} if it is that of several. */
+public boolean isNumericName(String number) { return numericEntries.get().names().findNumber(number).isPresent(); }
+
+/** Returns the definition of the instrument in {@code field}, unless it is empty or unknown. */
     public Optional<Instrument> findInstrument(InputField field) {
         return isStated(field)
                 ? Optional.ofNullable(allEntries.get().byId().get(findId(field)))
@@ -166,7 +173,7 @@ public final class ReferenceIndex {
         }
         if (isExactId
                 || numericEntries.get().byId().isEmpty()
-                || numericEntries.get().names().findNumber(field.getText()).isEmpty()) {
+                || !isNumericName(field.getText())) {
             return field.getInt(1, Integer.MAX_VALUE);
         }
         try {
@@ -190,7 +197,5 @@ public final class ReferenceIndex {
         return findId(field, field.hasExactIds());
     }
 
-    private int findIdByName(String name) {
-        return allEntries.get().names().findNumber(name).orElse(UNKNOWN);
-    }
+    
 }

@@ -39,7 +39,14 @@ public sealed interface Query {
         }
     }
 
-    /** The history record of the fill with the packed {@code identity}. */
+    /** The part of a table of reference data that {@code filter} selects. */
+record Lookup(ReferenceFilter filter) implements Query {
+private static final int TYPE = 14;
+
+@Override public void encode(ByteWriter writer) { filter.encode(writer.writeByte(TYPE)); }
+}
+
+/** The history record of the fill with the packed {@code identity}. */
     record Fill(byte[] identity) implements Query {
         private static final int TYPE = 3;
 
@@ -89,7 +96,8 @@ public sealed interface Query {
             case Table.TYPE -> reader.readEnum(Table.values());
             case Fill.TYPE -> new Fill(reader.readBytes());
             case History.TYPE -> new History(reader.readVarLong(), reader.readVarLong(), HistoryFilter.decode(reader));
-            default -> throw new MalformedDataException("unknown query type " + type);
+            case Lookup.TYPE -> new Lookup(ReferenceFilter.decode(reader));
+default -> throw new MalformedDataException("unknown query type " + type);
         };
     }
 

@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import java.util.function.Supplier;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BookedAction;
@@ -71,7 +72,11 @@ final class QueryService {
         Watermark watermark = applier.getWatermark();
         Consumer<byte[]> onAnswer = answer -> responder.respond(new Response.Answer(watermark, true, answer));
         if (query instanceof Query.Positions positions) {
-            readPositions(positions, onAnswer);
+            Response.Failure undefined = ReferenceQueries.checkDefined(positions, applier.getState().getReferenceData());
+if (undefined == null) { readPositions(positions, onAnswer); } else { responder.respond(undefined); }
+} else if (query instanceof Query.Lookup lookup) {
+Supplier<byte[]> answer = ReferenceQueries.captureLookup(lookup.filter(), applier.getState().getReferenceData());
+workers.execute(() -> onAnswer.accept(answer.get()));
         } else if (query instanceof Query.Empty) {
             onAnswer.accept(new byte[0]);
         } else if (query instanceof Query.Sources) {

@@ -81,7 +81,9 @@ public final class ReferenceCatalog {
         scaleCache = scaleCache.ensureCapacity(instruments.values().size());
     }
 
-    public void putAccount(Account account) {
+    public boolean hasAccount(int accountId) { return accounts.containsKey(accountId); }
+
+public void putAccount(Account account) {
         accounts = accounts.put(account.id(), account);
     }
 

@@ -1,11 +1,24 @@
-package io.ruthven.cli.http;
+package io.ruthven.http;
 
+import io.ruthven.server.security.Role;
+import java.util.stream.IntStream;
+import java.math.BigDecimal;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.client.NameResolver;
+import io.ruthven.protocol.command.Mark;
+import io.ruthven.protocol.command.MarksVersion;
+import io.ruthven.client.ReferenceDataLoader;
+import io.ruthven.protocol.cut.CutFile;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.server.security.SourceSet;
+import io.ruthven.server.security.Principal;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.AfterEach;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.ruthven.cli.testing.ClusterFixture;
-import io.ruthven.cli.testing.CommandResult;
-import io.ruthven.client.config.ReplicaAddress;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -30,22 +43,17 @@ class HttpApiTest {
     @TempDir
     static Path directory;
 
-    private static ClusterFixture cluster;
+    private static HttpCluster cluster;
     private static Curl gateway;
     private static Curl reader;
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = ClusterFixture.start(directory);
-        cluster.loadCsv("accounts", "account_id,name\n1,one\n2,two\n3,three\n4,four\n")
-                .assertExitStatus(0);
-        cluster.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,A,1\n")
-                .assertExitStatus(0);
-        cluster.runJson("credential", "issue", "gateway", "--role", "gateway", "--sources", 1);
-        cluster.runJson("credential", "issue", "reader", "--role", "reader");
-        gateway = new Curl(cluster, "gateway");
-        reader = new Curl(cluster, "reader");
-    }
+        cluster = new HttpCluster(directory, 3, false);
+cluster.loadReferenceData(IntStream.rangeClosed(1, 8).mapToObj(id -> new Account(id, id < 7 ? "account-" + id : "shared", "")).toList(), List.of(new Instrument(1, "A", BigDecimal.ONE)));
+gateway = cluster.issueCredential(new Principal("gateway", Role.GATEWAY, SourceSet.parse("1")));
+reader = cluster.issueCredential(new Principal("reader", Role.READER));
+}
 
     @AfterAll
     static void stopCluster() {
@@ -86,8 +94,8 @@ class HttpApiTest {
                 .assertError(400, "price");
         gateway.postJson(1, "/v1/fills", formatBody(valid.replace("_id\": 2", "_id\": 2.9")))
                 .assertError(400, "account_id");
-        gateway.postJson(1, "/v1/fills", formatBody(formatFill("c", 2, ", \"side\": \"sell\"")))
-                .assertError(400, "unknown field side");
+        gateway.postJson(1, "/v1/fills", formatBody(formatFill("c", 2, ", \"sid\": \"sell\"")))
+                .assertError(400, "unknown field sid");
         gateway.postJson(1, "/v1/fills", "{").assertError(400, "not valid JSON");
         gateway.sendRequest(1, "/v1/fills", "--data", formatBody(valid)).assertError(415, "application/json");
 
@@ -104,7 +112,35 @@ class HttpApiTest {
     }
 
     @Test
-    void downloadsVerifiableCutFromEveryReplica() throws Exception {
+void acceptsTheFieldsOfACsvFile() throws Exception {
+String sale = """
+    {"trade_date": "2027-01-08", "source": 1, "fill_id": "sale", "account_name": "Account-5", "symbol": "A",
+     "side": "sell", "quantity": 3, "price": 2, "currency": "USD"}""";
+String unknown = sale.replace("Account-5", "nobody");
+assertThat(gateway.postJson(1, "/v1/fills", formatBody(unknown, sale)).getJson().findValuesAsString("reason")).containsExactly("unknown_account", "");
+assertThat(gateway.postJson(1, "/v1/fills", formatBody(unknown)).getJson().findValuesAsString("status")).containsExactly("rejected");
+gateway.postJson(1, "/v1/fills", formatBody(sale.replace("USD", "EUR"))).assertError(400, "the currency of A is USD");
+gateway.postJson(1, "/v1/fills", formatBody(sale.replace("\"sale\"", "1001.0"))).assertError(400, "fill_id");
+assertThat(gateway.sendRequest(2, "/v1/positions?account_name=account-5&symbol=a").getJson().findValuesAsString("quantity")).containsExactly("-3");
+}
+
+@Test
+void distinguishesUnknownAccountFromFlatOne() throws Exception {
+assertThat(reader.sendRequest(1, "/v1/positions?account_id=6").getJson().get("rows")).isEmpty();
+reader.sendRequest(1, "/v1/positions?account_id=99").assertError(404, "account 99 is not defined");
+reader.sendRequest(1, "/v1/positions?account_id=6&instrument_id=9").assertError(404, "instrument 9");
+reader.sendRequest(1, "/v1/positions?account_name=6").assertError(404, "'6' is not defined");
+reader.sendRequest(1, "/v1/positions?account_name=shared").assertError(400, "ambiguous");
+
+NameResolver names = new NameResolver(cluster.getClient());
+assertThat(names.resolveAccount("ACCOUNT-6").join()).isEqualTo(6);
+assertThat(names.resolveInstrument("A").join()).isEqualTo(1);
+assertThatThrownBy(names.resolveAccount("6")::join).hasMessageContaining("not defined");
+assertThatThrownBy(names.resolveAccount("shared")::join).hasMessageContaining("ambiguous");
+assertThatThrownBy(cluster.getClient().readPositions(99)::join).hasMessageContaining("account 99 is not defined");
+}
+
+@Test void downloadsVerifiableCutFromEveryReplica() throws Exception {
         JsonNode created =
                 reader.postJson(1, "/v1/cuts", "{\"request_id\": \"r\"}").getJson();
         assertThat(reader.postJson(2, "/v1/cuts", "{\"request_id\": \"r\"}").getJson())
@@ -115,11 +151,8 @@ class HttpApiTest {
                             .exitStatus())
                     .isZero();
             assertThat(file).hasSize(created.get("byte_count").asLong());
-            assertThat(CommandResult.runCommand("cut", "verify", file, "--json")
-                            .getJson()
-                            .get("checksum"))
-                    .isEqualTo(created.get("checksum"));
-        }
+            try (Cut cut = CutFile.readCut(file)) { assertThat(cut.getManifest().getChecksum()).isEqualTo(created.get("checksum").asString()); }
+}
         reader.sendRequest(1, "/v1/cuts/999999").assertError(404, "cut_not_found");
     }
 
@@ -144,7 +177,7 @@ class HttpApiTest {
     @Test
     void exportsEveryMetricThatAlertRulesUse() throws Exception {
         gateway.postJson(1, "/v1/fills", formatBody(formatFill("f", 3, ""))).getJson();
-        String metrics = reader.sendRequest(cluster.getCluster().waitForLeader(), "/metrics")
+        String metrics = reader.sendRequest(cluster.waitForLeader(), "/metrics")
                 .body();
         assertThat(metrics).contains("ruthven_leader 1", "ruthven_ready 1");
         assertThat(Pattern.compile("ruthven_(?!certificate)\\w+")
@@ -173,9 +206,8 @@ class HttpApiTest {
                         .anyMatch(entry -> Files.isExecutable(Path.of(entry, "chromium"))),
                 "chromium is not on PATH");
         gateway.postJson(1, "/v1/fills", formatBody(formatFill("g", 4, ""))).getJson();
-        cluster.loadCsv("marks", "instrument_id,mark\n1,1\n", "--marks-version", "<b>close</b>")
-                .assertExitStatus(0);
-        String checksum =
+        assertThat(ReferenceDataLoader.loadMarks(cluster.getClient(), MarksVersion.of("<b>close</b>", List.of(new Mark(1, BigDecimal.ONE)), List.of())).join().isSuccess()).isTrue();
+String checksum =
                 reader.postJson(1, "/v1/cuts", "{}").getJson().get("checksum").asString();
 
         String token = Files.readString(
@@ -212,7 +244,7 @@ class HttpApiTest {
     }
 
     private static int findFollower() throws IOException {
-        return cluster.getCluster().waitForLeader() % 3 + 1;
+        return cluster.waitForLeader() % 3 + 1;
     }
 
     private static String formatFill(String fillId, int accountId, String extraFields) {

@@ -1,11 +1,7 @@
-package io.ruthven.cli.http;
+package io.ruthven.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ruthven.cli.testing.ClusterFixture;
-import io.ruthven.client.config.ClusterConfig;
-import io.ruthven.client.config.CredentialsDirectory;
-import io.ruthven.client.config.ReplicaAddress;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -28,8 +24,8 @@ record Curl(ClusterConfig config, String principal) {
         }
     }
 
-    Curl(ClusterFixture cluster, String principal) {
-        this(ClusterConfig.load(cluster.getCluster().getConfigFile()), principal);
+    Curl(HttpCluster cluster, String principal) {
+        this(cluster.getConfig(), principal);
     }
 
     static JsonNode parseJson(String text) {

@@ -1,0 +1,65 @@
+package io.ruthven.protocol.wire;
+
+import io.ruthven.protocol.wire.Query.Table;
+import java.util.List;
+import java.util.Set;
+import java.util.Locale;
+import java.util.Collection;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
+import java.util.function.ToIntFunction;
+
+/**
+ * The instruments or accounts whose ID, or whose name in any letter case, is one of {@code keys}. The answer is encoded like
+ * the whole {@code table}, which a replica of protocol version 1 is asked for instead.
+ *
+ * @param includesNumericNames also selects every entry whose name could be mistaken for an ID
+ */
+public record ReferenceFilter(Table table, List<String> keys, boolean includesNumericNames) {
+    private static final int MAX_ID_LENGTH = 10;
+
+    void encode(ByteWriter writer) {
+        writer.writeEnum(table);
+        writer.writeList(keys, (key, output) -> output.writeString(key));
+        writer.writeBoolean(includesNumericNames);
+    }
+
+    public List<Instrument> selectInstruments(Collection<Instrument> instruments) {
+        return selectEntries(instruments, Instrument::id, Instrument::symbol);
+    }
+
+    public List<Account> selectAccounts(Collection<Account> accounts) {
+        return selectEntries(accounts, Account::id, Account::name);
+    }
+
+    public static boolean isNumeric(String name) {
+        for (int i = 0; i < name.length(); i++) {
+            if (name.charAt(i) < '0' || name.charAt(i) > '9') {
+                return false;
+            }
+        }
+        return !name.isEmpty();
+    }
+
+    static ReferenceFilter decode(ByteReader reader) {
+        Table table = reader.readEnum(Table.values());
+        if (table != Table.INSTRUMENTS && table != Table.ACCOUNTS) {
+            throw new MalformedDataException("table " + table + " has no names to look up");
+        }
+        return new ReferenceFilter(table, reader.readList(ByteReader::readString), reader.readBoolean());
+    }
+
+    private <T> List<T> selectEntries(Collection<T> entries, ToIntFunction<T> idGetter, Function<T, String> nameGetter) {
+        Set<String> names = keys.stream().map(key -> key.toLowerCase(Locale.ROOT)).collect(Collectors.toSet());
+        Set<Long> ids = keys.stream().filter(key -> key.length() <= MAX_ID_LENGTH && isNumeric(key)).map(Long::valueOf).collect(Collectors.toSet());
+        return entries.stream().filter(entry -> {
+            String name = nameGetter.apply(entry);
+            return (includesNumericNames && isNumeric(name)) || names.contains(name.toLowerCase(Locale.ROOT)) || ids.contains((long) idGetter.applyAsInt(entry));
+        }).toList();
+    }
+}
