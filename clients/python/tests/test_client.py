@@ -20,6 +20,14 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
         yield started
 
 
+def test_distinguishes_unknown_account_from_flat_one(cluster: LocalCluster) -> None:
+    with Client(cluster.config_file) as client:
+        assert client.read_positions("three", "A").rows == []
+        for account in (99, "nobody"):
+            with pytest.raises(RequestError, match="is not defined"):
+                client.read_positions(account)
+
+
 @pytest.mark.parametrize(("fault", "account_id"), [(signal.SIGKILL, 1), (signal.SIGSTOP, 2)])
 def test_continues_after_leader_fault(cluster: LocalCluster, fault: int, account_id: int) -> None:
     cluster.load_fills([f"f{account_id},{account_id},1,10,1.5"])

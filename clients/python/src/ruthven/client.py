@@ -66,9 +66,16 @@ class Client:
                 return None
             return f"{self._cluster_id}:{self._watermark['min_position']}:{self._watermark['min_term']}"
 
-    def read_positions(self, account_id: int, instrument_id: int | None = None) -> Positions:
-        """Reads an account, or one row, at a position that includes every fill acknowledged before the call."""
-        answer = self._request_json("/v1/positions", {"account_id": account_id, "instrument_id": instrument_id})
+    def read_positions(self, account_id: int | str, instrument_id: int | str | None = None) -> Positions:
+        """Reads an account, or one row, at a position that includes every fill acknowledged before the call.
+
+        A ``str`` is an account's name or a symbol. An undefined account or instrument is an error, not an empty result.
+        """
+        parameters: dict[str, object] = {
+            "account_name" if isinstance(account_id, str) else "account_id": account_id,
+            "symbol" if isinstance(instrument_id, str) else "instrument_id": instrument_id,
+        }
+        answer = self._request_json("/v1/positions", parameters)
         rows = [
             PositionRow(row["account_id"], row["instrument_id"], Decimal(row["quantity"]), Decimal(row["cash"]))
             for row in answer["rows"]

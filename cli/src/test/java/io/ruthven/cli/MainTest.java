@@ -13,6 +13,11 @@ import picocli.CommandLine;
 
 class MainTest {
     @Test
+void refusesAnArgumentThatTheLocaleCouldNotDecode() {
+assertThat(CommandResult.runCommand("cut", "verify", "\ufffd.cut").assertExitStatus(2).err()).contains("locale");
+}
+
+@Test
     void everyCommandHasHelp() {
         assertHelp(Main.createCommandLine(List.of()));
     }

@@ -1,5 +1,7 @@
 package io.ruthven.csv;
 
+import java.util.stream.Stream;
+import java.util.Set;
 import io.ruthven.csv.CsvOptions.DateOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -179,8 +181,10 @@ public final class CsvInput implements AutoCloseable {
                     .mapToObj(index -> createField(index, CsvColumn.Type.TEXT))
                     .toList();
             if (isFirstSegment) {
-                reportUnusedColumns();
-            }
+                reportUnusedColumns(); }
+// The meaning of a synonym is known, so the symbol S is no evidence of a side.
+Set<Integer> synonymIndexes = requestedFields.values().stream().flatMap(field -> Stream.ofNullable(field.getSynonym())).map(CsvField::getIndex).collect(Collectors.toSet());
+ignoredFields = ignoredFields.stream().filter(field -> !synonymIndexes.contains(field.getIndex())).toList();
         }
         while (rows.nextRow()) {
             structure.checkFields();

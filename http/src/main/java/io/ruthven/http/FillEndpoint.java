@@ -89,7 +89,7 @@ units.stream().filter(unit -> unit.rejection == null).forEach(unit -> unit.toCom
 Watermark watermark;
 ByteReader reader;
 if (commands.getLength() == 0) {
-watermark = call.runQuery(new Query.Lookup(new ReferenceFilter(Query.Table.ACCOUNTS, List.of(), false))).watermark();
+watermark = call.verifyHistory();
 reader = new ByteReader(new byte[0]);
 } else {
 Response.Results response = call.submitCommands(commands.toByteArray());
@@ -112,7 +112,7 @@ FieldResolver resolver = new FieldResolver(
  ReferenceLookup.indexInstruments(call, () -> listValues(fills, ReferenceIndex.INSTRUMENT_COLUMN)));
 ArrayDeque<Unit> units = new ArrayDeque<>();
 for (JsonFields fill : fills) {
-FillParser parser = new FillParser(fill::getField, resolver);
+FillParser parser = new FillParser(fill::getField, resolver, call.getStatus()::stateMachineVersion);
 ColumnChecks.createUnitsCheck(fill::getField, fill.getField(ReferenceIndex.INSTRUMENT_COLUMN), resolver.instruments()).ifPresent(Runnable::run);
 fill.checkAllRequested();
 String groupId = parser.getGroupId();

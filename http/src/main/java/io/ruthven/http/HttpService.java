@@ -70,7 +70,7 @@ sampler.scheduleWithFixedDelay(metrics::recordSample, 1, 1, TimeUnit.SECONDS);
 
     @Override
     public void close() {
-        server.stop(0);
+        server.close();
         sampler.shutdownNow();
         requestThreads.shutdownNow();
         status.close();

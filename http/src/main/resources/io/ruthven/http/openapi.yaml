@@ -58,14 +58,16 @@ paths:
     get:
       summary: An account's rows at one log position, which includes every earlier acknowledgement
       parameters:
-        - {name: account_id, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: account_name, in: query, description: Exactly one of this and account_id is required., schema: {type: string}}
+        - {name: symbol, in: query, description: Replaces instrument_id., schema: {type: string}}
+        - {name: account_id, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: instrument_id, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - $ref: "#/components/parameters/ClusterId"
         - $ref: "#/components/parameters/MinPosition"
         - $ref: "#/components/parameters/MinTerm"
       responses:
         "200":
-          description: The rows, in instrument order
+          description: The rows, in instrument order. An undefined account or instrument gets 404 instead.
           content: {application/json: {schema: {$ref: "#/components/schemas/Positions"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/fills:
@@ -242,9 +244,8 @@ components:
               cash: {$ref: "#/components/schemas/Decimal"}
     Fill:
       type: object
-      description: Every action but cancel requires account_id, instrument_id, quantity and price.
+      description: Every action but cancel requires account_id, instrument_id, quantity and price. The other column names of `load fills` work too.
       required: [trade_date, source, fill_id]
-      additionalProperties: false
       properties:
         trade_date: {type: string, format: date}
         source: {type: integer, minimum: 1, maximum: 65535}
@@ -253,6 +254,11 @@ components:
         instrument_id: {$ref: "#/components/schemas/Id"}
         quantity: {$ref: "#/components/schemas/Decimal"}
         price: {$ref: "#/components/schemas/Decimal"}
+        account_name: {type: string, description: Replaces account_id.}
+        symbol: {type: string, description: Replaces instrument_id.}
+        side: {type: string, examples: [buy, sell], description: Gives quantity its sign.}
+        currency: {type: string, description: Must be the instrument's.}
+        multiplier: {$ref: "#/components/schemas/Decimal"}
         execution_time: {type: string, format: date-time}
         action: {enum: [new, cancel, correct], default: new}
         original_fill_id: {type: string, description: Required by cancel and correct.}

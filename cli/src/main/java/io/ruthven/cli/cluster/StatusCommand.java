@@ -22,9 +22,10 @@ public final class StatusCommand extends ClientCommand {
         status.replicas().forEach(replica -> replicas.put(replica.replicaId(), describeReplica(replica)));
         status.unreachable().forEach((id, cause) -> replicas.put(id, describeUnreachable(id, cause)));
         OptionalInt leaderId = status.findLeaderId();
-        printResult(new JsonObject()
+        OptionalInt version = status.findStateMachineVersion();
+printResult(new JsonObject()
                 .put("leader", leaderId.isPresent() ? leaderId.getAsInt() : null)
-                .put("cluster_id", client.getClusterId())
+                .put("cluster_id", client.getClusterId()).put("state_machine_version", version.isPresent() ? version.getAsInt() : null)
                 .put("replicas", List.copyOf(replicas.values())));
         return ExitStatus.fromSuccess(!status.replicas().isEmpty());
     }

@@ -1,5 +1,6 @@
 package io.ruthven.cli.load;
 
+import java.util.function.IntSupplier;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.booking.ColumnChecks;
@@ -15,8 +16,8 @@ final class FillRowParser implements RowParser {
     private final FillParser parser;
     private final boolean hasGroups;
 
-    FillRowParser(CsvInput input, FieldResolver resolver) {
-        parser = new FillParser(input::getField, resolver);
+    FillRowParser(CsvInput input, FieldResolver resolver, IntSupplier stateMachineVersion) {
+        parser = new FillParser(input::getField, resolver, stateMachineVersion);
         hasGroups = input.getField(Columns.GROUP_ID).isPresent();
         CsvField action = input.getField(FillParser.ACTION);
         if (!action.isPresent()) {

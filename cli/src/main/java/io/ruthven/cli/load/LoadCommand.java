@@ -15,30 +15,11 @@ import picocli.CommandLine.Command;
             ReferenceDataCommands.Instruments.class,
             ReferenceDataCommands.Accounts.class,
             LoadMarksCommand.class,
-            LoadCommand.Fills.class,
+            LoadFillsCommand.class,
             LoadPositionsCommand.class,
             BackOfficeCommands.Adjustments.class,
             BackOfficeCommands.Transfers.class,
             BackOfficeCommands.Expiries.class,
             BackOfficeCommands.Splits.class
         })
-public final class LoadCommand {
-    @Command(
-            name = "fills",
-            description = {
-                "Book fills, cancels and corrections.",
-                "Columns: trade_date, source, fill_id, account_id, instrument_id, quantity, price; optional side,"
-                        + " execution_time, action, original_fill_id, original_trade_date, group_id."
-            })
-    static final class Fills extends CsvLoadCommand {
-        @Override
-        List<CsvColumn> getRequiredColumns() {
-            return FillParser.IDENTITY_COLUMNS;
-        }
-
-        @Override
-        RowParser createParser(CsvInput input, FieldResolver resolver) {
-            return new FillRowParser(input, resolver);
-        }
-    }
-}
+public final class LoadCommand {}

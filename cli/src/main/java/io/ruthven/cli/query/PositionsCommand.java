@@ -1,5 +1,7 @@
 package io.ruthven.cli.query;
 
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
@@ -37,7 +39,7 @@ public final class PositionsCommand extends ClientCommand {
                 : ClusterReferences.resolveOption(
                         "--instrument", instrument, ClusterReferences.indexInstruments(client));
         Versioned<List<PositionRow>> answer =
-                client.readPositions(accountId, instrumentId, minPosition).join();
+                client.readPositions(accountId, instrumentId, minPosition).exceptionally(PositionsCommand::rethrowFailure).join();
         printResult(new JsonObject()
                 .put("position", answer.position())
                 .put(
@@ -48,7 +50,13 @@ public final class PositionsCommand extends ClientCommand {
         return ExitStatus.SUCCESS;
     }
 
-    private static JsonObject describeRow(PositionRow row) {
+    /** An undefined ID is wrong usage, as an undefined name is. */
+private static <T> T rethrowFailure(Throwable failure) {
+RequestFailedException cause = RequestFailedException.fromCause(failure);
+throw cause.getCode() == ErrorCode.NOT_FOUND ? new UsageException(String.valueOf(cause.getMessage())) : cause;
+}
+
+private static JsonObject describeRow(PositionRow row) {
         return new JsonObject()
                 .put("account_id", row.accountId())
                 .put("instrument_id", row.instrumentId())

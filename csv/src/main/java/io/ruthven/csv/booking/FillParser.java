@@ -1,5 +1,7 @@
 package io.ruthven.csv.booking;
 
+import java.util.function.IntSupplier;
+import io.ruthven.protocol.command.Amendment;
 import static io.ruthven.csv.booking.ReferenceIndex.ACCOUNT_COLUMN;
 import static io.ruthven.csv.booking.ReferenceIndex.INSTRUMENT_COLUMN;
 
@@ -48,6 +50,7 @@ public final class FillParser {
             "correction", Action.CORRECT);
 
     private final FieldResolver resolver;
+private final IntSupplier stateMachineVersion;
     private final InputField tradeDate;
     private final InputField source;
     private final InputField fillId;
@@ -62,7 +65,8 @@ public final class FillParser {
     private final InputField originalTradeDate;
     private final InputField groupId;
 
-    public FillParser(Function<CsvColumn, ? extends InputField> fields, FieldResolver resolver) {
+    /** {@code stateMachineVersion} supplies the cluster's active version, which only amendments need. */
+public FillParser(Function<CsvColumn, ? extends InputField> fields, FieldResolver resolver, IntSupplier stateMachineVersion) { this.stateMachineVersion = stateMachineVersion;
         this.resolver = resolver;
         tradeDate = fields.apply(Columns.TRADE_DATE);
         source = fields.apply(SOURCE);
@@ -85,8 +89,8 @@ public final class FillParser {
         FillId id = parseId(tradeDate.getDate(), fillId);
         return switch (action.isEmpty() ? Action.NEW : action.getChoice(ACTIONS)) {
             case NEW -> parseFill(id);
-            case CANCEL -> new Cancel(id, parseOriginalId(id));
-            case CORRECT -> new Correction(id, parseOriginalId(id), parseExecution());
+            case CANCEL -> adaptToVersion(parseCancel(id));
+            case CORRECT -> adaptToVersion(new Correction(id, parseOriginalId(id), parseExecution(), originalTradeDate.isEmpty()));
         };
     }
 
@@ -102,7 +106,16 @@ public final class FillParser {
         return new Fill(id, parseExecution());
     }
 
-    private FillId parseOriginalId(FillId id) {
+    private Cancel parseCancel(FillId id) {
+return new Cancel(id, parseOriginalId(id), ReferenceIndex.isStated(account) ? resolver.getAccountId(account) : 0,
+ ReferenceIndex.isStated(instrument) ? resolver.getInstrumentId(instrument) : 0, originalTradeDate.isEmpty());
+}
+
+private Amendment adaptToVersion(Amendment amendment) {
+return amendment.getMinVersion() > 1 && stateMachineVersion.getAsInt() == 1 ? amendment.toVersion1() : amendment;
+}
+
+private FillId parseOriginalId(FillId id) {
         return parseId(originalTradeDate.isEmpty() ? id.tradeDate() : originalTradeDate.getDate(), originalFillId);
     }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation the random ID of this process start
  * @param leaderId 0 if no leader is known
  * @param waitingFor what a replica that does not serve is waiting for and what an operator can do; otherwise empty
+ * @param stateMachineVersion the version that is active at {@code appliedPosition}; encoded only if above 1
  */
 public record ReplicaStatus(
         int replicaId,
@@ -26,7 +27,7 @@ public record ReplicaStatus(
         long appliedIndex,
         long appliedPosition,
         long checkpointPosition,
-        String waitingFor)
+        String waitingFor, int stateMachineVersion)
         implements Response {
 
     /** The ordinal is the wire value. */
@@ -58,7 +59,11 @@ public record ReplicaStatus(
         writer.writeVarLong(term).writeByte(leaderId);
         writer.writeVarLong(commitIndex).writeVarLong(appliedIndex);
         writer.writeVarLong(appliedPosition).writeVarLong(checkpointPosition).writeString(waitingFor);
-    }
+if (stateMachineVersion > 1) { writer.writeVarLong(stateMachineVersion); } }
+
+@Override public ReplicaStatus downgradeTo(int protocolVersion) {
+return new ReplicaStatus(replicaId, clusterId, incarnation, role, damaged, term, leaderId, commitIndex, appliedIndex, appliedPosition, checkpointPosition, waitingFor, 1);
+}
 
     static ReplicaStatus decode(ByteReader reader) {
         return new ReplicaStatus(
@@ -73,6 +78,6 @@ public record ReplicaStatus(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                reader.readString());
+                reader.readString(), reader.getRemaining() > 0 ? reader.readVarInt(Integer.MAX_VALUE) : 1);
     }
 }

@@ -64,8 +64,7 @@ record ControlService(
                 status.commitIndex(),
                 status.appliedIndex(),
                 applier.getWatermark().position(),
-                internalCommands.getCheckpointPosition(),
-                detail);
+                internalCommands.getCheckpointPosition(), detail, status.serving() ? applier.getState().getVersion() : 1);
     }
 
     private static Role toRole(RaftStatus status) {

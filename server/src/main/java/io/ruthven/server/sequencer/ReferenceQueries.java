@@ -21,7 +21,7 @@ final class ReferenceQueries {
 
     /** Returns the failure of a read that names something undefined, whose empty answer would look like a flat position. */
     static Response.@Nullable Failure checkDefined(Query.Positions query, ReferenceCatalog reference) {
-        if (!reference.hasAccount(query.accountId())) {
+        if (query.accountId() != 0 && !reference.hasAccount(query.accountId())) {
             return new Response.Failure(ErrorCode.NOT_FOUND, "account " + query.accountId() + " is not defined");
         }
         if (query.instrumentId() != 0 && !reference.hasInstrument(query.instrumentId()) ) {

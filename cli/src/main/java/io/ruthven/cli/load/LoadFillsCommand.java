@@ -1,0 +1,51 @@
+package io.ruthven.cli.load;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.csv.booking.FillParser;
+import io.ruthven.csv.booking.FieldResolver;
+import picocli.CommandLine.Command;
+
+/** {@code ruthven load fills}. */
+@Command(
+        name = "fills",
+        description = {
+            "Book fills, cancels and corrections.",
+            "Columns: trade_date, source, fill_id, account_id, instrument_id, quantity, price; optional side, currency,"
+                    + " execution_time, action, original_fill_id, original_trade_date, group_id."
+        })
+final class LoadFillsCommand extends CsvLoadCommand {
+    private @Nullable RuthvenClient client;
+    private int stateMachineVersion;
+
+    @Override
+    ExitStatus loadFile(List<RuthvenClient> clients) throws IOException {
+        client = clients.get(0);
+        return super.loadFile(clients);
+    }
+
+    @Override
+    List<CsvColumn> getRequiredColumns() { return FillParser.IDENTITY_COLUMNS; }
+
+    @Override
+    RowParser createParser(CsvInput input, FieldResolver resolver) {
+        return new FillRowParser(input, resolver, this::fetchStateMachineVersion);
+    }
+
+    /** In doubt an amendment keeps its checks: a rejection is visible, and a dropped check is not. */
+    private synchronized int fetchStateMachineVersion() {
+        if (stateMachineVersion == 0) {
+            stateMachineVersion = Objects.requireNonNull(client).getStatus().join().findStateMachineVersion().orElse(Integer.MAX_VALUE);
+            if (stateMachineVersion == 1) {
+                printMessage("state machine version 1 is active, which does not check an amendment's account, instrument or original date");
+            }
+        }
+        return stateMachineVersion;
+    }
+}

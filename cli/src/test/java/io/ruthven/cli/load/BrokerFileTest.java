@@ -1,0 +1,156 @@
+package io.ruthven.cli.load;
+
+import java.math.BigDecimal;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.ruthven.cli.testing.ClusterFixture;
+import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.ClientSettings;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Instrument;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Files as brokers and spreadsheets write them either book what they mean or are refused. Lines are separated by " / ". */
+class BrokerFileTest {
+    private static final AtomicInteger NEXT_ACCOUNT_ID = new AtomicInteger(1);
+
+    @TempDir
+    static Path directory;
+
+    private static ClusterFixture cluster;
+    /** Also the source of this test's fills. */
+    private final int accountId = NEXT_ACCOUNT_ID.incrementAndGet();
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1));
+        loadLines("instruments", "instrument_id,symbol,multiplier,currency / 1,ACME,1,USD / 2,S,1,USD / 3,000002,1,CNY / 4,SAP,1,EUR").assertExitStatus(0);
+        loadLines("accounts", "account_id,name" + IntStream.rangeClosed(1, 99).mapToObj(id -> " / " + id + ",a" + id).collect(Collectors.joining())).assertExitStatus(0);
+    }
+
+    @AfterAll
+    static void stopCluster() { cluster.close(); }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            fill_id,symbol,Trade Type,qty,price / a,ACME,buy,10,10 / b,ACME,sell,4,11 | | 1 6 -56
+            Exec ID,Symbol,Action,Shares,T. Price / a,ACME,Sell to Close,4,$11.00 | | 1 -4 44
+            fill_id,symbol,Way,Lots,price / a,ACME,S,4,1 | --column side=Way --column quantity=lots | 1 -4 4
+            fill_id,symbol,qty / a,ACME,4 | --value side=sell --value price=1.5 | 1 -4 6
+            fill_id,symbol,Way,qty,price / a,ACME,sell,-4,1 | | 1 -4 4
+            fill_id,symbol,Rating,qty,price / a,ACME,sell,4,1 | --ignore-column rating | 1 4 -4
+            fill_id,symbol,Venue,qty,price / a,ACME,S,1,1 / b,ACME,N,1,1 / c,ACME,Q,1,1 | | 1 3 -3
+            fill_id,symbol,qty,price,Fee Currency / a,SAP,1'500,2 €,USD / Total,,1500,, | | 4 1500 -3000
+            fill_id,symbol,qty,price,note / a,ACME,1,500,, / b,ACME,1,0.5,, | | 1 2 -500.5
+            fill_id,symbol,qty,price / 7.0,ACME,1,1 / 7.1,ACME,1,1 | | 1 2 -2
+            fill_id,instrument_id,qty,price / 7.0,000002,1,1 | --exact-ids | 2 1 -1
+            fill_id,instrument_id,qty,price / a,000002,1,1 | --column symbol=instrument_id | 3 1 -1
+            fill_id,instrument_id,symbol,qty,price / a,2,S,1,1 | | 2 1 -1
+            """)
+    void booksWhatTheFileMeans(String lines, String options, String expectedRows) {
+        loadFills(lines, options).assertExitStatus(0);
+        assertThat(readRows()).isEqualTo(expectedRows);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            fill_id,symbol,Way,qty,price / a,ACME,B,10,1 / b,ACME,S,4,1 | | --column side='Way'
+            fill_id,symbol,Text,qty,price / a,ACME,You sold 4 ACME,4,1 | | --column side='Text'
+            fill_id,symbol,Side Code,qty,price / a,ACME,2,4,1 | | --column side='Side Code'
+            fill_id,symbol,side,qty,price / a,ACME,-1,4,1 | | expected one of
+            fill_id,symbol,qty,price,Unit / a,ACME,4,1,EUR | | --column currency='Unit'
+            fill_id,symbol,qty,price,ccy / a,SAP,4,1,usd | | the currency of SAP is EUR
+            fill_id,symbol,qty,price / a,SAP,4,$1 | | the currency $
+            fill_id,symbol,qty,price / a,ACME,$400,1 | | not an amount of money
+            fill_id,symbol,qty,price,multiplier / a,ACME,4,1,100 | | the multiplier of ACME is 1
+            fill_id,symbol,qty,price,Strike / a,ACME,4,1,150 | | underlying
+            fill_id,symbol,qty,price,Status / a,ACME,4,1,Cancelled | | --column action='Status'
+            fill_id,symbol,qty,price,Filled Qty / a,ACME,4,1,3 | | contradicts qty 4
+            fill_id,symbol,qty,price,note / a,ACME,1,500,49.25, | | '1,500' may be one number
+            fill_id,symbol,qty,price / a,ACME,1,110'160 | | 32nds
+            fill_id,symbol,qty,price / a,ACME,1,110-16+ | | 32nds
+            fill_id,symbol,qty,price / 1001.0,ACME,1,1 / 1002.0,ACME,1,1 | | floating point
+            fill_id,symbol,qty,price / 1.2345678901234568e+17,ACME,1,1 | | rounded this ID
+            fill_id,instrument_id,qty,price / a,000002,1,1 | | ambiguous
+            fill_id,instrument_id,symbol,qty,price / a,1,SAP,1,1 | | which is instrument 4
+            fill_id,symbol,qty,price / a,ACME,1,1 | --value sdie=sell | sdie
+            fill_id,symbol,qty,price / a,ACME,1,1 | --column side=Way | --column side=Way
+            fill_id,symbol,qty,price / a,ACME,1,1 | --value price=2 | conflicts with the column
+            """)
+    void refusesWhatItCouldMisread(String lines, String options, String expectedMessage) {
+        assertThat(loadFills(lines, options).assertExitStatus(2).err()).contains(expectedMessage);
+        assertThat(readRows()).isEmpty();
+    }
+
+    @Test
+    void listsIgnoredColumnsAndCancelsWithoutUnusedOnes() {
+        assertThat(loadFills("fill_id,symbol,qty,price,Fee,Venue / a,ACME,1,1,0.1,XNYS", null).assertExitStatus(0).err()).contains("ignoring the columns 'Fee', 'Venue'");
+        loadLines("fills", "trade_date,source,fill_id,action,original_fill_id / 2026-03-02," + accountId + ",x,cancel,a").assertExitStatus(0);
+        assertThat(readRows()).isEqualTo("1 0 0");
+    }
+
+    @Test
+    void cancelReversesOnlyAFillOfItsInstrument() {
+        loadFills("fill_id,symbol,qty,price / a,ACME,1,1", null).assertExitStatus(0);
+        assertThat(loadFills("fill_id,symbol,action,original_fill_id / x,SAP,cancel,a", null).assertExitStatus(1).err()).contains("original_mismatch");
+        assertThat(readRows()).isEqualTo("1 1 -1");
+    }
+
+    @Test
+    void failsOnlyForAFileThatRepeatsAnIdAfterItsCancel() {
+        String header = "fill_id,symbol,qty,price,action,original_fill_id";
+        for (int attempt = 0; attempt < 2; attempt++) {
+            loadFills(header + " / a,ACME,1,1 / x,,,,cancel,a / y,,,,cancel,b / b,ACME,1,1", null).assertExitStatus(0);
+            assertThat(loadFills(header + " / c,ACME,1,1 / z,,,,cancel,c / c,ACME,1,1", null).assertExitStatus(1).err()).contains("line 4: the fill is not booked, because line 3 cancels");
+        }
+    }
+
+    @Test
+    void updateKeepsOmittedColumnsAndOneSpellingOfADesk() {
+        loadLines("instruments", "instrument_id,symbol,multiplier,currency,price_scale / 9,OLD,5,JPY,2").assertExitStatus(0);
+        loadLines("instruments", "instrument_id,symbol / 9,NEW").assertExitStatus(0);
+        assertThat(loadLines("instruments", "instrument_id,symbol,multiplier,Quoted In / 8,X,1,JPY").assertExitStatus(2).err()).contains("--column currency='Quoted In'");
+        loadLines("accounts", "account_id,name,desk / 100,x,Rates / 101,y,RATES").assertExitStatus(0);
+        loadLines("accounts", "account_id,name / 101,1").assertExitStatus(0);
+
+        try (RuthvenClient client = RuthvenClient.connect(ClusterConfig.load(cluster.getCluster().getConfigFile()), ClientSettings.DEFAULT)) {
+            assertThat(client.listInstruments().join().value()).contains(new Instrument(9, "NEW", "JPY", BigDecimal.valueOf(5), 2, 0));
+            assertThat(client.listAccounts().join().value()).contains(new Account(101, "1", "Rates"));
+        }
+        assertThat(cluster.runCommand("positions", "--account", 1).assertExitStatus(2).err()).contains("ambiguous");
+        cluster.runJson("positions", "--account", "id:1");
+        assertThat(cluster.runCommand("positions", "--account", 999).assertExitStatus(2).err()).contains("account 999 is not defined");
+    }
+
+    private CommandResult loadFills(String lines, String options) {
+        String constants = "--value trade_date=2026-03-02 --value source=%1$d --value account_id=%1$d".formatted(accountId);
+        return loadLines("fills", lines, (options == null ? constants : constants + " " + options).split(" "));
+    }
+
+    private static CommandResult loadLines(String kind, String lines, String... options) {
+        return cluster.loadCsv(kind, lines.replace(" / ", "\n"), (Object[]) options);
+    }
+
+    private String readRows() {
+        return cluster.runJson("positions", "--account", accountId).get("rows").valueStream()
+                .map(row -> row.get("instrument_id") + " " + row.get("quantity").asString() + " " + row.get("cash").asString())
+                .collect(Collectors.joining(", "));
+    }
+}
