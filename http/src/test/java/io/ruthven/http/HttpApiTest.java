@@ -1,5 +1,9 @@
 package io.ruthven.http;
 
+import io.ruthven.client.config.Pem;
+import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.client.config.CredentialsDirectory;
+import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.server.security.Role;
 import java.util.stream.IntStream;
 import java.math.BigDecimal;

@@ -1,5 +1,8 @@
 package io.ruthven.http;
 
+import java.util.stream.IntStream;
+import io.ruthven.client.config.Pem;
+import io.ruthven.client.config.CredentialsDirectory;
 import java.util.Random;
 import java.util.List;
 import java.util.Map;
