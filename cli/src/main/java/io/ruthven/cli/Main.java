@@ -54,11 +54,16 @@ public final class Main {
                 .setErr(err)
                 .setParameterExceptionHandler(errorReporter)
                 .setExecutionExceptionHandler(errorReporter);
-// The JVM replaces each byte that it cannot decode, which would make different request IDs or file names equal.
-int exitStatus = ordered.stream().filter(argument -> argument.indexOf('\ufffd') >= 0).findFirst()
- .map(argument -> errorReporter.reportUsageError(commandLine, "the argument '" + argument + "' is not valid in the locale's encoding, "
-   + System.getProperty("native.encoding") + "; pass UTF-8 and set LC_ALL to an installed UTF-8 locale"))
- .orElseGet(() -> commandLine.execute(ordered.toArray(String[]::new)));
+        // The JVM replaces each byte that it cannot decode, which would make different request IDs or file names equal.
+        int exitStatus = ordered.stream()
+                .filter(argument -> argument.indexOf('\ufffd') >= 0)
+                .findFirst()
+                .map(argument -> errorReporter.reportUsageError(
+                        commandLine,
+                        "the argument '" + argument + "' is not valid in the locale's encoding, "
+                                + System.getProperty("native.encoding")
+                                + "; pass UTF-8 and set LC_ALL to an installed UTF-8 locale"))
+                .orElseGet(() -> commandLine.execute(ordered.toArray(String[]::new)));
         out.flush();
         err.flush();
         return exitStatus;

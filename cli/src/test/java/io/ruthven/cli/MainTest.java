@@ -13,11 +13,14 @@ import picocli.CommandLine;
 
 class MainTest {
     @Test
-void refusesAnArgumentThatTheLocaleCouldNotDecode() {
-assertThat(CommandResult.runCommand("cut", "verify", "\ufffd.cut").assertExitStatus(2).err()).contains("locale");
-}
+    void refusesAnArgumentThatTheLocaleCouldNotDecode() {
+        assertThat(CommandResult.runCommand("cut", "verify", "\ufffd.cut")
+                        .assertExitStatus(2)
+                        .err())
+                .contains("locale");
+    }
 
-@Test
+    @Test
     void everyCommandHasHelp() {
         assertHelp(Main.createCommandLine(List.of()));
     }

@@ -9,11 +9,14 @@ import java.util.SortedMap;
 /** The replicas that answered a status request, and by replica ID why each of the others did not. */
 public record ClusterStatus(List<ReplicaStatus> replicas, SortedMap<Integer, String> unreachable) {
     /** Returns the highest state machine version that a serving replica has activated. */
-public OptionalInt findStateMachineVersion() {
-return replicas.stream().filter(ReplicaStatus::isServing).mapToInt(ReplicaStatus::stateMachineVersion).max();
-}
+    public OptionalInt findStateMachineVersion() {
+        return replicas.stream()
+                .filter(ReplicaStatus::isServing)
+                .mapToInt(ReplicaStatus::stateMachineVersion)
+                .max();
+    }
 
-/** Returns the leader with the highest term, since a deposed one may not know yet. */
+    /** Returns the leader with the highest term, since a deposed one may not know yet. */
     public OptionalInt findLeaderId() {
         return replicas.stream()
                 .filter(replica -> replica.role() == ReplicaStatus.Role.LEADER)

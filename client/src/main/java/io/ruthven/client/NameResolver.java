@@ -1,15 +1,15 @@
 package io.ruthven.client;
 
-import java.util.List;
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
-import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReferenceFilter;
-import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Finds the IDs of account names and symbols. A name matches exactly or, failing that, in another letter case. An unknown
@@ -24,11 +24,15 @@ public final class NameResolver {
     }
 
     public CompletableFuture<Integer> resolveAccount(String name) {
-        return selectAccounts(List.of(name), false).thenApply(accounts -> selectOne("account", name, accounts, Account::name).id());
+        return selectAccounts(List.of(name), false)
+                .thenApply(accounts ->
+                        selectOne("account", name, accounts, Account::name).id());
     }
 
     public CompletableFuture<Integer> resolveInstrument(String symbol) {
-        return selectInstruments(List.of(symbol), false).thenApply(instruments -> selectOne("instrument", symbol, instruments, Instrument::symbol).id());
+        return selectInstruments(List.of(symbol), false)
+                .thenApply(instruments -> selectOne("instrument", symbol, instruments, Instrument::symbol)
+                        .id());
     }
 
     /** Lists the accounts whose name could be mistaken for an ID. */
@@ -44,24 +48,33 @@ public final class NameResolver {
     // The answers are filtered again, because a replica of protocol version 1 sends the whole table.
     private CompletableFuture<List<Account>> selectAccounts(List<String> keys, boolean includesNumericNames) {
         ReferenceFilter filter = new ReferenceFilter(Query.Table.ACCOUNTS, keys, includesNumericNames);
-        return client.query(new Query.Lookup(filter)).thenApply(answer -> filter.selectAccounts(new ByteReader(answer.value()).readList(Account::decode)));
+        return client.query(new Query.Lookup(filter))
+                .thenApply(answer -> filter.selectAccounts(new ByteReader(answer.value()).readList(Account::decode)));
     }
 
     private CompletableFuture<List<Instrument>> selectInstruments(List<String> keys, boolean includesNumericNames) {
         ReferenceFilter filter = new ReferenceFilter(Query.Table.INSTRUMENTS, keys, includesNumericNames);
-        return client.query(new Query.Lookup(filter)).thenApply(answer -> filter.selectInstruments(new ByteReader(answer.value()).readList(Instrument::decode)));
+        return client.query(new Query.Lookup(filter))
+                .thenApply(answer ->
+                        filter.selectInstruments(new ByteReader(answer.value()).readList(Instrument::decode)));
     }
 
     private static <T> T selectOne(String kind, String name, List<T> entries, Function<T, String> nameGetter) {
-        List<T> matches = entries.stream().filter(entry -> nameGetter.apply(entry).equals(name)).toList();
+        List<T> matches = entries.stream()
+                .filter(entry -> nameGetter.apply(entry).equals(name))
+                .toList();
         if (matches.isEmpty()) {
-            matches = entries.stream().filter(entry -> nameGetter.apply(entry).equalsIgnoreCase(name)).toList();
+            matches = entries.stream()
+                    .filter(entry -> nameGetter.apply(entry).equalsIgnoreCase(name))
+                    .toList();
         }
         if (matches.isEmpty()) {
             throw new RequestFailedException(ErrorCode.NOT_FOUND, kind + " '" + name + "' is not defined");
         }
         if (matches.size() > 1) {
-            throw new RequestFailedException(ErrorCode.FAILED_PRECONDITION, "'" + name + "' is ambiguous: it names " + matches.size() + " " + kind + "s");
+            throw new RequestFailedException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "'" + name + "' is ambiguous: it names " + matches.size() + " " + kind + "s");
         }
         return matches.get(0);
     }

@@ -143,7 +143,8 @@ final class ScriptedReplica {
                                 0,
                                 0,
                                 0,
-                                "", 1));
+                                "",
+                                1));
             } else {
                 calls.add(new Call((Request) frame.message(), response -> {
                     sendResponse(frame.requestId(), response);

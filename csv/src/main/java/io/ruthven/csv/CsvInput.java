@@ -1,7 +1,5 @@
 package io.ruthven.csv;
 
-import java.util.stream.Stream;
-import java.util.Set;
 import io.ruthven.csv.CsvOptions.DateOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,12 +7,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,10 +181,16 @@ public final class CsvInput implements AutoCloseable {
                     .mapToObj(index -> createField(index, CsvColumn.Type.TEXT))
                     .toList();
             if (isFirstSegment) {
-                reportUnusedColumns(); }
-// The meaning of a synonym is known, so the symbol S is no evidence of a side.
-Set<Integer> synonymIndexes = requestedFields.values().stream().flatMap(field -> Stream.ofNullable(field.getSynonym())).map(CsvField::getIndex).collect(Collectors.toSet());
-ignoredFields = ignoredFields.stream().filter(field -> !synonymIndexes.contains(field.getIndex())).toList();
+                reportUnusedColumns();
+            }
+            // The meaning of a synonym is known, so the symbol S is no evidence of a side.
+            Set<Integer> synonymIndexes = requestedFields.values().stream()
+                    .flatMap(field -> Stream.ofNullable(field.getSynonym()))
+                    .map(CsvField::getIndex)
+                    .collect(Collectors.toSet());
+            ignoredFields = ignoredFields.stream()
+                    .filter(field -> !synonymIndexes.contains(field.getIndex()))
+                    .toList();
         }
         while (rows.nextRow()) {
             structure.checkFields();

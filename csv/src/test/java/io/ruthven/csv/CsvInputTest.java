@@ -1,6 +1,5 @@
 package io.ruthven.csv;
 
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -14,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -169,34 +169,40 @@ class CsvInputTest {
     }
 
     @Test
-void segmentsShareTheDateOrder() throws IOException {
-Path file = Files.writeString(directory.resolve("input.csv"), "trade_date,price\n27/02/2026,1\n" + "2026-03-02,1\n".repeat(20) + "02/27/2026,1\n");
-try (CsvInput input = CsvInput.open(file, CsvOptions.DEFAULT, COLUMNS)) {
-List<Supplier<CsvInput>> segments = input.splitRows(2, 1);
-assertThat(readDates(segments.get(0).get())).startsWith("2026-02-27");
-assertThatThrownBy(() -> readDates(segments.get(1).get())).hasMessageContainingAll("line 23", "differs");
-}
-}
+    void segmentsShareTheDateOrder() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("input.csv"),
+                "trade_date,price\n27/02/2026,1\n" + "2026-03-02,1\n".repeat(20) + "02/27/2026,1\n");
+        try (CsvInput input = CsvInput.open(file, CsvOptions.DEFAULT, COLUMNS)) {
+            List<Supplier<CsvInput>> segments = input.splitRows(2, 1);
+            assertThat(readDates(segments.get(0).get())).startsWith("2026-02-27");
+            assertThatThrownBy(() -> readDates(segments.get(1).get())).hasMessageContainingAll("line 23", "differs");
+        }
+    }
 
-@Test
-void readsAPipe() throws Exception {
-Path pipe = directory.resolve("pipe");
-assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
-CompletableFuture<List<String>> dates = CompletableFuture.supplyAsync(() -> readDates(CsvInput.open(pipe, CsvOptions.DEFAULT, COLUMNS)));
-Files.writeString(pipe, "trade_date,price\n2026-03-02,1\n");
-assertThat(dates.get()).containsExactly("2026-03-02");
-}
+    @Test
+    void readsAPipe() throws Exception {
+        Path pipe = directory.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        CompletableFuture<List<String>> dates =
+                CompletableFuture.supplyAsync(() -> readDates(CsvInput.open(pipe, CsvOptions.DEFAULT, COLUMNS)));
+        Files.writeString(pipe, "trade_date,price\n2026-03-02,1\n");
+        assertThat(dates.get()).containsExactly("2026-03-02");
+    }
 
-private static List<String> readDates(CsvInput input) {
-try (input) {
-CsvField date = input.getField(DATE);
-List<String> dates = new ArrayList<>();
-while (input.nextRow()) { dates.add(date.getDate().toString()); }
-return dates;
-}
-}
+    private static List<String> readDates(CsvInput input) {
+        try (input) {
+            CsvField date = input.getField(DATE);
+            List<String> dates = new ArrayList<>();
+            while (input.nextRow()) {
+                dates.add(date.getDate().toString());
+            }
+            return dates;
+        }
+    }
 
-private List<List<String>> readSegments(String contents, int maxCount) throws IOException {
+    private List<List<String>> readSegments(String contents, int maxCount) throws IOException {
         List<List<String>> segments = new ArrayList<>();
         try (CsvInput input = CsvInput.open(
                 Files.writeString(directory.resolve("input.csv"), contents), CsvOptions.DEFAULT, COLUMNS)) {

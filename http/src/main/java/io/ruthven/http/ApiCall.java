@@ -1,7 +1,6 @@
 package io.ruthven.http;
 
 import io.ruthven.http.transport.Exchange;
-import com.sun.net.httpserver.HttpExchange;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -34,28 +33,33 @@ final class ApiCall implements AutoCloseable {
     static final String JSON = "application/json";
 
     /** Estimates for a body with its JSON tree, and for an encoded answer with its objects and its JSON text. */
-private static final long MEMORY_PER_BODY_BYTE = 8;
+    private static final long MEMORY_PER_BODY_BYTE = 8;
 
-private static final long MEMORY_PER_ANSWER_BYTE = 24;
+    private static final long MEMORY_PER_ANSWER_BYTE = 24;
     private static final int TEMPORARY_REDIRECT = 307;
     private static final String CLUSTER_ID = "cluster_id";
 
     private final Exchange exchange;
-private final URI uri;
-private final RequestBudget.Reservation reservation;
+    private final URI uri;
+    private final RequestBudget.Reservation reservation;
     private final ReplicaProcess process;
     private final Principal principal;
     private final Map<String, String> parameters;
     private final ReplicaStatus status;
     private final Map<Purpose, LocalSession> sessions = new TreeMap<>();
 
-    ApiCall(Exchange exchange, Set<String> parameterNames, ReplicaProcess process, Principal principal, RequestBudget.Reservation reservation) {
+    ApiCall(
+            Exchange exchange,
+            Set<String> parameterNames,
+            ReplicaProcess process,
+            Principal principal,
+            RequestBudget.Reservation reservation) {
         this.exchange = exchange;
         this.process = process;
         this.principal = principal;
         this.reservation = reservation;
-uri = exchange.parseUri();
-parameters = parseQuery(uri.getRawQuery(), parameterNames);
+        uri = exchange.parseUri();
+        parameters = parseQuery(uri.getRawQuery(), parameterNames);
         status = LocalSession.awaitResult(process.getReplica().getStatus());
         checkClusterId();
     }
@@ -74,9 +78,12 @@ parameters = parseQuery(uri.getRawQuery(), parameterNames);
         return clusterId;
     }
 
-    Optional<String> findParameter(String name) { return Optional.ofNullable(parameters.get(name)); }
+    Optional<String> findParameter(String name) {
+        return Optional.ofNullable(parameters.get(name));
+    }
 
-Optional<Long> findParameter(String name, long min, long max) { return findParameter(name).map(text -> {
+    Optional<Long> findParameter(String name, long min, long max) {
+        return findParameter(name).map(text -> {
             if (!text.matches("\\d{1,18}") || Long.parseLong(text) < min || Long.parseLong(text) > max) {
                 throw ApiException.ofBadRequest(
                         "parameter " + name + " is '" + text + "'; expected an integer from " + min + " to " + max);
@@ -92,20 +99,21 @@ Optional<Long> findParameter(String name, long min, long max) { return findParam
 
     /** The media type is mandatory because a cross-site form, which may carry a browser's credentials, cannot set it. */
     JsonFields readBody(Set<String> fieldNames, int maxBytes) throws IOException {
-String mediaType = exchange.getRequestHeader("Content-Type");
-if (!mediaType.toLowerCase(Locale.ROOT).startsWith(JSON)) {
+        String mediaType = exchange.getRequestHeader("Content-Type");
+        if (!mediaType.toLowerCase(Locale.ROOT).startsWith(JSON)) {
             throw new ApiException(
                     HttpURLConnection.HTTP_UNSUPPORTED_TYPE, "unsupported_media_type", "Content-Type must be " + JSON);
         }
         long declaredLength = exchange.getBodyLength();
-checkBodyLength(declaredLength, maxBytes);
-reservation.reserveMemory(MEMORY_PER_BODY_BYTE * (declaredLength == Exchange.UNKNOWN_LENGTH ? maxBytes : declaredLength));
-byte[] body = exchange.readBody(maxBytes + 1);
-checkBodyLength(body.length, maxBytes);
-return reservation.runParser(() -> new JsonFields(Json.parseTree(body), "body").checkNames(fieldNames));
-}
+        checkBodyLength(declaredLength, maxBytes);
+        reservation.reserveMemory(
+                MEMORY_PER_BODY_BYTE * (declaredLength == Exchange.UNKNOWN_LENGTH ? maxBytes : declaredLength));
+        byte[] body = exchange.readBody(maxBytes + 1);
+        checkBodyLength(body.length, maxBytes);
+        return reservation.runParser(() -> new JsonFields(Json.parseTree(body), "body").checkNames(fieldNames));
+    }
 
-LocalSession openSession(Purpose purpose) {
+    LocalSession openSession(Purpose purpose) {
         return sessions.computeIfAbsent(
                 purpose, key -> new LocalSession(process.getReplica().routeConnection(key, principal)));
     }
@@ -114,8 +122,9 @@ LocalSession openSession(Purpose purpose) {
     Response.Answer runQuery(Query query) {
         Request read = new Request.Read(new ReadBarrier(getWatermark(), true), query);
         Response.Answer answer = openSession(Purpose.SESSION).call(read, Response.Answer.class);
-reservation.reserveMemory(MEMORY_PER_ANSWER_BYTE * answer.fragment().length);
-return answer; }
+        reservation.reserveMemory(MEMORY_PER_ANSWER_BYTE * answer.fragment().length);
+        return answer;
+    }
 
     /** Checks the request's watermark and returns the applied one. Unlike a query, it needs no majority. */
     Watermark verifyHistory() {
@@ -132,7 +141,7 @@ return answer; }
                 throw new ApiException(
                         ErrorCode.NOT_LEADER, "replica " + status.replicaId() + " knows no leader that serves HTTP");
             }
-            
+
             setHeader(
                     "Location",
                     leaderUrl + uri.getRawPath() + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery()));
@@ -163,16 +172,16 @@ return answer; }
 
     void sendBytes(String mediaType, byte[] body) throws IOException {
         OutputStream output = startResponse(mediaType, body.length);
-output.write(body);
-output.close();
-}
+        output.write(body);
+        output.close();
+    }
 
-/** Close the stream only after the last byte. A response that is left open is aborted, which every HTTP client detects. */
-OutputStream startResponse(String mediaType, long byteCount) {
-return exchange.startResponse(mediaType, byteCount);
-}
+    /** Close the stream only after the last byte. A response that is left open is aborted, which every HTTP client detects. */
+    OutputStream startResponse(String mediaType, long byteCount) {
+        return exchange.startResponse(mediaType, byteCount);
+    }
 
-@Override
+    @Override
     public void close() {
         sessions.values().forEach(LocalSession::close);
     }
@@ -184,10 +193,12 @@ return exchange.startResponse(mediaType, byteCount);
     }
 
     private static void checkBodyLength(long length, int maxBytes) {
-if (length > maxBytes) { throw ApiException.ofTooLarge("the body exceeds the limit of " + maxBytes + " bytes"); }
-}
+        if (length > maxBytes) {
+            throw ApiException.ofTooLarge("the body exceeds the limit of " + maxBytes + " bytes");
+        }
+    }
 
-private void checkClusterId() {
+    private void checkClusterId() {
         String expected = parameters.get(CLUSTER_ID);
         if (expected != null && !expected.equalsIgnoreCase(getClusterId().toString())) {
             throw new ApiException(

@@ -22,12 +22,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
 
 /** Cut creation, listing and download. */
 final class CutEndpoints {
     private static final int MAX_BODY_BYTES = 4096;
-private static final int MAX_CONCURRENT_DOWNLOADS = 32;
+    private static final int MAX_CONCURRENT_DOWNLOADS = 32;
 
     record CreatedBody(
             UUID clusterId,
@@ -66,8 +65,7 @@ private static final int MAX_CONCURRENT_DOWNLOADS = 32;
         call.requireCategory(CommandType.Category.CUT);
         JsonFields body = call.readBody(Set.of("request_id", "marks_version"), MAX_BODY_BYTES);
         CreateCut command = new CreateCut(
-                body.findText("request_id")
-                        .orElseGet(() -> UUID.randomUUID().toString()),
+                body.findText("request_id").orElseGet(() -> UUID.randomUUID().toString()),
                 body.findText("marks_version").orElse(""));
         Result result = Result.decode(
                 new ByteReader(call.submitCommands(command.toBytes()).results()));
@@ -117,8 +115,10 @@ private static final int MAX_CONCURRENT_DOWNLOADS = 32;
             OutputStream output = call.startResponse("application/octet-stream", manifest.getFileLength());
             output.write(manifest.getBytes());
             for (int index = 0; index < manifest.getPartCount(); index++) {
-                output.write(fetchBytes(call, new Request.GetCutPart(position, index))); }
-output.close(); } finally {
+                output.write(fetchBytes(call, new Request.GetCutPart(position, index)));
+            }
+            output.close();
+        } finally {
             downloadPermits.release();
         }
     }

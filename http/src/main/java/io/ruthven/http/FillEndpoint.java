@@ -1,26 +1,16 @@
 package io.ruthven.http;
 
-import io.ruthven.protocol.wire.ReferenceFilter;
-import io.ruthven.protocol.wire.Query;
-import java.util.stream.Stream;
-import java.util.Collections;
-import io.ruthven.csv.InputField;
 import io.ruthven.csv.CsvColumn;
-import io.ruthven.csv.booking.RowRejectedException;
+import io.ruthven.csv.InputField;
 import io.ruthven.csv.booking.ColumnChecks;
-import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.csv.booking.FillParser;
+import io.ruthven.csv.booking.ReferenceIndex;
+import io.ruthven.csv.booking.RowRejectedException;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.EpochMicros;
-import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
-import io.ruthven.protocol.command.Correction;
-import io.ruthven.protocol.command.Execution;
-import io.ruthven.protocol.command.Fill;
-import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.Result;
@@ -28,15 +18,13 @@ import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.time.Instant;
-import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Fill submission. The fields are the columns of {@code load fills}. An invalid field refuses the whole request. */
@@ -46,7 +34,7 @@ final class FillEndpoint {
 
     private static final int MAX_BODY_BYTES = 1 << 20;
 
-record ResultsBody(UUID clusterId, long position, long term, List<ResultBody> results) {}
+    record ResultsBody(UUID clusterId, long position, long term, List<ResultBody> results) {}
 
     record ResultBody(String status, @Nullable Long position, String reason) {
         ResultBody(Result result) {
@@ -58,79 +46,94 @@ record ResultsBody(UUID clusterId, long position, long term, List<ResultBody> re
     }
 
     /** Consecutive fills with one non-empty group ID, or a single fill with an empty one. */
-private static final class Unit {
-final String groupId;
-final List<Trade> trades = new ArrayList<>();
-int fillCount;
-/** Set if a fill has an unknown name, in which case the unit is not submitted. */
-@Nullable Result rejection;
+    private static final class Unit {
+        final String groupId;
+        final List<Trade> trades = new ArrayList<>();
+        int fillCount;
+        /** Set if a fill has an unknown name, in which case the unit is not submitted. */
+        @Nullable
+        Result rejection;
 
-Unit(String groupId) { this.groupId = groupId; }
+        Unit(String groupId) {
+            this.groupId = groupId;
+        }
 
-void addFill(FillParser parser) {
-fillCount++;
-try {
-trades.add(parser.parseTrade());
-} catch (RowRejectedException e) {
-rejection = Result.ofRejected(e.getReason());
-}
-}
+        void addFill(FillParser parser) {
+            fillCount++;
+            try {
+                trades.add(parser.parseTrade());
+            } catch (RowRejectedException e) {
+                rejection = Result.ofRejected(e.getReason());
+            }
+        }
 
-Command toCommand() { return groupId.isEmpty() ? trades.get(0) : new Group(trades); }
-}
+        Command toCommand() {
+            return groupId.isEmpty() ? trades.get(0) : new Group(trades);
+        }
+    }
 
-private FillEndpoint() {}
+    private FillEndpoint() {}
 
-static void submitFills(ApiCall call) throws IOException {
-call.requireCategory(CommandType.Category.TRADE);
-List<Unit> units = parseUnits(call, call.readBody(Set.of("fills"), MAX_BODY_BYTES).getObjects("fills"));
-ByteWriter commands = new ByteWriter();
-units.stream().filter(unit -> unit.rejection == null).forEach(unit -> unit.toCommand().encode(commands));
-Watermark watermark;
-ByteReader reader;
-if (commands.getLength() == 0) {
-watermark = call.verifyHistory();
-reader = new ByteReader(new byte[0]);
-} else {
-Response.Results response = call.submitCommands(commands.toByteArray());
-watermark = response.watermark();
-reader = new ByteReader(response.results());
-}
-List<ResultBody> results = new ArrayList<>();
-for (Unit unit : units) {
-results.addAll(Collections.nCopies(unit.fillCount, new ResultBody(unit.rejection != null ? unit.rejection : Result.decode(reader))));
-}
-call.sendJson(new ResultsBody(call.getClusterId(), watermark.position(), watermark.term(), results));
-}
+    static void submitFills(ApiCall call) throws IOException {
+        call.requireCategory(CommandType.Category.TRADE);
+        List<Unit> units =
+                parseUnits(call, call.readBody(Set.of("fills"), MAX_BODY_BYTES).getObjects("fills"));
+        ByteWriter commands = new ByteWriter();
+        units.stream()
+                .filter(unit -> unit.rejection == null)
+                .forEach(unit -> unit.toCommand().encode(commands));
+        Watermark watermark;
+        ByteReader reader;
+        if (commands.getLength() == 0) {
+            watermark = call.verifyHistory();
+            reader = new ByteReader(new byte[0]);
+        } else {
+            Response.Results response = call.submitCommands(commands.toByteArray());
+            watermark = response.watermark();
+            reader = new ByteReader(response.results());
+        }
+        List<ResultBody> results = new ArrayList<>();
+        for (Unit unit : units) {
+            results.addAll(Collections.nCopies(
+                    unit.fillCount, new ResultBody(unit.rejection != null ? unit.rejection : Result.decode(reader))));
+        }
+        call.sendJson(new ResultsBody(call.getClusterId(), watermark.position(), watermark.term(), results));
+    }
 
-private static List<Unit> parseUnits(ApiCall call, List<JsonFields> fills) {
-if (fills.size() > MAX_FILL_COUNT) {
-throw ApiException.ofTooLarge("the request has " + fills.size() + " fills; the limit is " + MAX_FILL_COUNT);
-}
-FieldResolver resolver = new FieldResolver(
- ReferenceLookup.indexAccounts(call, () -> listValues(fills, ReferenceIndex.ACCOUNT_COLUMN)),
- ReferenceLookup.indexInstruments(call, () -> listValues(fills, ReferenceIndex.INSTRUMENT_COLUMN)));
-ArrayDeque<Unit> units = new ArrayDeque<>();
-for (JsonFields fill : fills) {
-FillParser parser = new FillParser(fill::getField, resolver, call.getStatus()::stateMachineVersion);
-ColumnChecks.createUnitsCheck(fill::getField, fill.getField(ReferenceIndex.INSTRUMENT_COLUMN), resolver.instruments()).ifPresent(Runnable::run);
-fill.checkAllRequested();
-String groupId = parser.getGroupId();
-if (groupId.isEmpty() || units.isEmpty() || !units.getLast().groupId.equals(groupId)) {
-units.add(new Unit(groupId));
-}
-try {
-units.getLast().addFill(parser);
-} catch (InvalidCommandException e) {
-throw fill.createError(String.valueOf(e.getMessage()));
-}
-}
-return List.copyOf(units);
-}
+    private static List<Unit> parseUnits(ApiCall call, List<JsonFields> fills) {
+        if (fills.size() > MAX_FILL_COUNT) {
+            throw ApiException.ofTooLarge("the request has " + fills.size() + " fills; the limit is " + MAX_FILL_COUNT);
+        }
+        FieldResolver resolver = new FieldResolver(
+                ReferenceLookup.indexAccounts(call, () -> listValues(fills, ReferenceIndex.ACCOUNT_COLUMN)),
+                ReferenceLookup.indexInstruments(call, () -> listValues(fills, ReferenceIndex.INSTRUMENT_COLUMN)));
+        ArrayDeque<Unit> units = new ArrayDeque<>();
+        for (JsonFields fill : fills) {
+            FillParser parser = new FillParser(fill::getField, resolver, call.getStatus()::stateMachineVersion);
+            ColumnChecks.createUnitsCheck(
+                            fill::getField, fill.getField(ReferenceIndex.INSTRUMENT_COLUMN), resolver.instruments())
+                    .ifPresent(Runnable::run);
+            fill.checkAllRequested();
+            String groupId = parser.getGroupId();
+            if (groupId.isEmpty() || units.isEmpty() || !units.getLast().groupId.equals(groupId)) {
+                units.add(new Unit(groupId));
+            }
+            try {
+                units.getLast().addFill(parser);
+            } catch (InvalidCommandException e) {
+                throw fill.createError(String.valueOf(e.getMessage()));
+            }
+        }
+        return List.copyOf(units);
+    }
 
-private static List<String> listValues(List<JsonFields> fills, CsvColumn column) {
-return fills.stream().map(fill -> fill.getField(column))
- .flatMap(field -> Stream.concat(Stream.of(field), Stream.ofNullable(field.getSynonym())))
- .filter(field -> !field.isEmpty()).map(InputField::getText).distinct().toList();
-}
+    private static List<String> listValues(List<JsonFields> fills, CsvColumn column) {
+        return fills.stream()
+                .map(fill -> fill.getField(column))
+                .flatMap(field -> Stream.concat(Stream.of(field), Stream.ofNullable(field.getSynonym())))
+                .filter(field -> !field.isEmpty())
+                .map(InputField::getText)
+                .distinct()
+                .toList();
+    }
 }

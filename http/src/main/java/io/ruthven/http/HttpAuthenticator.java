@@ -1,8 +1,6 @@
 package io.ruthven.http;
 
 import io.ruthven.http.transport.Exchange;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpsExchange;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.server.security.Credential;
 import io.ruthven.server.security.Principal;
@@ -14,16 +12,15 @@ import java.util.Base64;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** Authenticates every request anew, so a revocation also applies to a connection that is kept alive. */
 record HttpAuthenticator(Supplier<PrincipalRegistry> registry) {
     private static final Pattern AUTHORIZATION = Pattern.compile("(?i)(Bearer|Basic) +(\\S+)");
 
-    Principal authenticateRequest(Exchange exchange) { X509Certificate certificate = exchange.findPeerCertificate().orElse(null);
-Credential credential = certificate != null
-                ? registry.get()
-                        .findCertificate(certificate)
+    Principal authenticateRequest(Exchange exchange) {
+        X509Certificate certificate = exchange.findPeerCertificate().orElse(null);
+        Credential credential = certificate != null
+                ? registry.get().findCertificate(certificate)
                 : registry.get().findToken(new Token(extractSecret(exchange)).computeFingerprint());
         if (credential != null) {
             return credential.principal();
@@ -39,8 +36,7 @@ Credential credential = certificate != null
 
     /** Returns the bearer token or, for browsers, the password of basic authentication; empty if there is none. */
     private static String extractSecret(Exchange exchange) {
-        Matcher header = AUTHORIZATION.matcher(
-                exchange.getRequestHeader("Authorization"));
+        Matcher header = AUTHORIZATION.matcher(exchange.getRequestHeader("Authorization"));
         if (!header.matches()) {
             return "";
         }

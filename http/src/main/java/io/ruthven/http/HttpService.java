@@ -1,16 +1,14 @@
 package io.ruthven.http;
 
-import io.ruthven.http.transport.HttpServer;
-import com.sun.net.httpserver.HttpsServer;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.client.config.TlsCredentials;
+import io.ruthven.http.transport.HttpServer;
 import io.ruthven.runtime.nio.Sockets;
 import io.ruthven.server.process.ReplicaProcess;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -48,7 +46,9 @@ public final class HttpService implements AutoCloseable {
                         "/v1/positions",
                         ReadEndpoints::getPositions,
                         "account_id",
-                        "account_name", "instrument_id", "symbol",
+                        "account_name",
+                        "instrument_id",
+                        "symbol",
                         "min_position",
                         "min_term")
                 .addRoute("POST", "/v1/fills", FillEndpoint::submitFills, "min_position", "min_term")
@@ -56,7 +56,7 @@ public final class HttpService implements AutoCloseable {
                 .addRoute("POST", "/v1/cuts", CutEndpoints::createCut, "min_position", "min_term")
                 .addRoute("GET", "/v1/cuts/{position}", cuts::downloadCut, "min_position", "min_term");
         server = bindServer(address, config.getTlsCredentials(), router);
-sampler.scheduleWithFixedDelay(metrics::recordSample, 1, 1, TimeUnit.SECONDS);
+        sampler.scheduleWithFixedDelay(metrics::recordSample, 1, 1, TimeUnit.SECONDS);
         // The delay leaves the CPU to the replica while it joins the cluster.
         sampler.schedule(() -> requestThreads.execute(Json::warmUp), 1, TimeUnit.SECONDS);
     }
@@ -76,8 +76,14 @@ sampler.scheduleWithFixedDelay(metrics::recordSample, 1, 1, TimeUnit.SECONDS);
         status.close();
     }
 
-    private static HttpServer bindServer(InetSocketAddress address, @Nullable TlsCredentials tls, Router router) throws IOException {
-        try { return new HttpServer(Sockets.resolveAddress(address, tls != null), tls == null ? null : tls::loadContext, router::dispatchRequest);} catch (IOException e) {
+    private static HttpServer bindServer(InetSocketAddress address, @Nullable TlsCredentials tls, Router router)
+            throws IOException {
+        try {
+            return new HttpServer(
+                    Sockets.resolveAddress(address, tls != null),
+                    tls == null ? null : tls::loadContext,
+                    router::dispatchRequest);
+        } catch (IOException e) {
             throw new IOException(
                     "cannot serve HTTP on " + ReplicaAddress.formatAddress(address) + ": " + e.getMessage(), e);
         }

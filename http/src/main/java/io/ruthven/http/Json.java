@@ -1,12 +1,12 @@
 package io.ruthven.http;
 
-import tools.jackson.core.exc.StreamConstraintsException;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.json.JsonFactory;
 import java.util.List;
 import java.util.UUID;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -15,9 +15,13 @@ import tools.jackson.databind.json.JsonMapper;
 /** The JSON mapper. */
 final class Json {
     /** Above the largest batch of fills. A tree needs about 100 bytes per token, however short its text. */
-private static final int MAX_TOKEN_COUNT = 50_000;
+    private static final int MAX_TOKEN_COUNT = 50_000;
 
-private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder().streamReadConstraints(StreamReadConstraints.builder().maxTokenCount(MAX_TOKEN_COUNT).build()).build())
+    private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxTokenCount(MAX_TOKEN_COUNT)
+                            .build())
+                    .build())
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -38,7 +42,9 @@ private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder(
     static JsonNode parseTree(byte[] body) {
         try {
             return MAPPER.readTree(body);
-        } catch (StreamConstraintsException e) { throw ApiException.ofTooLarge("the body exceeds a limit: " + e.getOriginalMessage()); } catch (JacksonException e) {
+        } catch (StreamConstraintsException e) {
+            throw ApiException.ofTooLarge("the body exceeds a limit: " + e.getOriginalMessage());
+        } catch (JacksonException e) {
             throw ApiException.ofBadRequest("the body is not valid JSON: " + e.getOriginalMessage());
         }
     }

@@ -1,57 +1,87 @@
 package io.ruthven.http;
 
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.InputField;
 import java.math.BigDecimal;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import io.ruthven.csv.InputField;
-import io.ruthven.csv.CsvColumn;
 import tools.jackson.databind.JsonNode;
-import java.time.DateTimeException;
 
 /** A string or number of a JSON object. Programs write it, so numbers and dates have only their standard spelling. */
-record JsonField(String objectPath, String name, JsonNode value, @Nullable JsonField synonym) implements InputField {
+record JsonField(
+        String objectPath,
+        String name,
+        JsonNode value,
+        @Nullable JsonField synonym) implements InputField {
     private static final int MAX_VALUE_LENGTH = 256;
     private static final Pattern INTEGER = Pattern.compile("0|-?[1-9]\\d*");
 
     JsonField {
-        if (!value.isMissingNode() && !value.isNull()
+        if (!value.isMissingNode()
+                && !value.isNull()
                 && ((!value.isString() && !value.isNumber()) || value.asString().length() > MAX_VALUE_LENGTH)) {
-            throw ApiException.ofBadRequest(objectPath + ": field " + name + " must be a string or number of at most " + MAX_VALUE_LENGTH + " characters");
+            throw ApiException.ofBadRequest(objectPath + ": field " + name + " must be a string or number of at most "
+                    + MAX_VALUE_LENGTH + " characters");
         }
     }
 
-    @Override public boolean isPresent() { return !value.isMissingNode() && !value.isNull(); }
+    @Override
+    public boolean isPresent() {
+        return !value.isMissingNode() && !value.isNull();
+    }
 
-    @Override public boolean isEmpty() { return !isPresent() || value.asString().isEmpty(); }
+    @Override
+    public boolean isEmpty() {
+        return !isPresent() || value.asString().isEmpty();
+    }
 
-    @Override public String getNormalizedName() { return CsvColumn.normalizeName(name); }
+    @Override
+    public String getNormalizedName() {
+        return CsvColumn.normalizeName(name);
+    }
 
-    @Override public @Nullable InputField getSynonym() { return synonym; }
+    @Override
+    public @Nullable InputField getSynonym() {
+        return synonym;
+    }
 
-    @Override public boolean hasExactIds() { return true; }
+    @Override
+    public boolean hasExactIds() {
+        return true;
+    }
 
-    @Override public boolean isNumber() { return value.isNumber() || INTEGER.matcher(getText()).matches(); }
+    @Override
+    public boolean isNumber() {
+        return value.isNumber() || INTEGER.matcher(getText()).matches();
+    }
 
-    @Override public String getText() {
+    @Override
+    public String getText() {
         if (isEmpty()) {
             throw ApiException.ofBadRequest(objectPath + ": field " + name + " is missing");
         }
         return value.asString();
     }
 
-    @Override public String getIdText() {
+    @Override
+    public String getIdText() {
         if (value.isFloatingPointNumber()) {
             throw createError("an ID must be a string or an integer");
         }
         return getText();
     }
 
-    @Override public BigDecimal getDecimal() { return parseValue(BigDecimal::new, "a number, such as -1234.5"); }
+    @Override
+    public BigDecimal getDecimal() {
+        return parseValue(BigDecimal::new, "a number, such as -1234.5");
+    }
 
-    @Override public int getInt(int minimum, int maximum) {
+    @Override
+    public int getInt(int minimum, int maximum) {
         int number = parseValue(Integer::valueOf, "a 32-bit integer");
         if (number < minimum || number > maximum) {
             throw createError("expected an integer from " + minimum + " to " + maximum);
@@ -59,12 +89,20 @@ record JsonField(String objectPath, String name, JsonNode value, @Nullable JsonF
         return number;
     }
 
-    @Override public LocalDate getDate() { return parseValue(LocalDate::parse, "a date, such as 2024-01-31"); }
+    @Override
+    public LocalDate getDate() {
+        return parseValue(LocalDate::parse, "a date, such as 2024-01-31");
+    }
 
-    @Override public Instant getInstant() { return parseValue(Instant::parse, "a time, such as 2024-01-31T14:30:00.25Z"); }
+    @Override
+    public Instant getInstant() {
+        return parseValue(Instant::parse, "a time, such as 2024-01-31T14:30:00.25Z");
+    }
 
-    @Override public ApiException createError(String problem) {
-        return ApiException.ofBadRequest(objectPath + ": field " + name + " has the invalid value " + value + ": " + problem);
+    @Override
+    public ApiException createError(String problem) {
+        return ApiException.ofBadRequest(
+                objectPath + ": field " + name + " has the invalid value " + value + ": " + problem);
     }
 
     private <T> T parseValue(Function<String, T> parser, String expected) {

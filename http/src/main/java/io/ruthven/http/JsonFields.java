@@ -1,13 +1,13 @@
 package io.ruthven.http;
 
-import java.util.List;
-import java.util.Set;
-import java.util.Optional;
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.InputField;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import io.ruthven.csv.InputField;
-import io.ruthven.csv.CsvColumn;
 import tools.jackson.databind.JsonNode;
 
 /** Reads one object of a request body. An error names the field's path and value. */
@@ -39,14 +39,17 @@ final class JsonFields {
     }
 
     InputField getField(CsvColumn column) {
-        List<String> names = column.names().stream().filter(object::has).limit(2).toList();
+        List<String> names =
+                column.names().stream().filter(object::has).limit(2).toList();
         requestedNames.addAll(names);
         String name = (names.isEmpty() ? column.names() : names).get(0);
         return createField(name, names.size() < 2 ? null : createField(names.get(1), null));
     }
 
     Optional<String> findText(String name) {
-        return Optional.of(createField(name, null)).filter(JsonField::isPresent).map(field -> field.value().asString());
+        return Optional.of(createField(name, null))
+                .filter(JsonField::isPresent)
+                .map(field -> field.value().asString());
     }
 
     List<JsonFields> getObjects(String name) {
@@ -54,7 +57,9 @@ final class JsonFields {
         if (!array.isArray() || array.isEmpty()) {
             throw createError("field " + name + " must be a non-empty array");
         }
-        return IntStream.range(0, array.size()).mapToObj(index -> new JsonFields(array.get(index), name + "[" + index + "]")).toList();
+        return IntStream.range(0, array.size())
+                .mapToObj(index -> new JsonFields(array.get(index), name + "[" + index + "]"))
+                .toList();
     }
 
     ApiException createError(String problem) {

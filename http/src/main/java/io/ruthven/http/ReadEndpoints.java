@@ -45,10 +45,13 @@ final class ReadEndpoints {
     private ReadEndpoints() {}
 
     static void getPositions(ApiCall call) throws IOException {
-        int accountId = ReferenceLookup.resolveParameter(call, "account_id", "account_name", ReferenceLookup::indexAccounts)
-.orElseThrow(() -> ApiException.ofBadRequest("parameter account_id or account_name is missing"));
-int instrumentId = ReferenceLookup.resolveParameter(call, "instrument_id", "symbol", ReferenceLookup::indexInstruments).orElse(0);
-Response.Answer answer = call.runQuery(new Query.Positions(accountId, instrumentId));
+        int accountId = ReferenceLookup.resolveParameter(
+                        call, "account_id", "account_name", ReferenceLookup::indexAccounts)
+                .orElseThrow(() -> ApiException.ofBadRequest("parameter account_id or account_name is missing"));
+        int instrumentId = ReferenceLookup.resolveParameter(
+                        call, "instrument_id", "symbol", ReferenceLookup::indexInstruments)
+                .orElse(0);
+        Response.Answer answer = call.runQuery(new Query.Positions(accountId, instrumentId));
         List<RowBody> rows = PositionRow.decodeAll(accountId, answer.fragment()).stream()
                 .map(RowBody::new)
                 .toList();

@@ -1,39 +1,46 @@
 package io.ruthven.http;
 
-import io.ruthven.protocol.wire.ReferenceFilter;
-import java.util.List;
-import java.util.Optional;
-import java.util.function.Supplier;
-import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.Query;
+import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
-import io.ruthven.csv.booking.ReferenceIndex;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ReferenceFilter;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /** Resolves the names in one request. It queries the replica only if a name occurs, and only for the request's own. */
 final class ReferenceLookup {
     private ReferenceLookup() {}
 
     static ReferenceIndex indexAccounts(ApiCall call, Supplier<List<String>> keys) {
-        return ReferenceIndex.ofAccounts(() -> queryEntries(call, Query.Table.ACCOUNTS, keys.get()).readList(Account::decode));
+        return ReferenceIndex.ofAccounts(
+                () -> queryEntries(call, Query.Table.ACCOUNTS, keys.get()).readList(Account::decode));
     }
 
     static ReferenceIndex indexInstruments(ApiCall call, Supplier<List<String>> keys) {
-        return ReferenceIndex.ofInstruments(() -> queryEntries(call, Query.Table.INSTRUMENTS, keys.get()).readList(Instrument::decode));
+        return ReferenceIndex.ofInstruments(
+                () -> queryEntries(call, Query.Table.INSTRUMENTS, keys.get()).readList(Instrument::decode));
     }
 
     /** Returns the ID that the request states under {@code idParameter} or under {@code nameParameter}. */
-    static Optional<Integer> resolveParameter(ApiCall call, String idParameter, String nameParameter,
+    static Optional<Integer> resolveParameter(
+            ApiCall call,
+            String idParameter,
+            String nameParameter,
             BiFunction<ApiCall, Supplier<List<String>>, ReferenceIndex> indexFactory) {
-        Optional<Integer> statedId = call.findParameter(idParameter, 1, Integer.MAX_VALUE).map(Long::intValue);
+        Optional<Integer> statedId =
+                call.findParameter(idParameter, 1, Integer.MAX_VALUE).map(Long::intValue);
         String name = call.findParameter(nameParameter).orElse(null);
         if (name == null) {
             return statedId;
         }
         if (statedId.isPresent()) {
-            throw ApiException.ofBadRequest("parameters " + idParameter + " and " + nameParameter + " exclude each other");
+            throw ApiException.ofBadRequest(
+                    "parameters " + idParameter + " and " + nameParameter + " exclude each other");
         }
         try {
             int id = indexFactory.apply(call, () -> List.of(name)).findIdByName(name);
@@ -42,9 +49,12 @@ final class ReferenceLookup {
             }
             return Optional.of(id);
         } catch (IllegalArgumentException e) {
-            throw ApiException.ofBadRequest("parameter " + nameParameter + ": " + e.getMessage()); } }
+            throw ApiException.ofBadRequest("parameter " + nameParameter + ": " + e.getMessage());
+        }
+    }
 
-private static ByteReader queryEntries(ApiCall call, Query.Table table, List<String> keys) {
-return new ByteReader(call.runQuery(new Query.Lookup(new ReferenceFilter(table, keys, false))).fragment());
-}
+    private static ByteReader queryEntries(ApiCall call, Query.Table table, List<String> keys) {
+        return new ByteReader(call.runQuery(new Query.Lookup(new ReferenceFilter(table, keys, false)))
+                .fragment());
+    }
 }

@@ -1,8 +1,8 @@
 package io.ruthven.http;
 
+import io.ruthven.protocol.wire.ErrorCode;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import io.ruthven.protocol.wire.ErrorCode;
 
 /** The threads, memory and CPU time that all requests share. A request that does not fit is refused at once. Thread-safe. */
 final class RequestBudget {
@@ -30,9 +30,12 @@ final class RequestBudget {
 
         /** A request counts for at most three quarters of the memory, so that even the largest can run. */
         void reserveMemory(long byteCount) {
-            int additionalBytes = byteCount <= UNRESERVED_BYTES ? 0 : (int) Math.min(byteCount, MAX_MEMORY_BYTES / 4L * 3 - reservedBytes);
+            int additionalBytes = byteCount <= UNRESERVED_BYTES
+                    ? 0
+                    : (int) Math.min(byteCount, MAX_MEMORY_BYTES / 4L * 3 - reservedBytes);
             if (!memoryBytes.tryAcquire(additionalBytes)) {
-                throw new ApiException(ErrorCode.OVERLOADED, "other HTTP requests hold the budget of " + MAX_MEMORY_BYTES + " bytes");
+                throw new ApiException(
+                        ErrorCode.OVERLOADED, "other HTTP requests hold the budget of " + MAX_MEMORY_BYTES + " bytes");
             }
             reservedBytes += additionalBytes;
         }
@@ -57,7 +60,9 @@ final class RequestBudget {
     Reservation admitRequest(boolean isHealthCheck) {
         Semaphore pool = isHealthCheck ? healthChecks : requests;
         if (!pool.tryAcquire()) {
-            throw new ApiException(ErrorCode.OVERLOADED, (isHealthCheck ? MAX_HEALTH_CHECK_COUNT : MAX_REQUEST_COUNT) + " HTTP requests are in progress");
+            throw new ApiException(
+                    ErrorCode.OVERLOADED,
+                    (isHealthCheck ? MAX_HEALTH_CHECK_COUNT : MAX_REQUEST_COUNT) + " HTTP requests are in progress");
         }
         return new Reservation(pool);
     }

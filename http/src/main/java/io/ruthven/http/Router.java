@@ -1,10 +1,6 @@
 package io.ruthven.http;
 
-import java.util.concurrent.Executor;
-import java.net.URI;
 import io.ruthven.http.transport.Exchange;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.server.process.ReplicaProcess;
@@ -13,20 +9,22 @@ import io.ruthven.server.security.PrincipalFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Authenticates a request, passes it to its endpoint and turns exceptions into error responses. */
-final class Router  {
+final class Router {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
     private static final Pattern TRAILING_POSITION = Pattern.compile("/\\d{1,18}$");
     private static final Set<String> HEALTH_CHECK_PATHS = Set.of("/health", "/ready");
-private static final Map<String, String> RESPONSE_HEADERS = Map.of(
+    private static final Map<String, String> RESPONSE_HEADERS = Map.of(
             "Cache-Control", "no-store",
             "X-Content-Type-Options", "nosniff",
             "Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'");
@@ -40,11 +38,12 @@ private static final Map<String, String> RESPONSE_HEADERS = Map.of(
 
     private final ReplicaProcess process;
     private final Executor requestThreads;
-private final RequestBudget budget = new RequestBudget();
-private final HttpAuthenticator authenticator;
+    private final RequestBudget budget = new RequestBudget();
+    private final HttpAuthenticator authenticator;
     private final Map<String, Map<String, Route>> routesByPathAndMethod = new HashMap<>();
 
-    Router(ReplicaProcess process, Executor requestThreads) { this.requestThreads = requestThreads;
+    Router(ReplicaProcess process, Executor requestThreads) {
+        this.requestThreads = requestThreads;
         this.process = process;
         this.authenticator = new HttpAuthenticator(PrincipalFile.watch(process.getConfig()));
     }
@@ -65,43 +64,46 @@ private final HttpAuthenticator authenticator;
     }
 
     /** Runs on the event loop, so a request without a valid credential never gets a thread or a buffer for its body. */
-void dispatchRequest(Exchange exchange) {
-RESPONSE_HEADERS.forEach(exchange::setResponseHeader);
-try {
-URI uri = parseUri(exchange);
-Principal principal = authenticator.authenticateRequest(exchange);
-Route route = findRoute(exchange, uri.getRawPath());
-RequestBudget.Reservation reservation = budget.admitRequest(HEALTH_CHECK_PATHS.contains(uri.getRawPath()));
-exchange.admitRequest();
-requestThreads.execute(() -> runRequest(exchange, route, principal, reservation));
-} catch (RuntimeException e) {
-sendError(exchange, e);
-}
-}
+    void dispatchRequest(Exchange exchange) {
+        RESPONSE_HEADERS.forEach(exchange::setResponseHeader);
+        try {
+            URI uri = parseUri(exchange);
+            Principal principal = authenticator.authenticateRequest(exchange);
+            Route route = findRoute(exchange, uri.getRawPath());
+            RequestBudget.Reservation reservation = budget.admitRequest(HEALTH_CHECK_PATHS.contains(uri.getRawPath()));
+            exchange.admitRequest();
+            requestThreads.execute(() -> runRequest(exchange, route, principal, reservation));
+        } catch (RuntimeException e) {
+            sendError(exchange, e);
+        }
+    }
 
-private void runRequest(Exchange exchange, Route route, Principal principal, RequestBudget.Reservation reservation) {
-try (reservation; ApiCall call = new ApiCall(exchange, route.parameterNames(), process, principal, reservation)) {
-route.endpoint().handleCall(call);
-} catch (IOException e) {
-LOG.debug("An HTTP connection failed", e);
-} catch (RuntimeException e) {
-sendError(exchange, e);
-} finally {
-exchange.abortIfUnfinished();
-}
-}
+    private void runRequest(
+            Exchange exchange, Route route, Principal principal, RequestBudget.Reservation reservation) {
+        try (reservation;
+                ApiCall call = new ApiCall(exchange, route.parameterNames(), process, principal, reservation)) {
+            route.endpoint().handleCall(call);
+        } catch (IOException e) {
+            LOG.debug("An HTTP connection failed", e);
+        } catch (RuntimeException e) {
+            sendError(exchange, e);
+        } finally {
+            exchange.abortIfUnfinished();
+        }
+    }
 
-private static URI parseUri(Exchange exchange) {
-try {
-return exchange.parseUri();
-} catch (IllegalArgumentException e) {
-throw ApiException.ofBadRequest(String.valueOf(e.getMessage()));
-}
-}
+    private static URI parseUri(Exchange exchange) {
+        try {
+            return exchange.parseUri();
+        } catch (IllegalArgumentException e) {
+            throw ApiException.ofBadRequest(String.valueOf(e.getMessage()));
+        }
+    }
 
-private Route findRoute(Exchange exchange, String path) {
-Map<String, Route> routes = routesByPathAndMethod.get(TRAILING_POSITION.matcher(path).replaceFirst("/{position}"));
-if (routes == null) {
+    private Route findRoute(Exchange exchange, String path) {
+        Map<String, Route> routes =
+                routesByPathAndMethod.get(TRAILING_POSITION.matcher(path).replaceFirst("/{position}"));
+        if (routes == null) {
             throw new ApiException(ErrorCode.NOT_FOUND, "no endpoint has the path " + path + "; see /openapi.yaml");
         }
         Route route = routes.get(exchange.getMethod());
@@ -114,16 +116,20 @@ if (routes == null) {
     }
 
     private static void sendError(Exchange exchange, RuntimeException failure) {
-ApiException error = toApiException(failure);
-if (!exchange.isResponseStarted()) {
-exchange.sendSmallResponse(error.getStatus(), ApiCall.JSON, Json.formatValue(error.toBody()));
-}
-}
+        ApiException error = toApiException(failure);
+        if (!exchange.isResponseStarted()) {
+            exchange.sendSmallResponse(error.getStatus(), ApiCall.JSON, Json.formatValue(error.toBody()));
+        }
+    }
 
-private static ApiException toApiException(RuntimeException failure) {
-if (failure instanceof ApiException error) { return error; }
-if (failure instanceof InvalidCommandException) { return ApiException.ofBadRequest(String.valueOf(failure.getMessage())); }
-LOG.error("An HTTP request failed", failure);
-return new ApiException(HttpURLConnection.HTTP_INTERNAL_ERROR, "internal_error", "see the replica's log");
-}
+    private static ApiException toApiException(RuntimeException failure) {
+        if (failure instanceof ApiException error) {
+            return error;
+        }
+        if (failure instanceof InvalidCommandException) {
+            return ApiException.ofBadRequest(String.valueOf(failure.getMessage()));
+        }
+        LOG.error("An HTTP request failed", failure);
+        return new ApiException(HttpURLConnection.HTTP_INTERNAL_ERROR, "internal_error", "see the replica's log");
+    }
 }

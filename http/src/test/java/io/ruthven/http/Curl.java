@@ -1,12 +1,10 @@
 package io.ruthven.http;
 
-import java.util.stream.IntStream;
-import io.ruthven.client.config.Pem;
-import io.ruthven.client.config.ReplicaAddress;
-import io.ruthven.client.config.CredentialsDirectory;
-import io.ruthven.client.config.ClusterConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.CredentialsDirectory;
+import io.ruthven.client.config.ReplicaAddress;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

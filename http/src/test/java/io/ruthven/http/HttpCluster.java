@@ -1,43 +1,32 @@
 package io.ruthven.http;
 
-import java.util.stream.IntStream;
-import io.ruthven.client.config.Pem;
-import io.ruthven.client.config.CredentialsDirectory;
-import java.util.Random;
-import java.util.List;
-import java.util.Map;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.ruthven.server.process.ReplicaProcess;
-import io.ruthven.client.RuthvenClient;
-import io.ruthven.server.security.ClusterInitializer;
+
 import io.ruthven.client.ClientSettings;
-import io.ruthven.client.config.ClusterConfig;
-import io.ruthven.server.security.CredentialStore;
-import io.ruthven.server.security.Principal;
 import io.ruthven.client.ReferenceDataLoader;
-import io.ruthven.protocol.command.Result;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
-import java.net.ServerSocket;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.server.process.ReplicaProcess;
+import io.ruthven.server.security.ClusterInitializer;
+import io.ruthven.server.security.CredentialStore;
+import io.ruthven.server.security.Principal;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
 /** Replicas in this JVM, with real disks and sockets, that serve HTTP. */
 final class HttpCluster implements AutoCloseable {
@@ -47,7 +36,8 @@ final class HttpCluster implements AutoCloseable {
     private final RuthvenClient client;
 
     HttpCluster(Path directory, int replicaCount, boolean tls) throws IOException {
-        configFile = ClusterInitializer.createCluster(directory, findFreeAddresses(replicaCount), tls, Map.of("pretouch_mb", "0"));
+        configFile = ClusterInitializer.createCluster(
+                directory, findFreeAddresses(replicaCount), tls, Map.of("pretouch_mb", "0"));
         for (int id = 1; id <= replicaCount; id++) {
             ReplicaMetrics metrics = new ReplicaMetrics();
             Path dataDirectory = directory.resolve("replica-" + id);
@@ -57,17 +47,24 @@ final class HttpCluster implements AutoCloseable {
         client = RuthvenClient.connect(getConfig(), ClientSettings.DEFAULT);
         client.bootstrap().join();
         for (ReplicaProcess replica : replicas) {
-            while (!StatusEndpoints.isReady(LocalSession.awaitResult(replica.getReplica().getStatus()))) {
+            while (!StatusEndpoints.isReady(
+                    LocalSession.awaitResult(replica.getReplica().getStatus()))) {
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
             }
         }
     }
 
-    ClusterConfig getConfig() { return ClusterConfig.load(configFile); }
+    ClusterConfig getConfig() {
+        return ClusterConfig.load(configFile);
+    }
 
-    RuthvenClient getClient() { return client; }
+    RuthvenClient getClient() {
+        return client;
+    }
 
-    CredentialStore openCredentials() throws IOException { return new CredentialStore(configFile); }
+    CredentialStore openCredentials() throws IOException {
+        return new CredentialStore(configFile);
+    }
 
     Curl issueCredential(Principal principal) throws IOException {
         try (CredentialStore store = openCredentials()) {
@@ -78,27 +75,45 @@ final class HttpCluster implements AutoCloseable {
 
     void loadReferenceData(List<Account> accounts, List<Instrument> instruments) {
         assertThat(ReferenceDataLoader.loadAccounts(client, accounts).join()).allMatch(Result::isSuccess);
-        assertThat(ReferenceDataLoader.loadInstruments(client, instruments).join()).allMatch(Result::isSuccess);
+        assertThat(ReferenceDataLoader.loadInstruments(client, instruments).join())
+                .allMatch(Result::isSuccess);
     }
 
-    int waitForLeader() { return client.awaitLeader().join(); }
+    int waitForLeader() {
+        return client.awaitLeader().join();
+    }
 
-    void stopService(int replicaId) { services.get(replicaId - 1).close(); }
+    void stopService(int replicaId) {
+        services.get(replicaId - 1).close();
+    }
 
     @Override
     public void close() {
         client.close();
         services.forEach(HttpService::close);
-        replicas.forEach(replica -> replica.shutdown(Duration.ofMillis(500))); }
+        replicas.forEach(replica -> replica.shutdown(Duration.ofMillis(500)));
+    }
 
-/** Draws from below the ephemeral range, so that no outgoing connection takes a port before its replica binds it. */
-private static List<ReplicaAddress> findFreeAddresses(int replicaCount) {
-List<InetSocketAddress> addresses = new Random().ints(10_000, 32_000).distinct().filter(HttpCluster::isFreePort).limit(2L * replicaCount)
- .mapToObj(port -> InetSocketAddress.createUnresolved("127.0.0.1", port)).toList();
-return IntStream.range(0, replicaCount).mapToObj(index -> new ReplicaAddress(index + 1, addresses.get(2 * index), addresses.get(2 * index + 1))).toList();
-}
+    /** Draws from below the ephemeral range, so that no outgoing connection takes a port before its replica binds it. */
+    private static List<ReplicaAddress> findFreeAddresses(int replicaCount) {
+        List<InetSocketAddress> addresses = new Random()
+                .ints(10_000, 32_000)
+                .distinct()
+                .filter(HttpCluster::isFreePort)
+                .limit(2L * replicaCount)
+                .mapToObj(port -> InetSocketAddress.createUnresolved("127.0.0.1", port))
+                .toList();
+        return IntStream.range(0, replicaCount)
+                .mapToObj(
+                        index -> new ReplicaAddress(index + 1, addresses.get(2 * index), addresses.get(2 * index + 1)))
+                .toList();
+    }
 
-private static boolean isFreePort(int port) {
-try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) { return socket.isBound(); } catch (IOException e) { return false; }
-}
+    private static boolean isFreePort(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException e) {
+            return false;
+        }
+    }
 }

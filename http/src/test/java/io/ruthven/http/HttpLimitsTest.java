@@ -1,25 +1,22 @@
 package io.ruthven.http;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.file.Files;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.BeforeEach;
-import java.net.Socket;
-import java.net.InetAddress;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** The limits on connections, requests and bodies, through plain sockets. */
 @Timeout(120)
@@ -31,7 +28,9 @@ class HttpLimitsTest {
     @BeforeEach
     void startCluster(@TempDir Path directory) throws IOException {
         cluster = new HttpCluster(directory, 1, false);
-        authorization = "Authorization: Bearer " + Files.readString(cluster.getConfig().getCredentialsDirectory().getTokenFile("admin")).strip() + "\r\n";
+        authorization = "Authorization: Bearer "
+                + Files.readString(cluster.getConfig().getCredentialsDirectory().getTokenFile("admin"))
+                        .strip() + "\r\n";
     }
 
     @AfterEach
@@ -48,7 +47,8 @@ class HttpLimitsTest {
         assertThat(readStatus(admitted)).isEqualTo(100);
         Socket oldest = sendText("");
         for (int count = 0; count < 600; count++) {
-            assertThat(readStatus(sendText("GET /health HTTP/1.1\r\n\r\nGET /hea"))).isEqualTo(401);
+            assertThat(readStatus(sendText("GET /health HTTP/1.1\r\n\r\nGET /hea")))
+                    .isEqualTo(401);
         }
 
         assertThat(readStatus(sendText(formatGet("/health")))).isEqualTo(200);
@@ -80,18 +80,27 @@ class HttpLimitsTest {
     void refusesOversizedAndMalformedRequests() throws IOException {
         String head = "POST /v1/fills HTTP/1.1\r\nContent-Type: application/json\r\n" + authorization;
         String manyTokens = "[" + "{},".repeat(30_000) + "{}]";
-        assertThat(readStatus(sendText(head + "Content-Length: 8000000\r\n\r\n" + " ".repeat(8_000_000)))).isEqualTo(413);
-        assertThat(readStatus(sendText(head + "Transfer-Encoding: chunked\r\n\r\n200000\r\n" + " ".repeat(0x200000)))).isEqualTo(413);
-        assertThat(readStatus(sendText(head + "Content-Length: " + manyTokens.length() + "\r\n\r\n" + manyTokens))).isEqualTo(413);
-        for (String request : List.of("nonsense\r\n\r\n", head + "Content-Length: many\r\n\r\n", formatGet("/v1/positions?account_name=%zz"), formatGet("/" + "x".repeat(5000)))) {
+        assertThat(readStatus(sendText(head + "Content-Length: 8000000\r\n\r\n" + " ".repeat(8_000_000))))
+                .isEqualTo(413);
+        assertThat(readStatus(sendText(head + "Transfer-Encoding: chunked\r\n\r\n200000\r\n" + " ".repeat(0x200000))))
+                .isEqualTo(413);
+        assertThat(readStatus(sendText(head + "Content-Length: " + manyTokens.length() + "\r\n\r\n" + manyTokens)))
+                .isEqualTo(413);
+        for (String request : List.of(
+                "nonsense\r\n\r\n",
+                head + "Content-Length: many\r\n\r\n",
+                formatGet("/v1/positions?account_name=%zz"),
+                formatGet("/" + "x".repeat(5000)))) {
             assertThat(readStatus(sendText(request))).as(request).isEqualTo(400);
         }
     }
 
     @Test
     void answersPipelinedRequestsInOrder() throws IOException {
-        Socket socket = sendText(formatGet("/health") + formatGet("/missing") + formatGet("/ready") + "GET / HTTP/1.0\r\n\r\n");
-        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).containsSubsequence("HTTP/1.1 200", "HTTP/1.1 404", "HTTP/1.1 200", "HTTP/1.1 401");
+        Socket socket =
+                sendText(formatGet("/health") + formatGet("/missing") + formatGet("/ready") + "GET / HTTP/1.0\r\n\r\n");
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 404", "HTTP/1.1 200", "HTTP/1.1 401");
     }
 
     private String formatGet(String path) {
@@ -100,11 +109,14 @@ class HttpLimitsTest {
 
     /** The replica answers 100 once it has admitted the request. */
     private String formatPost(String path, int bodyBytes) {
-        return "POST " + path + " HTTP/1.1\r\n" + authorization + "Content-Type: application/json\r\nExpect: 100-continue\r\nContent-Length: " + bodyBytes + "\r\n\r\n";
+        return "POST " + path + " HTTP/1.1\r\n" + authorization
+                + "Content-Type: application/json\r\nExpect: 100-continue\r\nContent-Length: " + bodyBytes + "\r\n\r\n";
     }
 
     private Socket sendText(String text) throws IOException {
-        Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getConfig().getHttpAddress(1).getPort());
+        Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(),
+                cluster.getConfig().getHttpAddress(1).getPort());
         sockets.add(socket);
         socket.setSoTimeout(60_000);
         socket.getOutputStream().write(text.getBytes(UTF_8));

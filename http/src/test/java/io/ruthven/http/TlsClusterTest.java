@@ -1,21 +1,17 @@
 package io.ruthven.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ruthven.client.config.Pem;
-import io.ruthven.client.config.ReplicaAddress;
-import io.ruthven.client.config.CredentialsDirectory;
-import io.ruthven.client.config.ClusterConfig;
-import io.ruthven.server.security.Role;
-import java.util.List;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.server.security.CredentialStore;
 import io.ruthven.server.security.Principal;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import io.ruthven.server.security.Role;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Collectors;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -51,22 +47,27 @@ class TlsClusterTest {
                 .isNotZero();
 
         Curl reader = cluster.issueCredential(new Principal("risk", Role.READER));
-assertThat(reader.sendRequest(1, "/metrics").body()).contains("\nruthven_certificate_expiry_timestamp_seconds");
-try (CredentialStore store = cluster.openCredentials()) { store.revokeCredentials("risk", false); }
-reader.sendRequest(1, "/health").assertError(401, "revoked");
-}
+        assertThat(reader.sendRequest(1, "/metrics").body())
+                .contains(
+                        "\nruthven_certificate_expiry_timestamp_seconds",
+                        "\nruthven_client_certificate_expiry_timestamp_seconds");
+        try (CredentialStore store = cluster.openCredentials()) {
+            store.revokeCredentials("risk", false);
+        }
+        reader.sendRequest(1, "/health").assertError(401, "revoked");
+    }
 
     @Test
     void rotatesEveryReplicaCertificateWithoutRestart() throws Exception {
         for (int id = 1; id <= 3; id++) {
             String name = "replica-" + id;
             Path identityFile;
-try (CredentialStore store = cluster.openCredentials()) {
-store.rotateCredential(name, null);
-assertThat(store.revokeCredentials(name, true)).hasSize(1);
-identityFile = store.getSecretFile(name);
-}
-byte[] publicKey = Pem.parseCertificates(Files.readString(identityFile))
+            try (CredentialStore store = cluster.openCredentials()) {
+                store.rotateCredential(name, null);
+                assertThat(store.revokeCredentials(name, true)).hasSize(1);
+                identityFile = store.getSecretFile(name);
+            }
+            byte[] publicKey = Pem.parseCertificates(Files.readString(identityFile))
                     .get(0)
                     .getPublicKey()
                     .getEncoded();
@@ -79,19 +80,25 @@ byte[] publicKey = Pem.parseCertificates(Files.readString(identityFile))
         // Connections with the old certificates close within a second.
         Thread.sleep(1500);
         cluster.loadReferenceData(List.of(new Account(1, "rotated", "")), List.of());
-}
+    }
 
     @Test
     void truncatedDownloadIsErrorToCurl(@TempDir Path otherDirectory) throws Exception {
-try (HttpCluster other = new HttpCluster(otherDirectory, 1, true)) {
-// The cut must be larger than the socket buffers.
-other.loadReferenceData(IntStream.rangeClosed(1, 150_000).mapToObj(id -> new Account(id, "%060dx".formatted(id), "%060dx".formatted(id))).toList(), List.of());
-Curl curl = new Curl(other, "admin");
-Process download = curl.startRequest(1, "/v1/cuts/" + curl.postJson(1, "/v1/cuts", "{}").getJson().get("position"));
-assertThat(download.getInputStream().readNBytes(100_000)).hasSize(100_000);
-other.stopService(1);
-download.getInputStream().transferTo(OutputStream.nullOutputStream());
-assertThat(download.waitFor()).isNotZero();
-}
-}
+        try (HttpCluster other = new HttpCluster(otherDirectory, 1, true)) {
+            // The cut must be larger than the socket buffers.
+            other.loadReferenceData(
+                    IntStream.rangeClosed(1, 150_000)
+                            .mapToObj(id -> new Account(id, "%060dx".formatted(id), "%060dx".formatted(id)))
+                            .toList(),
+                    List.of());
+            Curl curl = new Curl(other, "admin");
+            Process download = curl.startRequest(
+                    1,
+                    "/v1/cuts/" + curl.postJson(1, "/v1/cuts", "{}").getJson().get("position"));
+            assertThat(download.getInputStream().readNBytes(100_000)).hasSize(100_000);
+            other.stopService(1);
+            download.getInputStream().transferTo(OutputStream.nullOutputStream());
+            assertThat(download.waitFor()).isNotZero();
+        }
+    }
 }

@@ -23,9 +23,10 @@ public final class StatusCommand extends ClientCommand {
         status.unreachable().forEach((id, cause) -> replicas.put(id, describeUnreachable(id, cause)));
         OptionalInt leaderId = status.findLeaderId();
         OptionalInt version = status.findStateMachineVersion();
-printResult(new JsonObject()
+        printResult(new JsonObject()
                 .put("leader", leaderId.isPresent() ? leaderId.getAsInt() : null)
-                .put("cluster_id", client.getClusterId()).put("state_machine_version", version.isPresent() ? version.getAsInt() : null)
+                .put("cluster_id", client.getClusterId())
+                .put("state_machine_version", version.isPresent() ? version.getAsInt() : null)
                 .put("replicas", List.copyOf(replicas.values())));
         return ExitStatus.fromSuccess(!status.replicas().isEmpty());
     }

@@ -43,12 +43,13 @@ public final class ErrorReporter implements IParameterExceptionHandler, IExecuti
     }
 
     /** Reports an error that was found before parsing, and returns its exit status. */
-public int reportUsageError(CommandLine command, String message) {
-printError(command, message);
-return ExitStatus.USAGE.getCode();
-}
+    public int reportUsageError(CommandLine command, String message) {
+        printError(command, message);
+        return ExitStatus.USAGE.getCode();
+    }
 
-@Override public int handleParseException(ParameterException failure, String[] arguments) {
+    @Override
+    public int handleParseException(ParameterException failure, String[] arguments) {
         CommandLine command = failure.getCommandLine();
         PrintWriter err = command.getErr();
         printError(command, describeFailure(failure));

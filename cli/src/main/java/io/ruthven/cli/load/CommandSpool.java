@@ -1,7 +1,7 @@
 package io.ruthven.cli.load;
 
-import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.framework.CommandFailedException;
+import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Reason;
@@ -88,12 +88,22 @@ final class CommandSpool implements Closeable {
             block.clear();
         } catch (IOException e) {
             throw createWriteError(e);
-}
-}
+        }
+    }
 
-private static Path createTemporaryFile() { try { return Files.createTempFile("ruthven-load-", ".tmp"); } catch (IOException e) { throw createWriteError(e); } }
+    private static Path createTemporaryFile() {
+        try {
+            return Files.createTempFile("ruthven-load-", ".tmp");
+        } catch (IOException e) {
+            throw createWriteError(e);
+        }
+    }
 
-private static CommandFailedException createWriteError(IOException cause) { return new CommandFailedException("cannot write a temporary file in " + System.getProperty("java.io.tmpdir") + ": " + ErrorReporter.describeFailure(cause)
-                            + "; set TMPDIR to another directory. Nothing was loaded", cause);
+    private static CommandFailedException createWriteError(IOException cause) {
+        return new CommandFailedException(
+                "cannot write a temporary file in " + System.getProperty("java.io.tmpdir") + ": "
+                        + ErrorReporter.describeFailure(cause)
+                        + "; set TMPDIR to another directory. Nothing was loaded",
+                cause);
     }
 }

@@ -122,7 +122,7 @@ abstract class CsvLoadCommand extends BaseCommand {
                 CommandSubmitter submitter = new CommandSubmitter(clients, new RateLimiter(rowsPerSecond), report);
                 input.replayCommands(submitter);
                 submitter.waitForResults();
-report.checkRebookings(input);
+                report.checkRebookings(input);
             }
             if (results != null) {
                 results.commit();

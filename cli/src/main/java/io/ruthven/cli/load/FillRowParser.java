@@ -1,6 +1,5 @@
 package io.ruthven.cli.load;
 
-import java.util.function.IntSupplier;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.booking.ColumnChecks;
@@ -8,6 +7,7 @@ import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.csv.booking.FillParser;
 import io.ruthven.protocol.command.Command;
+import java.util.function.IntSupplier;
 
 /** Reads the rows of a file of fills, cancels and corrections. */
 final class FillRowParser implements RowParser {

@@ -1,10 +1,5 @@
 package io.ruthven.cli.load;
 
-import io.ruthven.csv.CsvColumn;
-import io.ruthven.csv.CsvInput;
-import io.ruthven.csv.booking.FieldResolver;
-import io.ruthven.csv.booking.FillParser;
-import java.util.List;
 import picocli.CommandLine.Command;
 
 /** {@code ruthven load}. */

@@ -1,15 +1,15 @@
 package io.ruthven.cli.load;
 
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.booking.FieldResolver;
+import io.ruthven.csv.booking.FillParser;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import java.io.IOException;
-import io.ruthven.csv.CsvInput;
-import io.ruthven.csv.CsvColumn;
-import io.ruthven.client.RuthvenClient;
-import io.ruthven.cli.framework.ExitStatus;
-import io.ruthven.csv.booking.FillParser;
-import io.ruthven.csv.booking.FieldResolver;
 import picocli.CommandLine.Command;
 
 /** {@code ruthven load fills}. */
@@ -31,7 +31,9 @@ final class LoadFillsCommand extends CsvLoadCommand {
     }
 
     @Override
-    List<CsvColumn> getRequiredColumns() { return FillParser.IDENTITY_COLUMNS; }
+    List<CsvColumn> getRequiredColumns() {
+        return FillParser.IDENTITY_COLUMNS;
+    }
 
     @Override
     RowParser createParser(CsvInput input, FieldResolver resolver) {
@@ -41,9 +43,14 @@ final class LoadFillsCommand extends CsvLoadCommand {
     /** In doubt an amendment keeps its checks: a rejection is visible, and a dropped check is not. */
     private synchronized int fetchStateMachineVersion() {
         if (stateMachineVersion == 0) {
-            stateMachineVersion = Objects.requireNonNull(client).getStatus().join().findStateMachineVersion().orElse(Integer.MAX_VALUE);
+            stateMachineVersion = Objects.requireNonNull(client)
+                    .getStatus()
+                    .join()
+                    .findStateMachineVersion()
+                    .orElse(Integer.MAX_VALUE);
             if (stateMachineVersion == 1) {
-                printMessage("state machine version 1 is active, which does not check an amendment's account, instrument or original date");
+                printMessage(
+                        "state machine version 1 is active, which does not check an amendment's account, instrument or original date");
             }
         }
         return stateMachineVersion;

@@ -1,6 +1,5 @@
 package io.ruthven.cli.load;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.ruthven.cli.framework.JsonObject;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +29,10 @@ final class LoadReport implements ResultWindow.Listener {
     private final Set<Long> describedLineNumbers = new HashSet<>();
     private long rowNumber;
     private final RebookingCheck rebookingCheck = new RebookingCheck();
-private long pendingCount;
-private long cancelledCount;
-private long rebookedCount;
-private long retiredCount;
+    private long pendingCount;
+    private long cancelledCount;
+    private long rebookedCount;
+    private long retiredCount;
 
     /** {@code locationPrefix} precedes the line number in a message, such as "fills.csv, line ". */
     LoadReport(
@@ -54,11 +54,15 @@ private long retiredCount;
         rowCountsByStatus[result.status().getCode()] += rowCount;
 
         rebookingCheck.recordResult(lineNumber, result);
-if (result.reason() == Reason.PENDING) { pendingCount += rowCount; } else if (result.reason() == Reason.CANCELLED) { cancelledCount += rowCount; }
+        if (result.reason() == Reason.PENDING) {
+            pendingCount += rowCount;
+        } else if (result.reason() == Reason.CANCELLED) {
+            cancelledCount += rowCount;
+        }
         if (result.reason() == Reason.INSTRUMENT_RETIRED) {
-retiredCount += rowCount;
-messagePrinter.accept(locationPrefix + lineNumber + ": skipping the definition of a retired instrument");
-} else if (!result.isSuccess() && claimDescription(lineNumber)) {
+            retiredCount += rowCount;
+            messagePrinter.accept(locationPrefix + lineNumber + ": skipping the definition of a retired instrument");
+        } else if (!result.isSuccess() && claimDescription(lineNumber)) {
             printFailure(locationPrefix + lineNumber + ": " + result.reason().getDescription(), result);
         }
         for (int i = 0; i < rowCount; i++) {
@@ -83,20 +87,28 @@ messagePrinter.accept(locationPrefix + lineNumber + ": skipping the definition o
     }
 
     /** Counts as failed the fills that {@code input} repeats after their cancel. Call it after the last result. */
-void checkRebookings(CheckedInput input) throws IOException {
-List<String> errors = rebookingCheck.findErrors(input);
-errors.stream().limit(MAX_DESCRIBED_FAILURES).forEach(error -> messagePrinter.accept(locationPrefix + error));
-rebookedCount = errors.size();
-}
+    void checkRebookings(CheckedInput input) throws IOException {
+        List<String> errors = rebookingCheck.findErrors(input);
+        errors.stream().limit(MAX_DESCRIBED_FAILURES).forEach(error -> messagePrinter.accept(locationPrefix + error));
+        rebookedCount = errors.size();
+    }
 
-long getFailedRowCount() { return rebookedCount - retiredCount + rowNumber - rowCountsByStatus[Status.APPLIED.getCode()] - rowCountsByStatus[Status.DUPLICATE.getCode()];
+    long getFailedRowCount() {
+        return rebookedCount
+                - retiredCount
+                + rowNumber
+                - rowCountsByStatus[Status.APPLIED.getCode()]
+                - rowCountsByStatus[Status.DUPLICATE.getCode()];
     }
 
     JsonObject toJson() {
         JsonObject json = new JsonObject();
         for (Status status : Status.values()) {
-            json.put(status.getLabel(), rowCountsByStatus[status.getCode()] - (status == Status.REJECTED ? retiredCount : 0)); }
-return retiredCount == 0 ? json : json.put("skipped", retiredCount);
+            json.put(
+                    status.getLabel(),
+                    rowCountsByStatus[status.getCode()] - (status == Status.REJECTED ? retiredCount : 0));
+        }
+        return retiredCount == 0 ? json : json.put("skipped", retiredCount);
     }
 
     void printSummary(String connectionFailures) {
@@ -107,8 +119,10 @@ return retiredCount == 0 ? json : json.put("skipped", retiredCount);
             messagePrinter.accept(pendingCount
                     + " rows arrived before their original fill; 'ruthven pending list' shows those that still wait");
         }
-        if (cancelledCount > 0) { messagePrinter.accept(cancelledCount + " rows belong to a cancelled fill and changed no position"); }
-if (getFailedRowCount() > 0) {
+        if (cancelledCount > 0) {
+            messagePrinter.accept(cancelledCount + " rows belong to a cancelled fill and changed no position");
+        }
+        if (getFailedRowCount() > 0) {
             messagePrinter.accept(getFailedRowCount() + " of " + rowNumber
                     + " rows failed; --results FILE lists every row, and loading the file again is safe");
         }

@@ -1,23 +1,23 @@
 package io.ruthven.cli.load;
 
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.BitSet;
-import java.io.IOException;
-import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.Reason;
-import io.ruthven.protocol.ByteReader;
-import io.ruthven.protocol.command.Status;
-import io.ruthven.protocol.command.FillId;
-import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.Group;
-import io.ruthven.protocol.command.Amendment;
-import io.ruthven.protocol.command.Cancel;
-import io.ruthven.protocol.command.Fill;
 
 /**
  * Finds the fills that a file books again under the ID that it has just cancelled. The cluster takes such a row for a retry,
@@ -68,7 +68,8 @@ final class RebookingCheck implements CommandSpool.Visitor {
             boolean isRepeated = !resentFills.add(fill.id());
             Long cancelLine = cancelLines.get(fill.id());
             if (cancelLine != null && (isRepeated || appliedLines.get(toBitIndex(cancelLine)))) {
-                errors.add(lineNumber + ": the fill is not booked, because line " + cancelLine + " cancels its fill_id; give it a new fill_id");
+                errors.add(lineNumber + ": the fill is not booked, because line " + cancelLine
+                        + " cancels its fill_id; give it a new fill_id");
             }
         }
     }

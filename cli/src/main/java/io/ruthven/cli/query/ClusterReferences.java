@@ -1,7 +1,7 @@
 package io.ruthven.cli.query;
 
-import io.ruthven.client.NameResolver;
 import io.ruthven.cli.framework.UsageException;
+import io.ruthven.client.NameResolver;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.booking.ReferenceIndex;
 import java.math.BigInteger;
@@ -9,40 +9,46 @@ import java.math.BigInteger;
 /** Resolves names against the cluster's reference data, which is fetched only if a name occurs. */
 public final class ClusterReferences {
     private static final String ID_PREFIX = "id:";
-private static final String NAME_PREFIX = "name:";
+    private static final String NAME_PREFIX = "name:";
 
-private ClusterReferences() {}
+    private ClusterReferences() {}
 
     public static ReferenceIndex indexAccounts(RuthvenClient client) {
-        return ReferenceIndex.ofAccounts(() -> client.listAccounts().join().value(), () -> new NameResolver(client).listNumericAccounts().join());
+        return ReferenceIndex.ofAccounts(
+                () -> client.listAccounts().join().value(),
+                () -> new NameResolver(client).listNumericAccounts().join());
     }
 
     public static ReferenceIndex indexInstruments(RuthvenClient client) {
         return ReferenceIndex.ofInstruments(
-                () -> client.listInstruments().join().value(), () -> new NameResolver(client).listNumericInstruments().join());
+                () -> client.listInstruments().join().value(),
+                () -> new NameResolver(client).listNumericInstruments().join());
     }
 
     /** Returns the ID that an option's {@code value} stands for. The prefix "id:" or "name:" settles an ambiguous number. */
-public static int resolveOption(String optionName, String value, ReferenceIndex index) {
-try {
-if (value.matches(ID_PREFIX + "\\d+") || (value.matches("-?\\d+") && !index.isNumericName(value))) {
-return parseId(optionName, value.replace(ID_PREFIX, ""));
-}
-int id = value.matches(NAME_PREFIX + "\\d+") ? index.findIdByName(value.substring(NAME_PREFIX.length())) : index.findId(value);
-if (id == ReferenceIndex.UNKNOWN) {
-throw new UsageException(optionName + " '" + value + "' is not defined in the cluster");
-}
-return id;
-} catch (IllegalArgumentException e) {
-throw new UsageException(optionName + " " + e.getMessage() + "; write an ID as id:NUMBER and a numeric name as name:NUMBER");
-}
-}
+    public static int resolveOption(String optionName, String value, ReferenceIndex index) {
+        try {
+            if (value.matches(ID_PREFIX + "\\d+") || (value.matches("-?\\d+") && !index.isNumericName(value))) {
+                return parseId(optionName, value.replace(ID_PREFIX, ""));
+            }
+            int id = value.matches(NAME_PREFIX + "\\d+")
+                    ? index.findIdByName(value.substring(NAME_PREFIX.length()))
+                    : index.findId(value);
+            if (id == ReferenceIndex.UNKNOWN) {
+                throw new UsageException(optionName + " '" + value + "' is not defined in the cluster");
+            }
+            return id;
+        } catch (IllegalArgumentException e) {
+            throw new UsageException(
+                    optionName + " " + e.getMessage() + "; write an ID as id:NUMBER and a numeric name as name:NUMBER");
+        }
+    }
 
-private static int parseId(String optionName, String digits) {
-BigInteger id = new BigInteger(digits);
-if (id.signum() <= 0 || id.bitLength() >= Integer.SIZE) {
-throw new UsageException(optionName + " must be from 1 to " + Integer.MAX_VALUE + ", not " + digits);
-}
-return id.intValue();
-}
+    private static int parseId(String optionName, String digits) {
+        BigInteger id = new BigInteger(digits);
+        if (id.signum() <= 0 || id.bitLength() >= Integer.SIZE) {
+            throw new UsageException(optionName + " must be from 1 to " + Integer.MAX_VALUE + ", not " + digits);
+        }
+        return id.intValue();
+    }
 }

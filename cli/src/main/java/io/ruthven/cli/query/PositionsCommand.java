@@ -1,14 +1,14 @@
 package io.ruthven.cli.query;
 
-import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
+import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
+import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,8 +38,9 @@ public final class PositionsCommand extends ClientCommand {
                 ? ALL_INSTRUMENTS
                 : ClusterReferences.resolveOption(
                         "--instrument", instrument, ClusterReferences.indexInstruments(client));
-        Versioned<List<PositionRow>> answer =
-                client.readPositions(accountId, instrumentId, minPosition).exceptionally(PositionsCommand::rethrowFailure).join();
+        Versioned<List<PositionRow>> answer = client.readPositions(accountId, instrumentId, minPosition)
+                .exceptionally(PositionsCommand::rethrowFailure)
+                .join();
         printResult(new JsonObject()
                 .put("position", answer.position())
                 .put(
@@ -51,12 +52,12 @@ public final class PositionsCommand extends ClientCommand {
     }
 
     /** An undefined ID is wrong usage, as an undefined name is. */
-private static <T> T rethrowFailure(Throwable failure) {
-RequestFailedException cause = RequestFailedException.fromCause(failure);
-throw cause.getCode() == ErrorCode.NOT_FOUND ? new UsageException(String.valueOf(cause.getMessage())) : cause;
-}
+    private static Versioned<List<PositionRow>> rethrowFailure(Throwable failure) {
+        RequestFailedException cause = RequestFailedException.fromCause(failure);
+        throw cause.getCode() == ErrorCode.NOT_FOUND ? new UsageException(String.valueOf(cause.getMessage())) : cause;
+    }
 
-private static JsonObject describeRow(PositionRow row) {
+    private static JsonObject describeRow(PositionRow row) {
         return new JsonObject()
                 .put("account_id", row.accountId())
                 .put("instrument_id", row.instrumentId())

@@ -1,31 +1,27 @@
 package io.ruthven.cli.load;
 
-import java.math.BigDecimal;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
+
+import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.cli.testing.ClusterFixture;
+import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Instrument;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.ruthven.cli.testing.ClusterFixture;
-import io.ruthven.cli.testing.CommandResult;
-import io.ruthven.cli.local.LocalClusterSettings;
-import io.ruthven.client.RuthvenClient;
-import io.ruthven.client.config.ClusterConfig;
-import io.ruthven.client.ClientSettings;
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Instrument;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Files as brokers and spreadsheets write them either book what they mean or are refused. Lines are separated by " / ". */
 class BrokerFileTest {
@@ -41,12 +37,23 @@ class BrokerFileTest {
     @BeforeAll
     static void startCluster() throws IOException {
         cluster = ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1));
-        loadLines("instruments", "instrument_id,symbol,multiplier,currency / 1,ACME,1,USD / 2,S,1,USD / 3,000002,1,CNY / 4,SAP,1,EUR").assertExitStatus(0);
-        loadLines("accounts", "account_id,name" + IntStream.rangeClosed(1, 99).mapToObj(id -> " / " + id + ",a" + id).collect(Collectors.joining())).assertExitStatus(0);
+        loadLines(
+                        "instruments",
+                        "instrument_id,symbol,multiplier,currency / 1,ACME,1,USD / 2,S,1,USD / 3,000002,1,CNY / 4,SAP,1,EUR")
+                .assertExitStatus(0);
+        loadLines(
+                        "accounts",
+                        "account_id,name"
+                                + IntStream.rangeClosed(1, 99)
+                                        .mapToObj(id -> " / " + id + ",a" + id)
+                                        .collect(Collectors.joining()))
+                .assertExitStatus(0);
     }
 
     @AfterAll
-    static void stopCluster() { cluster.close(); }
+    static void stopCluster() {
+        cluster.close();
+    }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
@@ -101,15 +108,24 @@ class BrokerFileTest {
 
     @Test
     void listsIgnoredColumnsAndCancelsWithoutUnusedOnes() {
-        assertThat(loadFills("fill_id,symbol,qty,price,Fee,Venue / a,ACME,1,1,0.1,XNYS", null).assertExitStatus(0).err()).contains("ignoring the columns 'Fee', 'Venue'");
-        loadLines("fills", "trade_date,source,fill_id,action,original_fill_id / 2026-03-02," + accountId + ",x,cancel,a").assertExitStatus(0);
+        assertThat(loadFills("fill_id,symbol,qty,price,Fee,Venue / a,ACME,1,1,0.1,XNYS", null)
+                        .assertExitStatus(0)
+                        .err())
+                .contains("ignoring the columns 'Fee', 'Venue'");
+        loadLines(
+                        "fills",
+                        "trade_date,source,fill_id,action,original_fill_id / 2026-03-02," + accountId + ",x,cancel,a")
+                .assertExitStatus(0);
         assertThat(readRows()).isEqualTo("1 0 0");
     }
 
     @Test
     void cancelReversesOnlyAFillOfItsInstrument() {
         loadFills("fill_id,symbol,qty,price / a,ACME,1,1", null).assertExitStatus(0);
-        assertThat(loadFills("fill_id,symbol,action,original_fill_id / x,SAP,cancel,a", null).assertExitStatus(1).err()).contains("original_mismatch");
+        assertThat(loadFills("fill_id,symbol,action,original_fill_id / x,SAP,cancel,a", null)
+                        .assertExitStatus(1)
+                        .err())
+                .contains("original_mismatch");
         assertThat(readRows()).isEqualTo("1 1 -1");
     }
 
@@ -117,30 +133,48 @@ class BrokerFileTest {
     void failsOnlyForAFileThatRepeatsAnIdAfterItsCancel() {
         String header = "fill_id,symbol,qty,price,action,original_fill_id";
         for (int attempt = 0; attempt < 2; attempt++) {
-            loadFills(header + " / a,ACME,1,1 / x,,,,cancel,a / y,,,,cancel,b / b,ACME,1,1", null).assertExitStatus(0);
-            assertThat(loadFills(header + " / c,ACME,1,1 / z,,,,cancel,c / c,ACME,1,1", null).assertExitStatus(1).err()).contains("line 4: the fill is not booked, because line 3 cancels");
+            loadFills(header + " / a,ACME,1,1 / x,,,,cancel,a / y,,,,cancel,b / b,ACME,1,1", null)
+                    .assertExitStatus(0);
+            assertThat(loadFills(header + " / c,ACME,1,1 / z,,,,cancel,c / c,ACME,1,1", null)
+                            .assertExitStatus(1)
+                            .err())
+                    .contains("line 4: the fill is not booked, because line 3 cancels");
         }
     }
 
     @Test
     void updateKeepsOmittedColumnsAndOneSpellingOfADesk() {
-        loadLines("instruments", "instrument_id,symbol,multiplier,currency,price_scale / 9,OLD,5,JPY,2").assertExitStatus(0);
+        loadLines("instruments", "instrument_id,symbol,multiplier,currency,price_scale / 9,OLD,5,JPY,2")
+                .assertExitStatus(0);
         loadLines("instruments", "instrument_id,symbol / 9,NEW").assertExitStatus(0);
-        assertThat(loadLines("instruments", "instrument_id,symbol,multiplier,Quoted In / 8,X,1,JPY").assertExitStatus(2).err()).contains("--column currency='Quoted In'");
-        loadLines("accounts", "account_id,name,desk / 100,x,Rates / 101,y,RATES").assertExitStatus(0);
+        assertThat(loadLines("instruments", "instrument_id,symbol,multiplier,Quoted In / 8,X,1,JPY")
+                        .assertExitStatus(2)
+                        .err())
+                .contains("--column currency='Quoted In'");
+        loadLines("accounts", "account_id,name,desk / 100,x,Rates / 101,y,RATES")
+                .assertExitStatus(0);
         loadLines("accounts", "account_id,name / 101,1").assertExitStatus(0);
 
-        try (RuthvenClient client = RuthvenClient.connect(ClusterConfig.load(cluster.getCluster().getConfigFile()), ClientSettings.DEFAULT)) {
-            assertThat(client.listInstruments().join().value()).contains(new Instrument(9, "NEW", "JPY", BigDecimal.valueOf(5), 2, 0));
+        try (RuthvenClient client = RuthvenClient.connect(
+                ClusterConfig.load(cluster.getCluster().getConfigFile()), ClientSettings.DEFAULT)) {
+            assertThat(client.listInstruments().join().value())
+                    .contains(new Instrument(9, "NEW", "JPY", BigDecimal.valueOf(5), 2, 0));
             assertThat(client.listAccounts().join().value()).contains(new Account(101, "1", "Rates"));
         }
-        assertThat(cluster.runCommand("positions", "--account", 1).assertExitStatus(2).err()).contains("ambiguous");
+        assertThat(cluster.runCommand("positions", "--account", 1)
+                        .assertExitStatus(2)
+                        .err())
+                .contains("ambiguous");
         cluster.runJson("positions", "--account", "id:1");
-        assertThat(cluster.runCommand("positions", "--account", 999).assertExitStatus(2).err()).contains("account 999 is not defined");
+        assertThat(cluster.runCommand("positions", "--account", 999)
+                        .assertExitStatus(2)
+                        .err())
+                .contains("account 999 is not defined");
     }
 
     private CommandResult loadFills(String lines, String options) {
-        String constants = "--value trade_date=2026-03-02 --value source=%1$d --value account_id=%1$d".formatted(accountId);
+        String constants =
+                "--value trade_date=2026-03-02 --value source=%1$d --value account_id=%1$d".formatted(accountId);
         return loadLines("fills", lines, (options == null ? constants : constants + " " + options).split(" "));
     }
 
@@ -149,8 +183,11 @@ class BrokerFileTest {
     }
 
     private String readRows() {
-        return cluster.runJson("positions", "--account", accountId).get("rows").valueStream()
-                .map(row -> row.get("instrument_id") + " " + row.get("quantity").asString() + " " + row.get("cash").asString())
+        return cluster.runJson("positions", "--account", accountId)
+                .get("rows")
+                .valueStream()
+                .map(row -> row.get("instrument_id") + " " + row.get("quantity").asString() + " "
+                        + row.get("cash").asString())
                 .collect(Collectors.joining(", "));
     }
 }

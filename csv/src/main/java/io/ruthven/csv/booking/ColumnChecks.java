@@ -1,6 +1,5 @@
 package io.ruthven.csv.booking;
 
-import java.util.function.Function;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvException;
 import io.ruthven.csv.CsvField;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -105,7 +105,8 @@ public final class ColumnChecks {
                 .map(found -> Currencies.isSignOf(sign, found.currency()))
                 .orElse(true));
         createUnitsCheck(input::getField, instrumentField, instruments).ifPresent(input::addRowCheck);
-if (input.getField(Columns.CURRENCY).getIndex() < 0) {checkCurrencies(input, () -> instrument.get().map(Instrument::currency));
+        if (input.getField(Columns.CURRENCY).getIndex() < 0) {
+            checkCurrencies(input, () -> instrument.get().map(Instrument::currency));
         }
         BitSet contractHeaders = findHeaders(input, CONTRACT_HEADERS::contains);
         input.addIgnoredFieldCheck(field -> {
@@ -149,15 +150,18 @@ if (input.getField(Columns.CURRENCY).getIndex() < 0) {checkCurrencies(input, () 
     }
 
     /** Returns the check of a stated currency and multiplier against the instrument's, if the input has either field. */
-public static Optional<Runnable> createUnitsCheck(Function<CsvColumn, ? extends InputField> fields, InputField instrumentField, ReferenceIndex instruments) {
-InputField currency = fields.apply(Columns.CURRENCY);
-InputField multiplier = fields.apply(Columns.MULTIPLIER);
-return currency.isPresent() || multiplier.isPresent()
- ? Optional.of(() -> instruments.findInstrument(instrumentField).ifPresent(instrument -> checkUnits(instrument, currency, multiplier)))
- : Optional.empty();
-}
+    public static Optional<Runnable> createUnitsCheck(
+            Function<CsvColumn, ? extends InputField> fields, InputField instrumentField, ReferenceIndex instruments) {
+        InputField currency = fields.apply(Columns.CURRENCY);
+        InputField multiplier = fields.apply(Columns.MULTIPLIER);
+        return currency.isPresent() || multiplier.isPresent()
+                ? Optional.of(() -> instruments
+                        .findInstrument(instrumentField)
+                        .ifPresent(instrument -> checkUnits(instrument, currency, multiplier)))
+                : Optional.empty();
+    }
 
-private static void checkUnits(Instrument instrument, InputField currency, InputField multiplier) {
+    private static void checkUnits(Instrument instrument, InputField currency, InputField multiplier) {
         if (!currency.isEmpty() && !Currencies.isSameCurrency(currency.getText(), instrument.currency())) {
             throw currency.createError("the currency of " + instrument.symbol() + " is " + instrument.currency());
         }

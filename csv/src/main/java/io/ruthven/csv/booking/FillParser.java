@@ -1,13 +1,12 @@
 package io.ruthven.csv.booking;
 
-import java.util.function.IntSupplier;
-import io.ruthven.protocol.command.Amendment;
 import static io.ruthven.csv.booking.ReferenceIndex.ACCOUNT_COLUMN;
 import static io.ruthven.csv.booking.ReferenceIndex.INSTRUMENT_COLUMN;
 
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.InputField;
 import io.ruthven.protocol.EpochMicros;
+import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
@@ -20,6 +19,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 
 /** Parses a fill, a cancel or a correction from a CSV row or a JSON object. */
 public final class FillParser {
@@ -50,7 +50,7 @@ public final class FillParser {
             "correction", Action.CORRECT);
 
     private final FieldResolver resolver;
-private final IntSupplier stateMachineVersion;
+    private final IntSupplier stateMachineVersion;
     private final InputField tradeDate;
     private final InputField source;
     private final InputField fillId;
@@ -66,7 +66,9 @@ private final IntSupplier stateMachineVersion;
     private final InputField groupId;
 
     /** {@code stateMachineVersion} supplies the cluster's active version, which only amendments need. */
-public FillParser(Function<CsvColumn, ? extends InputField> fields, FieldResolver resolver, IntSupplier stateMachineVersion) { this.stateMachineVersion = stateMachineVersion;
+    public FillParser(
+            Function<CsvColumn, ? extends InputField> fields, FieldResolver resolver, IntSupplier stateMachineVersion) {
+        this.stateMachineVersion = stateMachineVersion;
         this.resolver = resolver;
         tradeDate = fields.apply(Columns.TRADE_DATE);
         source = fields.apply(SOURCE);
@@ -90,7 +92,8 @@ public FillParser(Function<CsvColumn, ? extends InputField> fields, FieldResolve
         return switch (action.isEmpty() ? Action.NEW : action.getChoice(ACTIONS)) {
             case NEW -> parseFill(id);
             case CANCEL -> adaptToVersion(parseCancel(id));
-            case CORRECT -> adaptToVersion(new Correction(id, parseOriginalId(id), parseExecution(), originalTradeDate.isEmpty()));
+            case CORRECT ->
+                adaptToVersion(new Correction(id, parseOriginalId(id), parseExecution(), originalTradeDate.isEmpty()));
         };
     }
 
@@ -107,15 +110,21 @@ public FillParser(Function<CsvColumn, ? extends InputField> fields, FieldResolve
     }
 
     private Cancel parseCancel(FillId id) {
-return new Cancel(id, parseOriginalId(id), ReferenceIndex.isStated(account) ? resolver.getAccountId(account) : 0,
- ReferenceIndex.isStated(instrument) ? resolver.getInstrumentId(instrument) : 0, originalTradeDate.isEmpty());
-}
+        return new Cancel(
+                id,
+                parseOriginalId(id),
+                ReferenceIndex.isStated(account) ? resolver.getAccountId(account) : 0,
+                ReferenceIndex.isStated(instrument) ? resolver.getInstrumentId(instrument) : 0,
+                originalTradeDate.isEmpty());
+    }
 
-private Amendment adaptToVersion(Amendment amendment) {
-return amendment.getMinVersion() > 1 && stateMachineVersion.getAsInt() == 1 ? amendment.toVersion1() : amendment;
-}
+    private Amendment adaptToVersion(Amendment amendment) {
+        return amendment.getMinVersion() > 1 && stateMachineVersion.getAsInt() == 1
+                ? amendment.toVersion1()
+                : amendment;
+    }
 
-private FillId parseOriginalId(FillId id) {
+    private FillId parseOriginalId(FillId id) {
         return parseId(originalTradeDate.isEmpty() ? id.tradeDate() : originalTradeDate.getDate(), originalFillId);
     }
 

@@ -1,10 +1,10 @@
 package io.ruthven.csv.booking;
 
-import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.InputField;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.wire.ReferenceFilter;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -73,9 +73,8 @@ public final class ReferenceIndex {
             Function<T, Entry> mapper) {
         this.kind = kind;
         allEntries = new LazyEntries(() -> loader.get().stream().map(mapper));
-        numericEntries = new LazyEntries(() -> numericLoader.get().stream()
-                .map(mapper)
-                .filter(entry -> ReferenceFilter.isNumeric(entry.name())));
+        numericEntries = new LazyEntries(() ->
+                numericLoader.get().stream().map(mapper).filter(entry -> ReferenceFilter.isNumeric(entry.name())));
     }
 
     public static ReferenceIndex ofInstruments(Supplier<? extends Collection<Instrument>> loader) {
@@ -144,12 +143,16 @@ public final class ReferenceIndex {
     }
 
     /** Returns the ID or {@link #UNKNOWN}. Throws {@link IllegalArgumentException} if several entries have {@code name}. */
-public int findIdByName(String name) { return allEntries.get().names().findNumber(name).orElse(UNKNOWN); }
+    public int findIdByName(String name) {
+        return allEntries.get().names().findNumber(name).orElse(UNKNOWN);
+    }
 
-/** Returns whether {@code number} is an entry's name. Throws {@link IllegalArgumentException} if it is that of several. */
-public boolean isNumericName(String number) { return numericEntries.get().names().findNumber(number).isPresent(); }
+    /** Returns whether {@code number} is an entry's name. Throws {@link IllegalArgumentException} if it is that of several. */
+    public boolean isNumericName(String number) {
+        return numericEntries.get().names().findNumber(number).isPresent();
+    }
 
-/** Returns the definition of the instrument in {@code field}, unless it is empty or unknown. */
+    /** Returns the definition of the instrument in {@code field}, unless it is empty or unknown. */
     public Optional<Instrument> findInstrument(InputField field) {
         return isStated(field)
                 ? Optional.ofNullable(allEntries.get().byId().get(findId(field)))
@@ -171,9 +174,7 @@ public boolean isNumericName(String number) { return numericEntries.get().names(
                     ? findId(field.getText())
                     : findIdByName(field.getText());
         }
-        if (isExactId
-                || numericEntries.get().byId().isEmpty()
-                || !isNumericName(field.getText())) {
+        if (isExactId || numericEntries.get().byId().isEmpty() || !isNumericName(field.getText())) {
             return field.getInt(1, Integer.MAX_VALUE);
         }
         try {
@@ -196,6 +197,4 @@ public boolean isNumericName(String number) { return numericEntries.get().names(
         }
         return findId(field, field.hasExactIds());
     }
-
-    
 }

@@ -1,11 +1,11 @@
 package io.ruthven.http.transport;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.Channel;
 import java.lang.management.ManagementFactory;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.HashSet;
-import io.netty.channel.Channel;
 
 /**
  * Bounds the connections by closing the one that has been idle longest, so that idle ones exclude no new one. Connections that have
@@ -13,9 +13,12 @@ import io.netty.channel.Channel;
  */
 final class ConnectionTable {
     private static final int MAX_CONNECTION_COUNT = 512;
-    
-/** At most a quarter of the file descriptors, so that the replica can always open its files. */
-private final long maxConnectionCount = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system ? Math.min(MAX_CONNECTION_COUNT, system.getMaxFileDescriptorCount() / 4) : MAX_CONNECTION_COUNT;
+
+    /** At most a quarter of the file descriptors, so that the replica can always open its files. */
+    private final long maxConnectionCount =
+            ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                    ? Math.min(MAX_CONNECTION_COUNT, system.getMaxFileDescriptorCount() / 4)
+                    : MAX_CONNECTION_COUNT;
 
     private final Set<Channel> unauthenticated = new LinkedHashSet<>();
     private final Set<Channel> idle = new LinkedHashSet<>();
@@ -23,7 +26,8 @@ private final long maxConnectionCount = ManagementFactory.getOperatingSystemMXBe
 
     void addConnection(Channel channel) {
         if (unauthenticated.size() + idle.size() + active.size() >= maxConnectionCount) {
-            Set<Channel> candidates = idle.isEmpty() || unauthenticated.size() >= maxConnectionCount / 2 ? unauthenticated : idle;
+            Set<Channel> candidates =
+                    idle.isEmpty() || unauthenticated.size() >= maxConnectionCount / 2 ? unauthenticated : idle;
             Channel evicted = candidates.stream().findFirst().orElse(channel);
             removeConnection(evicted);
             var unused = evicted.close();

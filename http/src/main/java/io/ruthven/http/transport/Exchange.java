@@ -1,30 +1,30 @@
 package io.ruthven.http.transport;
 
-import java.util.Optional;
-import java.io.IOException;
-import java.util.concurrent.TimeUnit;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.channel.Channel;
-import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
-import java.net.URI;
-import java.io.OutputStream;
+import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.security.cert.X509Certificate;
-import javax.net.ssl.SSLPeerUnverifiedException;
-import java.util.concurrent.Future;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
  * One request and its response. On the event loop, the handler either refuses the request with {@link #sendSmallResponse},
@@ -42,7 +42,7 @@ public final class Exchange {
     private final HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     private boolean isBodyRead;
     private boolean isResponseStarted;
-private boolean isResponseFinished;
+    private boolean isResponseFinished;
 
     Exchange(HttpConnection connection, Channel channel, HttpRequest request) {
         this.connection = connection;
@@ -75,7 +75,9 @@ private boolean isResponseFinished;
     public Optional<X509Certificate> findPeerCertificate() {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         try {
-            return tls == null ? Optional.empty() : Optional.of((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+            return tls == null
+                    ? Optional.empty()
+                    : Optional.of((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
         } catch (SSLPeerUnverifiedException e) {
             throw new UncheckedIOException(e);
         }
@@ -135,8 +137,8 @@ private boolean isResponseFinished;
             @Override
             public void write(byte[] bytes, int offset, int length) throws IOException {
                 for (int written = 0; written < length; written += MAX_WRITE_BYTES) {
-                    awaitResult(channel.writeAndFlush(new DefaultHttpContent(
-                            Unpooled.wrappedBuffer(bytes, offset + written, Math.min(MAX_WRITE_BYTES, length - written)))));
+                    awaitResult(channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(
+                            bytes, offset + written, Math.min(MAX_WRITE_BYTES, length - written)))));
                 }
             }
 
@@ -186,7 +188,9 @@ private boolean isResponseFinished;
         isResponseFinished = true;
         boolean keepAlive = isKeptAlive();
         // The listener may run inside the connection's own call of the handler, hence the separate task.
-        channel.writeAndFlush(content).addListener(write -> channel.eventLoop().execute(() -> connection.finishExchange(keepAlive && write.isSuccess())));
+        channel.writeAndFlush(content)
+                .addListener(write ->
+                        channel.eventLoop().execute(() -> connection.finishExchange(keepAlive && write.isSuccess())));
     }
 
     private static <T> T awaitResult(Future<T> future) throws IOException {

@@ -1,20 +1,20 @@
 package io.ruthven.http.transport;
 
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
-import java.util.Queue;
-import java.util.ArrayDeque;
-import java.util.concurrent.Future;
 import java.nio.channels.ClosedChannelException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the exchanges of one connection, one at a time, on the event loop. It reads from the socket only what it can
@@ -111,7 +111,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void consumeMessages() {
-        while (!messages.isEmpty() && channel.isActive() && state != State.BODY_DEFERRED && state != State.AWAITING_RESPONSE) {
+        while (!messages.isEmpty()
+                && channel.isActive()
+                && state != State.BODY_DEFERRED
+                && state != State.AWAITING_RESPONSE) {
             HttpObject message = messages.remove();
             try {
                 consumeMessage(message);
@@ -134,7 +137,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 state = exchange.hasBody() ? State.BODY_DEFERRED : State.READING_BODY;
             }
             handler.accept(exchange);
-        } else if (message.decoderResult().isFailure() || (state == State.DISCARDING_BODY && message instanceof LastHttpContent)) {
+        } else if (message.decoderResult().isFailure()
+                || (state == State.DISCARDING_BODY && message instanceof LastHttpContent)) {
             channel.close();
         } else if (state == State.READING_BODY) {
             body.appendContent((HttpContent) message);
@@ -147,7 +151,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void startIdleTimeout() {
         cancelIdleTimeout();
         if (channel.isActive()) {
-            idleTimeout = channel.eventLoop().schedule(() -> { channel.close(); }, TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            idleTimeout = channel.eventLoop()
+                    .schedule(
+                            () -> {
+                                channel.close();
+                            },
+                            TIMEOUT_SECONDS,
+                            TimeUnit.SECONDS);
         }
     }
 

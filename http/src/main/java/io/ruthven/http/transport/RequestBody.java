@@ -1,11 +1,11 @@
 package io.ruthven.http.transport;
 
-import java.util.concurrent.CompletableFuture;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.LastHttpContent;
 import java.io.ByteArrayOutputStream;
+import java.util.concurrent.CompletableFuture;
 
 /** Collects the first {@code maxBytes} of a body on the event loop. */
 final class RequestBody {
@@ -26,7 +26,8 @@ final class RequestBody {
             return;
         }
         ByteBuf buffer = content.content();
-        bytes.writeBytes(ByteBufUtil.getBytes(buffer, buffer.readerIndex(), Math.min(buffer.readableBytes(), maxBytes - bytes.size())));
+        bytes.writeBytes(ByteBufUtil.getBytes(
+                buffer, buffer.readerIndex(), Math.min(buffer.readableBytes(), maxBytes - bytes.size())));
         if (content instanceof LastHttpContent || bytes.size() == maxBytes) {
             result.complete(bytes.toByteArray());
         }

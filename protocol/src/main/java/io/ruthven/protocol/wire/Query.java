@@ -40,13 +40,16 @@ public sealed interface Query {
     }
 
     /** The part of a table of reference data that {@code filter} selects. */
-record Lookup(ReferenceFilter filter) implements Query {
-private static final int TYPE = 14;
+    record Lookup(ReferenceFilter filter) implements Query {
+        private static final int TYPE = 14;
 
-@Override public void encode(ByteWriter writer) { filter.encode(writer.writeByte(TYPE)); }
-}
+        @Override
+        public void encode(ByteWriter writer) {
+            filter.encode(writer.writeByte(TYPE));
+        }
+    }
 
-/** The history record of the fill with the packed {@code identity}. */
+    /** The history record of the fill with the packed {@code identity}. */
     record Fill(byte[] identity) implements Query {
         private static final int TYPE = 3;
 
@@ -97,7 +100,7 @@ private static final int TYPE = 14;
             case Fill.TYPE -> new Fill(reader.readBytes());
             case History.TYPE -> new History(reader.readVarLong(), reader.readVarLong(), HistoryFilter.decode(reader));
             case Lookup.TYPE -> new Lookup(ReferenceFilter.decode(reader));
-default -> throw new MalformedDataException("unknown query type " + type);
+            default -> throw new MalformedDataException("unknown query type " + type);
         };
     }
 

@@ -1,18 +1,18 @@
 package io.ruthven.protocol.wire;
 
-import io.ruthven.protocol.wire.Query.Table;
-import java.util.List;
-import java.util.Set;
-import java.util.Locale;
-import java.util.Collection;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.wire.Query.Table;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 
 /**
  * The instruments or accounts whose ID, or whose name in any letter case, is one of {@code keys}. The answer is encoded like
@@ -54,12 +54,21 @@ public record ReferenceFilter(Table table, List<String> keys, boolean includesNu
         return new ReferenceFilter(table, reader.readList(ByteReader::readString), reader.readBoolean());
     }
 
-    private <T> List<T> selectEntries(Collection<T> entries, ToIntFunction<T> idGetter, Function<T, String> nameGetter) {
-        Set<String> names = keys.stream().map(key -> key.toLowerCase(Locale.ROOT)).collect(Collectors.toSet());
-        Set<Long> ids = keys.stream().filter(key -> key.length() <= MAX_ID_LENGTH && isNumeric(key)).map(Long::valueOf).collect(Collectors.toSet());
-        return entries.stream().filter(entry -> {
-            String name = nameGetter.apply(entry);
-            return (includesNumericNames && isNumeric(name)) || names.contains(name.toLowerCase(Locale.ROOT)) || ids.contains((long) idGetter.applyAsInt(entry));
-        }).toList();
+    private <T> List<T> selectEntries(
+            Collection<T> entries, ToIntFunction<T> idGetter, Function<T, String> nameGetter) {
+        Set<String> names =
+                keys.stream().map(key -> key.toLowerCase(Locale.ROOT)).collect(Collectors.toSet());
+        Set<Long> ids = keys.stream()
+                .filter(key -> key.length() <= MAX_ID_LENGTH && isNumeric(key))
+                .map(Long::valueOf)
+                .collect(Collectors.toSet());
+        return entries.stream()
+                .filter(entry -> {
+                    String name = nameGetter.apply(entry);
+                    return (includesNumericNames && isNumeric(name))
+                            || names.contains(name.toLowerCase(Locale.ROOT))
+                            || ids.contains((long) idGetter.applyAsInt(entry));
+                })
+                .toList();
     }
 }

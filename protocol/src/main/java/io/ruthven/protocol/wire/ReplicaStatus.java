@@ -27,7 +27,8 @@ public record ReplicaStatus(
         long appliedIndex,
         long appliedPosition,
         long checkpointPosition,
-        String waitingFor, int stateMachineVersion)
+        String waitingFor,
+        int stateMachineVersion)
         implements Response {
 
     /** The ordinal is the wire value. */
@@ -59,11 +60,28 @@ public record ReplicaStatus(
         writer.writeVarLong(term).writeByte(leaderId);
         writer.writeVarLong(commitIndex).writeVarLong(appliedIndex);
         writer.writeVarLong(appliedPosition).writeVarLong(checkpointPosition).writeString(waitingFor);
-if (stateMachineVersion > 1) { writer.writeVarLong(stateMachineVersion); } }
+        if (stateMachineVersion > 1) {
+            writer.writeVarLong(stateMachineVersion);
+        }
+    }
 
-@Override public ReplicaStatus downgradeTo(int protocolVersion) {
-return new ReplicaStatus(replicaId, clusterId, incarnation, role, damaged, term, leaderId, commitIndex, appliedIndex, appliedPosition, checkpointPosition, waitingFor, 1);
-}
+    @Override
+    public ReplicaStatus downgradeTo(int protocolVersion) {
+        return new ReplicaStatus(
+                replicaId,
+                clusterId,
+                incarnation,
+                role,
+                damaged,
+                term,
+                leaderId,
+                commitIndex,
+                appliedIndex,
+                appliedPosition,
+                checkpointPosition,
+                waitingFor,
+                1);
+    }
 
     static ReplicaStatus decode(ByteReader reader) {
         return new ReplicaStatus(
@@ -78,6 +96,7 @@ return new ReplicaStatus(replicaId, clusterId, incarnation, role, damaged, term,
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                reader.readString(), reader.getRemaining() > 0 ? reader.readVarInt(Integer.MAX_VALUE) : 1);
+                reader.readString(),
+                reader.getRemaining() > 0 ? reader.readVarInt(Integer.MAX_VALUE) : 1);
     }
 }

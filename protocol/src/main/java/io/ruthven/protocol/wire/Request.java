@@ -36,8 +36,10 @@ public sealed interface Request extends Message {
         /** Version 1 has no empty query, but its account 0 has no rows. */
         @Override
         public Read downgradeTo(int protocolVersion) {
-            if (query instanceof Query.Lookup lookup) { return new Read(barrier, lookup.filter().table()); }
-return query instanceof Query.Empty ? new Read(barrier, new Query.Positions(0, 0)) : this;
+            if (query instanceof Query.Lookup lookup) {
+                return new Read(barrier, lookup.filter().table());
+            }
+            return query instanceof Query.Empty ? new Read(barrier, new Query.Positions(0, 0)) : this;
         }
     }
 

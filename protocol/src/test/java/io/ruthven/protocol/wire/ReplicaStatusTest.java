@@ -15,7 +15,8 @@ class ReplicaStatusTest {
     @ParameterizedTest
     @CsvSource({"LEADER, 00", "FOLLOWER, 01", "CANDIDATE, 02", "RECOVERING, 03", "REPLAYING, 04"})
     void keepsTheLayoutOfProtocolVersion1(Role role, String roleHex) {
-        ReplicaStatus status = new ReplicaStatus(1, null, new UUID(0, 0), role, false, 2, 3, 7, 6, 5, 4, "x", 2).downgradeTo(1);
+        ReplicaStatus status =
+                new ReplicaStatus(1, null, new UUID(0, 0), role, false, 2, 3, 7, 6, 5, 4, "x", 2).downgradeTo(1);
         byte[] expected = HexFormat.of().parseHex("0100" + "00".repeat(16) + roleHex + "000203070605040178");
 
         ByteWriter writer = new ByteWriter();

@@ -64,7 +64,9 @@ record ControlService(
                 status.commitIndex(),
                 status.appliedIndex(),
                 applier.getWatermark().position(),
-                internalCommands.getCheckpointPosition(), detail, status.serving() ? applier.getState().getVersion() : 1);
+                internalCommands.getCheckpointPosition(),
+                detail,
+                status.serving() ? applier.getState().getVersion() : 1);
     }
 
     private static Role toRole(RaftStatus status) {

@@ -1,6 +1,5 @@
 package io.ruthven.server.sequencer;
 
-import java.util.function.Supplier;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BookedAction;
@@ -27,6 +26,7 @@ import java.util.Collection;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Answers queries. The sequencer answers a few small position reads per poll itself, which costs it less than waking a
@@ -72,11 +72,17 @@ final class QueryService {
         Watermark watermark = applier.getWatermark();
         Consumer<byte[]> onAnswer = answer -> responder.respond(new Response.Answer(watermark, true, answer));
         if (query instanceof Query.Positions positions) {
-            Response.Failure undefined = ReferenceQueries.checkDefined(positions, applier.getState().getReferenceData());
-if (undefined == null) { readPositions(positions, onAnswer); } else { responder.respond(undefined); }
-} else if (query instanceof Query.Lookup lookup) {
-Supplier<byte[]> answer = ReferenceQueries.captureLookup(lookup.filter(), applier.getState().getReferenceData());
-workers.execute(() -> onAnswer.accept(answer.get()));
+            Response.Failure undefined =
+                    ReferenceQueries.checkDefined(positions, applier.getState().getReferenceData());
+            if (undefined == null) {
+                readPositions(positions, onAnswer);
+            } else {
+                responder.respond(undefined);
+            }
+        } else if (query instanceof Query.Lookup lookup) {
+            Supplier<byte[]> answer = ReferenceQueries.captureLookup(
+                    lookup.filter(), applier.getState().getReferenceData());
+            workers.execute(() -> onAnswer.accept(answer.get()));
         } else if (query instanceof Query.Empty) {
             onAnswer.accept(new byte[0]);
         } else if (query instanceof Query.Sources) {

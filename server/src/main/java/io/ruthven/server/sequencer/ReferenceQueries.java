@@ -1,19 +1,18 @@
 package io.ruthven.server.sequencer;
 
-import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Supplier;
-import java.util.Collection;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
-import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.protocol.wire.Response;
-import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.state.catalog.ReferenceCatalog;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of queries that concern only reference data. */
 final class ReferenceQueries {
@@ -24,7 +23,7 @@ final class ReferenceQueries {
         if (query.accountId() != 0 && !reference.hasAccount(query.accountId())) {
             return new Response.Failure(ErrorCode.NOT_FOUND, "account " + query.accountId() + " is not defined");
         }
-        if (query.instrumentId() != 0 && !reference.hasInstrument(query.instrumentId()) ) {
+        if (query.instrumentId() != 0 && !reference.hasInstrument(query.instrumentId())) {
             return new Response.Failure(ErrorCode.NOT_FOUND, "instrument " + query.instrumentId() + " is not defined");
         }
         return null;
@@ -37,11 +36,12 @@ final class ReferenceQueries {
             return () -> encodeList(filter.selectAccounts(accounts), Account::encode);
         }
         Collection<Instrument> instruments = reference.getInstruments();
-        return () -> encodeList(filter.selectInstruments(instruments), Instrument::encode); }
+        return () -> encodeList(filter.selectInstruments(instruments), Instrument::encode);
+    }
 
-private static <T> byte[] encodeList(List<T> entries, BiConsumer<T, ByteWriter> encoder) {
-ByteWriter writer = new ByteWriter();
-writer.writeList(entries, encoder);
-return writer.toByteArray();
-}
+    private static <T> byte[] encodeList(List<T> entries, BiConsumer<T, ByteWriter> encoder) {
+        ByteWriter writer = new ByteWriter();
+        writer.writeList(entries, encoder);
+        return writer.toByteArray();
+    }
 }

@@ -54,7 +54,8 @@ public final class AccessRules {
 
     private static boolean isGatewayQuery(Query query) {
         return query instanceof Query.Empty
-                || query instanceof Query.Sources || query instanceof Query.Lookup
+                || query instanceof Query.Sources
+                || query instanceof Query.Lookup
                 || query instanceof Query.Positions
                 || query == Query.Table.INSTRUMENTS
                 || query == Query.Table.ACCOUNTS;

@@ -81,9 +81,11 @@ public final class ReferenceCatalog {
         scaleCache = scaleCache.ensureCapacity(instruments.values().size());
     }
 
-    public boolean hasAccount(int accountId) { return accounts.containsKey(accountId); }
+    public boolean hasAccount(int accountId) {
+        return accounts.containsKey(accountId);
+    }
 
-public void putAccount(Account account) {
+    public void putAccount(Account account) {
         accounts = accounts.put(account.id(), account);
     }
 
