@@ -112,7 +112,7 @@ final class ClusterAdministration {
                 .thenCompose(previousId -> previousId == targetId
                         ? CompletableFuture.completedFuture(previousId)
                         : sessions.callReplica(
-                                        previousId,
+                                        findRouteReplicaId(previousId),
                                         new Request.TransferLeadership(targetId),
                                         Response.Done.class,
                                         timeoutNs)
@@ -126,11 +126,16 @@ final class ClusterAdministration {
         return future;
     }
 
+    private int findRouteReplicaId(int leaderId) {
+        SubmissionRouter.Route route = sessions.getRouter().findRoute();
+        return route == null ? leaderId : route.session().getReplicaId();
+    }
+
     private void pollLeader(IntPredicate isExpected, long deadlineNs, CompletableFuture<Integer> future) {
-        ReplicaSession leader = sessions.findSubmissionTarget();
+        int leaderId = sessions.getRouter().findServingLeaderId();
         Response.Failure refusal = sessions.findPermanentFailure();
-        if (leader != null && leader.isLeader() && leader.isServing() && isExpected.test(leader.getReplicaId())) {
-            future.complete(leader.getReplicaId());
+        if (leaderId != 0 && isExpected.test(leaderId)) {
+            future.complete(leaderId);
         } else if (refusal != null) {
             future.completeExceptionally(new RequestFailedException(refusal.code(), refusal.message()));
         } else if (platform.getClock().getMonotonicNs() - deadlineNs >= 0) {

@@ -28,6 +28,7 @@ final class ClusterSessions {
     private final EventLoop loop;
     private final Dialer dialer;
     private final HistoryTracker history;
+    private final SubmissionRouter router;
     private final boolean isPinned;
     private final Runnable onChanged;
     private final List<ReplicaSession> sessions = new ArrayList<>();
@@ -45,6 +46,7 @@ final class ClusterSessions {
         this.dialer = new Dialer(platform, config);
         this.isPinned = pinnedReplicaId != ClientSettings.ANY_REPLICA;
         this.onChanged = onChanged;
+        this.router = new SubmissionRouter(this, platform.getClock());
         this.history = token == null
                 ? new HistoryTracker(config.getClusterId(), Watermark.NONE)
                 : new HistoryTracker(token.clusterId(), token.toWatermark());
@@ -58,6 +60,10 @@ final class ClusterSessions {
 
     List<ReplicaSession> getSessions() {
         return sessions;
+    }
+
+    SubmissionRouter getRouter() {
+        return router;
     }
 
     HistoryTracker getHistory() {
@@ -144,7 +150,7 @@ final class ClusterSessions {
     }
 
     private @Nullable String describeFailure(ReplicaSession session) {
-        if (isPinned && session.knowsLeader() && !session.isLeader()) {
+        if (isPinned && session.knowsLeader() && !session.isLeader() && !session.canForward()) {
             return "this client uses only replica " + session.getReplicaId() + ", which is not the leader";
         }
         Failure failure = session.getLastFailure();

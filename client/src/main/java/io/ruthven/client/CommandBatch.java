@@ -27,7 +27,12 @@ final class CommandBatch {
     private int commandCount;
     private long sealedNs;
 
+    private long firstSequence;
     private int sendCount;
+
+    /** Whether every attempt went to a cluster that gives a retry the first result. */
+    private boolean isTracked = true;
+
     private long sentTerm;
     private @Nullable RequestConnection sentConnection;
 
@@ -48,6 +53,14 @@ final class CommandBatch {
         return sealedNs;
     }
 
+    long getFirstSequence() {
+        return firstSequence;
+    }
+
+    void setFirstSequence(long sequence) {
+        firstSequence = sequence;
+    }
+
     boolean isAnswered() {
         return results != null;
     }
@@ -62,6 +75,7 @@ final class CommandBatch {
         return !isAnswered()
                 && !next.isAnswered()
                 && sendCount == next.sendCount
+                && isTracked == next.isTracked
                 && sentTerm == next.sentTerm
                 && sentConnection == next.sentConnection
                 && abandonedTerm == next.abandonedTerm
@@ -82,7 +96,9 @@ final class CommandBatch {
     }
 
     /** Sends the commands as the trailing field of {@code header}. */
-    void sendCommands(RequestConnection connection, Request.Submit header, Consumer<Response> consumer) {
+    void sendCommands(SubmissionRouter.Route route, Request.Submit header, Consumer<Response> consumer) {
+        RequestConnection connection = route.connection();
+        isTracked &= route.session().tracksClients();
         if (sentConnection != null && sentConnection != connection) {
             abandonedTerm = Math.max(abandonedTerm, sentTerm);
         }
@@ -134,6 +150,7 @@ final class CommandBatch {
         commands.clear();
         commandCount = 0;
         sendCount = 0;
+        isTracked = true;
         sentConnection = null;
         abandonedTerm = -1;
         results = null;
@@ -149,13 +166,16 @@ final class CommandBatch {
     }
 
     /**
-     * The rejection of a retry says nothing about an earlier attempt unless the retry was checked against the command's
-     * identity, and no earlier attempt can still enter the log. One from another connection can until the term ends.
+     * In a cluster that does not track clients, the rejection of a retry says nothing about an earlier attempt unless
+     * the retry was checked against the command's identity, and no earlier attempt can still enter the log. One from
+     * another connection can until the term ends.
      */
     private Status resolveRetryStatus(Result result, ByteReader resent) {
         int length = resent.readVarInt(resent.getRemaining());
         int offset = resent.skip(length);
-        if (result.status() != Status.REJECTED || result.reason() == Reason.MALFORMED) {
+        if (result.status() != Status.REJECTED
+                || result.reason() == Reason.MALFORMED
+                || (isTracked && result.reason() != Reason.FORBIDDEN)) {
             return result.status();
         }
         if (result.reason() == Reason.FORBIDDEN || abandonedTerm >= sentTerm) {

@@ -46,6 +46,7 @@ final class CommandQueue {
         }
         if (batch == null || batch.getByteCount() + length > Request.Submit.MAX_COMMAND_BYTES) {
             batch = pool.isEmpty() ? new CommandBatch() : pool.removeLast();
+            batch.setFirstSequence(submittedCount);
             batches.add(batch);
         }
         batch.addCommand(command, offset, length, token, listener);

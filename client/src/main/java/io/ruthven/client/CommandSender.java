@@ -1,15 +1,17 @@
 package io.ruthven.client;
 
-import io.ruthven.client.transport.RequestConnection;
+import io.ruthven.client.SubmissionRouter.Route;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -17,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends batches to the leader until each has a result. After any failure it starts a new attempt from the oldest
+ * Sends numbered commands until each has a result. After any failure it starts a new attempt from the oldest
  * unanswered batch (go-back-N), so commands first apply in submission order.
  */
 final class CommandSender {
@@ -44,6 +46,10 @@ final class CommandSender {
     /** Overrides that limit, so that the frames sent to a silent leader grow with the logarithm of the silence. */
     private static final int MAX_FRAMES_PER_SPAN = 16;
 
+    private static final long DRAIN_TIMEOUT_NS = 100_000_000;
+
+    private final long clientId;
+    private final SubmissionRouter router;
     private final EventLoop loop;
     private final Clock clock;
     private final ClusterSessions sessions;
@@ -54,8 +60,8 @@ final class CommandSender {
     private final ArrayDeque<CommandBatch> inFlight = new ArrayDeque<>();
 
     private final ArrayDeque<CommandBatch> unsent = new ArrayDeque<>();
-    private @Nullable RequestConnection target;
-    private long targetTerm;
+    private @Nullable Route target;
+    private boolean isDraining;
     private long attempt;
     private long lastProgressNs;
 
@@ -67,9 +73,11 @@ final class CommandSender {
     private long scheduledSendNs;
     private Reason timeoutReason = Reason.TIMEOUT;
 
-    CommandSender(EventLoop loop, Clock clock, ClusterSessions sessions, ClientSettings settings) {
+    CommandSender(Platform platform, EventLoop loop, ClusterSessions sessions, ClientSettings settings) {
+        this.clientId = platform.getRandom().nextLong() | 1;
+        this.router = sessions.getRouter();
         this.loop = loop;
-        this.clock = clock;
+        this.clock = platform.getClock();
         this.sessions = sessions;
         this.timeoutNs = settings.timeout().toNanos();
         this.lastProgressNs = clock.getMonotonicNs();
@@ -82,12 +90,20 @@ final class CommandSender {
     }
 
     void onSessionsChanged() {
-        ReplicaSession leader = sessions.findSubmissionTarget();
-        RequestConnection connection = leader == null ? null : leader.openConnection();
-        long term = leader == null ? 0 : leader.getTerm();
-        if (connection != target || term != targetTerm) {
-            target = connection;
-            targetTerm = term;
+        Route route = router.findRoute();
+        // Returning from a working follower only after its last result spares the commands a retry.
+        isDraining = route != null
+                && target != null
+                && !inFlight.isEmpty()
+                && route.term() == target.term()
+                && route.session().isLeader()
+                && target.session().canForward()
+                && !target.connection().isClosed()
+                && clock.getMonotonicNs()
+                                - Math.max(lastProgressNs, inFlight.getFirst().getSealedNs())
+                        < DRAIN_TIMEOUT_NS;
+        if (!isDraining && !Objects.equals(route, target)) {
+            target = route;
             retryDelayNs = 0;
             startAttempt();
             sendBatches();
@@ -95,6 +111,8 @@ final class CommandSender {
     }
 
     void checkTimeouts(long nowNs) {
+        router.checkTimeouts(nowNs, !inFlight.isEmpty() && !isDraining);
+        onSessionsChanged();
         queue.drainBatches(unsent, nowNs);
         Failure refusal = sessions.findPermanentFailure();
         if (refusal != null) {
@@ -116,7 +134,7 @@ final class CommandSender {
 
     /** Without a leader, commands stay in the queue, where they merge into large batches for the retry burst. */
     private void sendBatches() {
-        if (target == null || isBackingOff || (retryDelayNs > 0 && !inFlight.isEmpty())) {
+        if (target == null || isDraining || isBackingOff || (retryDelayNs > 0 && !inFlight.isEmpty())) {
             return;
         }
         long nowNs = clock.getMonotonicNs();
@@ -133,8 +151,10 @@ final class CommandSender {
             }
             inFlight.add(batch);
             if (!batch.isAnswered()) {
+                ClientSequence sequence = new ClientSequence(
+                        clientId, batch.getFirstSequence(), inFlight.getFirst().getFirstSequence());
                 Request.Submit header = new Request.Submit(
-                        targetTerm, attempt, sessions.getHistory().getWatermark(), NO_COMMANDS);
+                        target.term(), attempt, sessions.getHistory().getWatermark(), sequence, NO_COMMANDS);
                 batch.sendCommands(target, header, response -> {
                     // The batch of an earlier attempt may have been reused for other commands.
                     if (header.attempt() == attempt && !batch.isAnswered()) {
@@ -192,7 +212,7 @@ final class CommandSender {
             scheduleRetry();
             deliverResults(true);
         } else {
-            Objects.requireNonNull(target).close("unexpected response to a submission");
+            Objects.requireNonNull(target).connection().close("unexpected response to a submission");
         }
     }
 
@@ -200,13 +220,16 @@ final class CommandSender {
         try {
             batch.setResults(results.results());
         } catch (MalformedDataException e) {
-            Objects.requireNonNull(target).close("malformed results: " + e.getMessage());
+            Objects.requireNonNull(target).connection().close("malformed results: " + e.getMessage());
             return;
         }
         sessions.getHistory().advanceWatermark(results.watermark());
         lastProgressNs = clock.getMonotonicNs();
         timeoutReason = Reason.TIMEOUT;
         deliverResults(true);
+        if (isDraining) {
+            onSessionsChanged();
+        }
         if (retryDelayNs > 0 || isSendScheduled) {
             retryDelayNs = 0;
             sendBatches();

@@ -2,10 +2,14 @@ package io.ruthven.client;
 
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Response.LeaderNotice;
+import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.Platform;
 import java.util.UUID;
@@ -34,6 +38,7 @@ final class ReplicaSession implements RequestConnection.Observer {
     private long reconnectDelayNs;
     private long observedFrameCount;
     private boolean isProbing;
+    private boolean isConfirmingLeader;
 
     /** When to reconnect, to probe or to give up on a probe, whichever comes next. */
     private long deadlineNs;
@@ -65,6 +70,32 @@ final class ReplicaSession implements RequestConnection.Observer {
 
     boolean isServing() {
         return isClusterVerified && notice.isServing();
+    }
+
+    int getLeaderId() {
+        return notice.leaderId();
+    }
+
+    boolean tracksClients() {
+        return notice.tracksClients();
+    }
+
+    boolean canForward() {
+        return isServing() && tracksClients() && knowsLeader() && !isLeader();
+    }
+
+    /** Runs {@code onConfirmed} if this follower obtains a read index, which shows that it reaches a live leader. */
+    void confirmLeader(Runnable onConfirmed) {
+        if (canForward() && !isConfirmingLeader) {
+            isConfirmingLeader = true;
+            openConnection()
+                    .send(new Request.Read(new ReadBarrier(Watermark.NONE, true), new Query.Empty()), response -> {
+                        isConfirmingLeader = false;
+                        if (response instanceof Response.Answer) {
+                            onConfirmed.run();
+                        }
+                    });
+        }
     }
 
     boolean knowsLeader() {

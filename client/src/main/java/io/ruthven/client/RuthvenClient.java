@@ -76,7 +76,7 @@ public final class RuthvenClient implements AutoCloseable {
         sessions = new ClusterSessions(platform, loop, config, settings, this::onSessionsChanged);
         calls = new PendingCalls(loop);
         bulkConnector = new BulkConnector(platform, config, sessions.getHistory());
-        commands = new CommandSender(loop, platform.getClock(), sessions, settings);
+        commands = new CommandSender(platform, loop, sessions, settings);
         queries = new QuerySender(platform, sessions, settings);
         administration = new ClusterAdministration(
                 platform,

@@ -132,14 +132,17 @@ final class ApiCall implements AutoCloseable {
         return openSession(Purpose.SESSION).call(read, Response.Answer.class).watermark();
     }
 
-    /** Submits encoded commands if this replica leads, and otherwise redirects the client to the leader. */
+    /** Submits encoded commands. A follower forwards them or, until version 2 is active, redirects the client. */
     Response.Results submitCommands(byte[] commands) {
-        int leaderId = status.leaderId();
-        if (leaderId != status.replicaId()) {
-            String leaderUrl = leaderId == 0 ? null : StatusEndpoints.formatUrl(process.getConfig(), leaderId);
-            if (leaderUrl == null) {
-                throw new ApiException(
-                        ErrorCode.NOT_LEADER, "replica " + status.replicaId() + " knows no leader that serves HTTP");
+        try {
+            return openSession(Purpose.SESSION)
+                    .call(new Request.Submit(status.term(), 1, getWatermark(), commands), Response.Results.class);
+        } catch (ApiException e) {
+            int leaderId = status.leaderId();
+            boolean isFollower = leaderId != 0 && leaderId != status.replicaId();
+            String leaderUrl = isFollower ? StatusEndpoints.formatUrl(process.getConfig(), leaderId) : null;
+            if (leaderUrl == null || !e.toBody().error().equals(ErrorCode.NOT_LEADER.getLabel())) {
+                throw e;
             }
 
             setHeader(
@@ -150,8 +153,6 @@ final class ApiCall implements AutoCloseable {
                     ErrorCode.NOT_LEADER.getLabel(),
                     "the leader is replica " + leaderId + " at " + leaderUrl);
         }
-        return openSession(Purpose.SESSION)
-                .call(new Request.Submit(status.term(), 1, getWatermark(), commands), Response.Results.class);
     }
 
     void requireCategory(CommandType.Category category) {

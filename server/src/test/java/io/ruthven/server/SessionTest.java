@@ -130,16 +130,6 @@ class SessionTest {
         assertThat(session.submitCommands(fill)).extracting(Result::status).containsExactly(Status.APPLIED);
     }
 
-    @Test
-    void followerRefusesSubmissions() {
-        RawSession follower =
-                CLUSTER.openSession(ADMINISTRATOR, CLUSTER.getFollowerIds().get(0));
-
-        assertThat(follower.findError(
-                        follower.createSubmit(CLUSTER.createFill(1).toBytes())))
-                .isEqualTo(ErrorCode.NOT_LEADER);
-    }
-
     @ParameterizedTest
     @CsvSource({"1, 99", "1000000000, 1", "-1, 1"})
     void watermarkFromAnotherHistoryFailsReadsAndSubmissions(long position, long term) {

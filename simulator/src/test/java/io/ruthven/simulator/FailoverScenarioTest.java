@@ -71,19 +71,33 @@ class FailoverScenarioTest extends ThreeReplicaFixture {
     /** F23. */
     @Test
     void fillThatADeposedLeaderReplicatedIsUnknownAndNotRejected() {
+        Fill fill = scenario.createFill();
+
+        assertThat(cluster.awaitResult(submitToDeposedLeader(fill)).status()).isEqualTo(Status.UNKNOWN);
+        cluster.getNetwork().healPartition();
+        assertThat(scenario.submitCommand(fill).status()).isEqualTo(Status.DUPLICATE);
+    }
+
+    @Test
+    void deposedLeaderForwardsTheRetryOnceItHearsItsSuccessor() {
+        Fill fill = scenario.createFill();
+        CompletableFuture<Result> call = submitToDeposedLeader(fill);
+        cluster.getNetwork().healPartition();
+
+        assertThat(cluster.awaitResult(call).status()).isEqualTo(Status.DUPLICATE);
+        assertThat(scenario.submitCommand(fill)).isEqualTo(call.join());
+    }
+
+    private CompletableFuture<Result> submitToDeposedLeader(Fill fill) {
         SimulatedClient gateway = cluster.startClient(
                 ClientSettings.DEFAULT.withReplica(a.getId()).withTimeout(Duration.ofSeconds(3)));
         awaitResults(submitFills(gateway, createFills(1)));
         cluster.getNetwork()
                 .setPartition((sender, recipient) ->
                         recipient.equals(a.getHost()) && (sender.equals(b.getHost()) || sender.equals(c.getHost())));
-        Fill fill = scenario.createFill();
         CompletableFuture<Result> call = gateway.submitCommand(fill);
         awaitOtherLeader();
-        cluster.getNetwork().healPartition();
-
-        assertThat(cluster.awaitResult(call).status()).isEqualTo(Status.UNKNOWN);
-        assertThat(scenario.submitCommand(fill).status()).isEqualTo(Status.DUPLICATE);
+        return call;
     }
 
     /** F24. */

@@ -12,6 +12,7 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
+import io.ruthven.simulator.platform.FrameInterceptor;
 import io.ruthven.simulator.platform.Scheduler;
 import io.ruthven.simulator.workload.Workload;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 /** The start of a scripted test: a bootstrapped cluster with reference data. All of the simulator's checks apply. */
 final class Scenario {
     static final int CHECKPOINT_COMMAND_COUNT = 100;
+    private static final int SEQUENCED_SUBMIT_TYPE = 16;
 
     final SimulatedCluster cluster;
 
@@ -66,6 +68,22 @@ final class Scenario {
             assertThat(cluster.awaitResult(probe.submitCommand(command)).status())
                     .isEqualTo(Status.UNKNOWN);
         }
+    }
+
+    void separateClientFromLeader(boolean dropsRequests, boolean dropsResponses) {
+        List<String> link = List.of(client.getHost(), leader.getHost());
+        cluster.getNetwork()
+                .setPartition((sender, recipient) -> (dropsRequests && link.equals(List.of(sender, recipient)))
+                        || (dropsResponses && link.equals(List.of(recipient, sender))));
+    }
+
+    /** Passes the submissions of clients and of forwarding followers to {@code interceptor}. */
+    void interceptSubmissions(FrameInterceptor interceptor) {
+        cluster.getNetwork().setInterceptor((frame, socket) -> {
+            boolean isSubmission =
+                    !frame.senderThread().equals("sequencer") && frame.bytes()[0] == SEQUENCED_SUBMIT_TYPE;
+            (isSubmission ? interceptor : FrameInterceptor.NONE).interceptFrame(frame, socket);
+        });
     }
 
     void auditCluster() {

@@ -3,6 +3,8 @@ package io.ruthven.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.wire.Frame;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import io.ruthven.storage.file.MemoryDirectory;
 import java.util.List;
@@ -38,6 +40,22 @@ class SimulationTest {
 
         assertThat(failure).isInstanceOf(AssertionError.class).hasMessageContaining("leader completeness");
         assertThat(catchThrowable(SimulationTest::restoreAllDisks)).hasMessage(failure.getMessage());
+    }
+
+    @Test
+    void reorderingOfARetryWithoutSequenceNumbersIsDetected() {
+        Scenario scenario = new Scenario(3);
+        scenario.commitFills(1);
+        scenario.interceptSubmissions((frame, socket) -> {
+            ByteWriter writer = new ByteWriter();
+            Frame.decode(frame.bytes(), 0, frame.bytes().length).downgradeTo(1).encode(writer);
+            socket.accept(writer.toByteArray());
+        });
+        scenario.separateClientFromLeader(false, true);
+        assertThat(scenario.workload.submitFillBeforeItsAccount(scenario.client))
+                .isNotDone();
+
+        assertThat(catchThrowable(() -> scenario.commitFills(1))).hasMessageContaining("submission order");
     }
 
     private static List<Long> computeFingerprints() {

@@ -23,6 +23,7 @@ import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistorySegment;
 import io.ruthven.state.position.PositionStore;
@@ -180,6 +181,11 @@ public final class StateMachine {
         return genesis == null ? null : genesis.clusterId();
     }
 
+    /** Returns the live catalog, for the owning thread only. */
+    public ClientCatalog getClients() {
+        return catalogs.getClients();
+    }
+
     /** Returns the position shards, for reads only. */
     public PositionStore getPositions() {
         return state.getPositions();
@@ -234,7 +240,16 @@ public final class StateMachine {
     private void applySingleCommand(PreparedBatch batch, int index, String principal) {
         log.advancePosition(1);
         if (!state.getLedger().tryApplyFills(batch, index)) {
-            batch.setResult(index, applyCommand(batch.getCommand(index), principal));
+            Command command = batch.getCommand(index);
+            Result result = applyCommand(command, principal);
+            batch.setResult(index, result);
+            if (command != null) {
+                // A checkpoint, which the listener takes, includes the result of its own command.
+                catalogs.getClients().recordResult(log.getPosition(), command, result);
+                if (result.status() == Status.APPLIED) {
+                    notifyListener(command);
+                }
+            }
             // The first genesis replaces the hash seed, and a retirement frees the index of its instrument.
             resolver.resolveBatch(batch);
         }
@@ -256,9 +271,6 @@ public final class StateMachine {
         }
         Result result = adminCommands.applyCommand(command);
         state.getRecorder().recordCommand(command, result, principal);
-        if (result.status() == Status.APPLIED) {
-            notifyListener(command);
-        }
         return result;
     }
 

@@ -59,6 +59,7 @@ public enum Reason {
             "the instrument is unexpired, held, or named by an open date or a pending amendment",
             INSTRUMENT_HAS_POSITIONS),
     INSTRUMENT_RETIRED("the instrument is retired, and its ID cannot be used again", UNKNOWN_INSTRUMENT),
+    OUT_OF_ORDER("the result was lost, and a retry would apply after later commands of its client", TIMEOUT),
     ;
 
     private static final Reason[] VALUES = values();

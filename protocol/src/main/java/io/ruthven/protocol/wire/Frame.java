@@ -26,6 +26,8 @@ import java.util.function.Function;
 public record Frame(long requestId, Message message) {
     public static final long NOTICE_ID = 0;
 
+    private static final int SEQUENCED_SUBMIT_CODE = 16;
+
     private record Type(int code, Class<? extends Message> messageClass, Function<ByteReader, Message> decoder) {}
 
     /** Searched linearly, so the frequent types come first. */
@@ -37,6 +39,11 @@ public record Frame(long requestId, Message message) {
         new Type(65, Results.class, in -> new Results(Watermark.decode(in), readRest(in))),
         new Type(2, Read.class, in -> new Read(ReadBarrier.decode(in), Query.decode(in))),
         new Type(66, Answer.class, in -> new Answer(Watermark.decode(in), in.readBoolean(), readRest(in))),
+        new Type(SEQUENCED_SUBMIT_CODE, Submit.class, Frame::readSequencedSubmit),
+        new Type(
+                17,
+                Request.ForwardSession.class,
+                in -> new Request.ForwardSession(in.readString(), in.readString(), in.readString())),
         new Type(3, GetStatus.class, in -> new GetStatus()),
         new Type(4, Bootstrap.class, in -> new Bootstrap(in.readUuid())),
         new Type(5, ForceQuorum.class, in -> new ForceQuorum(in.readList(Frame::readVoter))),
@@ -51,7 +58,11 @@ public record Frame(long requestId, Message message) {
         new Type(
                 70,
                 LeaderNotice.class,
-                in -> new LeaderNotice(in.readVarLong(), in.readUnsignedByte(), in.readBoolean())),
+                in -> new LeaderNotice(
+                        in.readVarLong(),
+                        in.readUnsignedByte(),
+                        in.readBoolean(),
+                        in.hasRemaining() && in.readBoolean())),
         new Type(71, ReplicaStatus.class, ReplicaStatus::decode),
     };
 
@@ -67,7 +78,10 @@ public record Frame(long requestId, Message message) {
         for (Type type : TYPES) {
             if (type.messageClass == message.getClass()) {
                 writer.clear();
-                message.encodeFields(writer.writeByte(type.code).writeVarLong(requestId));
+                int code = message instanceof Submit submit && submit.sequence().isPresent()
+                        ? SEQUENCED_SUBMIT_CODE
+                        : type.code;
+                message.encodeFields(writer.writeByte(code).writeVarLong(requestId));
                 return;
             }
         }
@@ -85,6 +99,11 @@ public record Frame(long requestId, Message message) {
             }
         }
         throw new MalformedDataException("unknown frame type " + code);
+    }
+
+    private static Submit readSequencedSubmit(ByteReader in) {
+        return new Submit(
+                in.readVarLong(), in.readVarLong(), Watermark.decode(in), ClientSequence.decode(in), readRest(in));
     }
 
     private static byte[] readRest(ByteReader reader) {

@@ -14,14 +14,41 @@ public sealed interface Request extends Message {
      * @param attempt increases whenever the client resends its unanswered commands. After refusing one submission, the
      *     replica refuses the rest of that attempt, so commands never overtake each other.
      */
-    record Submit(long term, long attempt, Watermark watermark, byte[] commands) implements Request {
+    record Submit(long term, long attempt, Watermark watermark, ClientSequence sequence, byte[] commands)
+            implements Request {
         public static final int MAX_COMMAND_BYTES = 256 << 10;
+
+        /** Creates a submission whose commands the cluster evaluates anew if they are resent. */
+        public Submit(long term, long attempt, Watermark watermark, byte[] commands) {
+            this(term, attempt, watermark, ClientSequence.NONE, commands);
+        }
+
+        @Override
+        public Submit downgradeTo(int protocolVersion) {
+            return new Submit(term, attempt, watermark, commands);
+        }
 
         @Override
         public void encodeFields(ByteWriter writer) {
             writer.writeVarLong(term).writeVarLong(attempt);
             watermark.encode(writer);
+            if (sequence.isPresent()) {
+                sequence.encode(writer);
+            }
             writer.writeRaw(commands, 0, commands.length);
+        }
+    }
+
+    /**
+     * From a replica only: all later requests of this session are those of the named principal, whom the sender has
+     * authenticated. Answered by {@link Response.Done}.
+     *
+     * @param sources a gateway's sources, such as {@code 1-30,42}; otherwise empty
+     */
+    record ForwardSession(String principal, String role, String sources) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeString(principal).writeString(role).writeString(sources);
         }
     }
 

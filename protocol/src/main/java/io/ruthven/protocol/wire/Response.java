@@ -70,15 +70,28 @@ public sealed interface Response extends Message
     }
 
     /**
-     * Sent when a session opens and whenever a field changes.
+     * Sent when a session opens, whenever a field changes, and as a heartbeat while a submission waits.
      *
      * @param leaderId 0 if the sender knows no leader
      * @param isServing whether the sender answers reads
+     * @param tracksClients whether the cluster records each {@link ClientSequence}, and so forwards submissions
      */
-    record LeaderNotice(long term, int leaderId, boolean isServing) implements Response {
+    record LeaderNotice(long term, int leaderId, boolean isServing, boolean tracksClients) implements Response {
+        public LeaderNotice(long term, int leaderId, boolean isServing) {
+            this(term, leaderId, isServing, false);
+        }
+
+        @Override
+        public LeaderNotice downgradeTo(int protocolVersion) {
+            return new LeaderNotice(term, leaderId, isServing);
+        }
+
         @Override
         public void encodeFields(ByteWriter writer) {
             writer.writeVarLong(term).writeByte(leaderId).writeBoolean(isServing);
+            if (tracksClients) {
+                writer.writeBoolean(true);
+            }
         }
     }
 }

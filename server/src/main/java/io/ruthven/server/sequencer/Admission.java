@@ -37,6 +37,7 @@ final class Admission {
     private final Applier applier;
     private final ReadBarriers barriers;
     private final Proposals proposals;
+    private final AttemptFence fence;
     private final Function<SubmittedBatch, @Nullable Failure> resourceCheck;
     private final ArrayDeque<SubmissionQueue> activeQueues = new ArrayDeque<>();
     private final List<SubmissionCodec> codecs = new ArrayList<>();
@@ -55,6 +56,7 @@ final class Admission {
         this.applier = applier;
         this.barriers = barriers;
         this.proposals = proposals;
+        this.fence = new AttemptFence(raft, proposals);
         this.resourceCheck = resourceCheck;
     }
 
@@ -125,7 +127,8 @@ final class Admission {
             return new Failure(ErrorCode.NOT_LEADER, "this replica does not lead term " + term);
         }
         Failure earlier = batch.submission.queue.findRefusal(batch.submission.request.attempt());
-        return earlier != null ? earlier : resourceCheck.apply(batch);
+        Failure refusal = earlier != null ? earlier : fence.enterAttempt(batch.submission.request);
+        return refusal != null ? refusal : resourceCheck.apply(batch);
     }
 
     private boolean tryAdmitBatch(SubmissionQueue queue, SubmittedBatch batch) {
@@ -133,9 +136,11 @@ final class Admission {
                 || !proposals.hasCapacityFor(batch)
                 || (queue.getUsedBytes(proposals.getOpenEntryNumber()) >= QUOTA_BYTES && !isExclusive(queue))
                 || !checkWatermark(queue, batch.submission)
-                || !checkRepeats(queue, batch)) {
+                || !checkRepeats(queue, batch)
+                || !fence.tryAdmit(batch)) {
             return false;
         }
+        batch.restoreResults(applier.getState());
         queue.addUsedBytes(proposals.getOpenEntryNumber(), batch.length);
         lastSubmitterBytes = batch.length + (queue == lastSubmitter ? lastSubmitterBytes : 0);
         lastSubmitter = queue;

@@ -121,6 +121,10 @@ final class Applier {
         appliedTerm = entry.term();
         if (entry.type() == EntryType.COMMAND) {
             getState().beginEntry(entry.term(), EntryPayload.readTimestampMicros(entry.payload()));
+            int rangesOffset = EntryPayload.findSequenceRanges(entry.payload());
+            getState()
+                    .getClients()
+                    .beginEntry(entry.payload(), rangesOffset, getState().getPosition() + 1);
         }
         List<SubmittedBatch> ownBatches = proposals.decideEntry(entry);
         if (ownBatches.isEmpty()) {

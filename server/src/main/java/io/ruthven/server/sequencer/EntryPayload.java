@@ -11,9 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds and reads the payload of a log entry: the leader's time in microseconds (int64), then sections. A section is
- * a principal's name, a byte count (int32), and that principal's commands.
+ * a principal's name, a byte count (int32), and that principal's commands. From version 2 on, the name {@code #}
+ * ends the sections, and {@link io.ruthven.state.client.SequenceRange}s fill the rest.
  */
 public final class EntryPayload {
+    private static final String END_OF_SECTIONS = "#";
+
+    private final ByteWriter sequenceRanges = new ByteWriter();
     private final ByteWriter writer = new ByteWriter().writeLong(0);
     private @Nullable String sectionPrincipal;
     private int sectionStart;
@@ -31,11 +35,29 @@ public final class EntryPayload {
     public static void readSections(byte[] payload, SectionHandler handler) {
         ByteReader reader = new ByteReader(payload);
         reader.skip(Long.BYTES);
-        while (reader.hasRemaining()) {
+        while (hasSection(reader)) {
             String principal = reader.readString();
             int length = reader.readInt();
             handler.onSection(payload, reader.skip(length), length, principal);
         }
+    }
+
+    /** Returns the offset of the sequence ranges, or the length of {@code payload} if it has none. */
+    static int findSequenceRanges(byte[] payload) {
+        ByteReader reader = new ByteReader(payload);
+        reader.skip(Long.BYTES);
+        while (hasSection(reader)) {
+            reader.skip(reader.readVarInt(payload.length));
+            reader.skip(reader.readInt());
+        }
+        return reader.hasRemaining() ? reader.getOffset() + 1 + END_OF_SECTIONS.length() : payload.length;
+    }
+
+    private static boolean hasSection(ByteReader reader) {
+        byte[] payload = reader.getArray();
+        int offset = reader.getOffset();
+        return reader.hasRemaining()
+                && !(payload[offset] == END_OF_SECTIONS.length() && payload[offset + 1] == END_OF_SECTIONS.charAt(0));
     }
 
     /** Returns the first command if it is a split or an expiry, and otherwise null. */
@@ -75,9 +97,17 @@ public final class EntryPayload {
         return writer;
     }
 
+    ByteWriter getSequenceRanges() {
+        return sequenceRanges;
+    }
+
     /** Returns the payload and starts an empty one. */
     byte[] finishEntry(long timestampMicros) {
         closeSection();
+        if (sequenceRanges.getLength() > 0) {
+            writer.writeString(END_OF_SECTIONS).writeRaw(sequenceRanges.getArray(), 0, sequenceRanges.getLength());
+            sequenceRanges.clear();
+        }
         Bytes.putLong(writer.getArray(), 0, timestampMicros);
         byte[] payload = writer.toByteArray();
         writer.setLength(Long.BYTES);

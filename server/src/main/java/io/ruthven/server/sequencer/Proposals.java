@@ -67,14 +67,20 @@ final class Proposals {
                 && !(batch.hasCut() && hasUndecidedCut);
     }
 
+    /** Returns the number of the entry that {@link #addBatch} would add {@code batch} to. */
+    long getEntryNumberFor(SubmittedBatch batch) {
+        return openEntryNumber + (batch.startsEntry() && !open.batches.isEmpty() ? 1 : 0);
+    }
+
     /** Requires {@link RaftNode#canPropose}. */
     void addBatch(SubmittedBatch batch) {
-        if (batch.startsEntry() && !open.batches.isEmpty()) {
+        if (getEntryNumberFor(batch) != openEntryNumber) {
             proposeOpenEntry();
         }
         ByteWriter entry = payload.openSection(batch.getLoggedPrincipal());
         int start = entry.getLength();
         batch.commands.copyLoggedCommands(entry);
+        open.commandCount += batch.encodeSequenceRanges(payload.getSequenceRanges(), open.commandCount);
         open.batches.add(batch);
         undecidedActionCount += batch.startsEntry() ? 1 : 0;
         hasUndecidedCut |= batch.hasCut();
@@ -162,6 +168,7 @@ final class Proposals {
         long index;
         long term;
         int byteCount;
+        int commandCount;
         boolean isDecided;
     }
 }

@@ -1,11 +1,13 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.client.transport.Dialer;
+import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.RaftHost;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.ChecksumReport.Subject;
+import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Responder;
@@ -26,6 +28,7 @@ import io.ruthven.server.store.StoreHost;
 import io.ruthven.state.StateListener;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.StateSnapshot;
+import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.storage.log.SegmentedLog;
 import java.util.ArrayList;
@@ -149,6 +152,15 @@ public final class Sequencer {
         });
     }
 
+    public int getReplicaId() {
+        return environment.replicaId;
+    }
+
+    /** Opens a session with a peer. Must be called on {@code loop}, which may be any. */
+    public RequestConnection connectSession(EventLoop loop, int peerId) {
+        return new RequestConnection(environment.dialer, loop, peerId, Purpose.SESSION, membership.getClusterId());
+    }
+
     public EventLoop getLoop() {
         return environment.loop;
     }
@@ -245,12 +257,16 @@ public final class Sequencer {
     }
 
     private void publishLeaderChange() {
-        if (!hasLeaderChanged()) {
+        boolean tracksClients = applier.isLoaded() && applier.getState().getVersion() >= ClientCatalog.MIN_VERSION;
+        if (!hasLeaderChanged() && tracksClients == notice.tracksClients()) {
             return;
         }
-        LeaderNotice current = new LeaderNotice(raft.getTerm(), Math.max(0, raft.getLeaderId()), raft.isServing());
+        LeaderNotice current =
+                new LeaderNotice(raft.getTerm(), Math.max(0, raft.getLeaderId()), raft.isServing(), tracksClients);
         subscribers.forEach(subscriber -> subscriber.outbox.execute(() -> subscriber.onNotice.accept(current)));
-        proposals.failAll(new Failure(ErrorCode.NOT_LEADER, "this replica no longer leads term " + notice.term()));
+        if (hasLeaderChanged()) {
+            proposals.failAll(new Failure(ErrorCode.NOT_LEADER, "this replica no longer leads term " + notice.term()));
+        }
         if (current.isServing() != notice.isServing()) {
             peers.broadcastPeerStatus();
         }

@@ -1,15 +1,19 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.booking.BatchParser;
 import io.ruthven.state.booking.PreparedBatch;
+import io.ruthven.state.client.ClientCatalog;
+import io.ruthven.state.client.SequenceRange;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,10 @@ final class SubmittedBatch {
     final PreparedBatch commands;
     final int length;
 
+    /** The index of the first command in its submission. */
+    private final int startIndex;
+
+    private boolean isSequenceLogged;
     private boolean addsData;
     private boolean hasCut;
     private boolean needsPrincipal;
@@ -33,6 +41,7 @@ final class SubmittedBatch {
     SubmittedBatch(Submission submission, ByteReader input, BatchParser parser, PreparedBatch commands) {
         this.submission = submission;
         this.commands = commands;
+        this.startIndex = submission.getCommandCount();
         CommandPermissions permissions = submission.queue.permissions;
         needsPrincipal = permissions.needsFillAttribution();
         int offset = input.getOffset();
@@ -95,6 +104,45 @@ final class SubmittedBatch {
     /** A failed check counts too: it leaves the command to apply, which looks it up again. */
     boolean hasCheckedRepeats() {
         return repeatCheck != null && repeatCheck.isDone();
+    }
+
+    /** Gives each resent command its first result. Requires that the client's earlier attempts have been applied. */
+    void restoreResults(StateMachine state) {
+        ClientSequence sequence = submission.request.sequence();
+        isSequenceLogged = sequence.isPresent() && state.getVersion() >= ClientCatalog.MIN_VERSION;
+        long first = sequence.first() + startIndex;
+        long decidedCount = state.getClients().getNextSequence(sequence.clientId()) - first;
+        for (int index = 0; index < Math.min(decidedCount, commands.getCommandCount()); index++) {
+            Result result = commands.hasEarlyResult(index)
+                    ? null
+                    : state.getClients().findResult(sequence.clientId(), first + index);
+            if (result != null) {
+                commands.setEarlyResult(index, result);
+            }
+        }
+    }
+
+    /** Describes the logged commands, which start at {@code entryIndex} of their entry, and returns their count. */
+    int encodeSequenceRanges(ByteWriter ranges, int entryIndex) {
+        int loggedCount = 0;
+        int start = 0;
+        while (start < commands.getCommandCount()) {
+            int end = commands.findSingleApplyCommand(start);
+            while (end < commands.getCommandCount() && !commands.hasEarlyResult(end)) {
+                end = commands.findSingleApplyCommand(end + 1);
+            }
+            if (isSequenceLogged && end > start) {
+                SequenceRange.encode(
+                        ranges,
+                        submission.request.sequence(),
+                        startIndex + start,
+                        entryIndex + loggedCount,
+                        end - start);
+            }
+            loggedCount += end - start;
+            start = end + 1;
+        }
+        return loggedCount;
     }
 
     /** Reports the batch as decided, which answers its submission if it is the last. */

@@ -1,5 +1,6 @@
 package io.ruthven.server.session;
 
+import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -13,12 +14,14 @@ import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.runtime.Connection;
 import io.ruthven.runtime.ConnectionHandler;
 import io.ruthven.server.security.Principal;
+import io.ruthven.server.security.Role;
 import io.ruthven.server.sequencer.Sequencer;
 import io.ruthven.server.sequencer.Submission;
 import io.ruthven.server.sequencer.SubmissionQueue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client connection. It stops reading while its unanswered requests and unsent responses exceed a window, so a
@@ -47,11 +50,18 @@ final class Session implements ConnectionHandler {
     private final SessionLoop owner;
     private final Sequencer sequencer;
     private final Connection connection;
-    private final Principal principal;
+
     private final int protocolVersion;
-    private final SubmissionQueue submissions;
+
     private final Queue<Runnable> fragmentSenders = new ArrayDeque<>();
     private final IdleTimeout idleTimeout;
+    private Principal principal;
+    private SubmissionQueue submissions;
+
+    /** Null for a session that is itself forwarded, and for a client that does not expect forwarding. */
+    private @Nullable Forwarder forwarder;
+
+    private boolean isHeartbeatDue;
     private int outstandingCost;
     private int submissionCost;
     private boolean isReading = true;
@@ -62,9 +72,8 @@ final class Session implements ConnectionHandler {
         this.connection = connection;
         this.principal = principal;
         this.protocolVersion = protocolVersion;
-        CommandPermissions permissions = new CommandPermissions(
-                category -> AccessRules.allowsCategory(principal.role(), category), principal::maySubmitFor);
-        submissions = new SubmissionQueue(principal.name(), permissions);
+        submissions = createQueue(principal);
+        forwarder = protocolVersion > 1 ? new Forwarder(owner, principal) : null;
         connection.setFrameLimit(MAX_REQUEST_BYTES);
         idleTimeout = new IdleTimeout(owner.loop, connection, () -> outstandingCost > 0, this::close);
     }
@@ -100,6 +109,31 @@ final class Session implements ConnectionHandler {
     @Override
     public void onClosed(String reason) {
         owner.removeSession(this);
+        if (forwarder != null) {
+            forwarder.close(reason);
+        }
+    }
+
+    void onNotice(Response.LeaderNotice notice) {
+        sendResponse(Frame.NOTICE_ID, notice);
+        if (forwarder != null && submissionCost > 0) {
+            forwarder.onNotice(notice);
+        }
+    }
+
+    /** Lets a client whose submissions have waited for a whole interval tell a slow commit from a lost link. */
+    void sendHeartbeatIfDue() {
+        if (isHeartbeatDue) {
+            sendResponse(Frame.NOTICE_ID, owner.getNotice());
+        }
+        isHeartbeatDue = submissionCost > 0 && connection.getUnsentBytes() < MAX_UNSENT_BYTES;
+    }
+
+    private static SubmissionQueue createQueue(Principal principal) {
+        return new SubmissionQueue(
+                principal.name(),
+                new CommandPermissions(
+                        category -> AccessRules.allowsCategory(principal.role(), category), principal::maySubmitFor));
     }
 
     private void close() {
@@ -109,7 +143,17 @@ final class Session implements ConnectionHandler {
 
     private void handleRequest(long requestId, Request request, int cost) {
         outstandingCost += cost;
-        if (request instanceof Request.Submit submit) {
+        RequestConnection route = forwarder == null ? null : forwarder.selectRoute(request);
+        if (route != null) {
+            int forwardedCost = request instanceof Request.Submit ? cost : 0;
+            addSubmissionCost(forwardedCost);
+            Forwarder.forwardRequest(route, request, response -> {
+                addSubmissionCost(-forwardedCost);
+                completeRequest(requestId, cost, response);
+            });
+        } else if (request instanceof Request.ForwardSession forward) {
+            completeRequest(requestId, cost, acceptForwardedSession(forward));
+        } else if (request instanceof Request.Submit submit) {
             Submission submission =
                     owner.codec.decodeSubmission(submit, submissions, owner.clock.getMonotonicNs(), response -> {
                         addSubmissionCost(-cost);
@@ -135,9 +179,20 @@ final class Session implements ConnectionHandler {
         }
     }
 
+    private Response acceptForwardedSession(Request.ForwardSession request) {
+        if (principal.role() != Role.REPLICA) {
+            return new Failure(ErrorCode.FORBIDDEN, "only a replica may forward a session");
+        }
+        principal = Forwarder.decodePrincipal(request);
+        submissions = createQueue(principal);
+        forwarder = null;
+        return new Response.Done();
+    }
+
     private void addSubmissionCost(int cost) {
         submissionCost += cost;
         owner.submissionCost += cost;
+        owner.scheduleHeartbeats();
     }
 
     private void routeRequest(Request request, Responder responder) {
@@ -193,6 +248,7 @@ final class Session implements ConnectionHandler {
     }
 
     void sendResponse(long requestId, Response response) {
+        isHeartbeatDue = false;
         owner.sendFrame(connection, new Frame(requestId, response).downgradeTo(protocolVersion));
     }
 

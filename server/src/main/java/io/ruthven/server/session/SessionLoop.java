@@ -16,6 +16,8 @@ import java.util.Set;
 
 /** An event loop with its client connections, and what they share. */
 public final class SessionLoop {
+    private static final long HEARTBEAT_INTERVAL_NS = 20_000_000;
+
     final EventLoop loop;
     final Clock clock;
     final Sequencer sequencer;
@@ -27,6 +29,7 @@ public final class SessionLoop {
 
     private final ByteWriter frameWriter = new ByteWriter();
     private final Set<Session> noticeReceivers = new LinkedHashSet<>();
+    private boolean isHeartbeatScheduled;
     private LeaderNotice notice = new LeaderNotice(0, 0, false);
 
     public SessionLoop(EventLoop loop, Clock clock, Sequencer sequencer) {
@@ -61,12 +64,28 @@ public final class SessionLoop {
         connection.send(frameWriter.getArray(), 0, frameWriter.getLength());
     }
 
+    LeaderNotice getNotice() {
+        return notice;
+    }
+
+    /** The timer runs only while a submission is unanswered. */
+    void scheduleHeartbeats() {
+        if (!isHeartbeatScheduled && submissionCost > 0) {
+            isHeartbeatScheduled = true;
+            loop.schedule(HEARTBEAT_INTERVAL_NS, () -> {
+                isHeartbeatScheduled = false;
+                noticeReceivers.forEach(Session::sendHeartbeatIfDue);
+                scheduleHeartbeats();
+            });
+        }
+    }
+
     void removeSession(Session session) {
         noticeReceivers.remove(session);
     }
 
     private void broadcastNotice(LeaderNotice current) {
         notice = current;
-        noticeReceivers.forEach(session -> session.sendResponse(Frame.NOTICE_ID, current));
+        noticeReceivers.forEach(session -> session.onNotice(current));
     }
 }

@@ -40,6 +40,7 @@ final class AnswerChecker {
 
     private final ReferenceModel model;
     private final Trace trace;
+    private final OrderChecker orderChecker;
     private final Set<Long> appliedPositions = new HashSet<>();
     private final Map<Long, byte[]> cutFiles = new HashMap<>();
     private long acknowledgedPosition;
@@ -47,6 +48,11 @@ final class AnswerChecker {
     AnswerChecker(ReferenceModel model, Trace trace) {
         this.model = model;
         this.trace = trace;
+        orderChecker = new OrderChecker(model);
+    }
+
+    OrderChecker getOrderChecker() {
+        return orderChecker;
     }
 
     /** Returns the highest position in any client's results. */

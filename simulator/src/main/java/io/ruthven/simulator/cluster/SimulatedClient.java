@@ -1,19 +1,28 @@
 package io.ruthven.simulator.cluster;
 
 import io.ruthven.client.ClientSettings;
+import io.ruthven.client.HistoryToken;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.history.HistoryPage;
+import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.simulator.platform.SimulatedProcess;
+import io.ruthven.simulator.trace.Counter;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -63,12 +72,63 @@ public final class SimulatedClient {
     }
 
     public CompletableFuture<Result> submitCommand(Command command) {
+        checker.getOrderChecker().recordSubmission(command);
         return trackCall(client.submit(command), checker::checkFailure, result -> {
                     cluster.getTrace().printEvent(() -> host + " got " + result + " for " + command);
                     checker.checkResult(command, result);
+                    checker.getOrderChecker().checkResult(host, command, result);
                     minReadPosition = Math.max(minReadPosition, result.position());
                 })
                 .thenApply(Optional::orElseThrow);
+    }
+
+    /** Submits a command that only a replica may issue. */
+    public void submitForbiddenCommand() {
+        submitInvalidCommand(new Genesis(new UUID(1, 1), 1, 1).toBytes(), Reason.FORBIDDEN, Counter.RESULT_FORBIDDEN);
+    }
+
+    /** Submits a fill without a body. */
+    public void submitMalformedCommand() {
+        submitInvalidCommand(
+                new byte[] {1, (byte) CommandType.FILL.getCode()}, Reason.MALFORMED, Counter.RESULT_MALFORMED);
+    }
+
+    /** Presents this client's position with another term, which no replica may accept. */
+    public void presentForeignHistory() {
+        HistoryToken own = client.getHistoryToken();
+        if (own == null || own.position() == 0) {
+            return;
+        }
+        HistoryToken foreign = new HistoryToken(own.clusterId(), own.position(), own.term() + 1);
+        var unused = trackCall(
+                client.verifyHistory(foreign),
+                failure -> {
+                    if (RequestFailedException.fromCause(failure).getCode() == ErrorCode.HISTORY_CONFLICT) {
+                        cluster.getTrace().countEvent(Counter.HISTORY_CONFLICT);
+                    } else {
+                        checker.checkFailure(failure);
+                    }
+                },
+                value -> {
+                    throw new AssertionError("a replica accepted the foreign history " + foreign);
+                });
+    }
+
+    private void submitInvalidCommand(byte[] command, Reason expected, Counter counter) {
+        CompletableFuture<Result> call = new CompletableFuture<>();
+        client.submit(
+                command,
+                0,
+                command.length,
+                0,
+                (token, status, reason, position) -> call.complete(new Result(status, position, reason)));
+        var unused = trackCall(call, checker::checkFailure, result -> {
+            if (result.equals(Result.ofRejected(expected))) {
+                cluster.getTrace().countEvent(counter);
+            } else if (result.status() != Status.UNKNOWN) {
+                throw new AssertionError("wrong result: " + result + "; expected a rejection as " + expected);
+            }
+        });
     }
 
     /** Reads one row, or the whole account if {@code instrumentId} is 0. */

@@ -105,6 +105,8 @@ public final class FaultInjector {
             case MINORITY_PARTITION -> injected = networkFaults.isolateMinority(target, durationNs);
             case ONE_WAY_PARTITION -> networkFaults.blockOneDirection(target, durationNs);
             case RANDOM_PARTITION -> networkFaults.blockRandomLinks(durationNs);
+            case CLIENT_PARTITION ->
+                networkFaults.separateFromClients(cluster.findLeader().orElse(target), durationNs);
             case CONNECTION_RESET -> process.resetRandomConnections();
             case UNRELIABLE_FRAMES -> makeFramesUnreliable(durationNs);
             case IO_ERROR -> failDisk(target.getDisk(), durationNs);

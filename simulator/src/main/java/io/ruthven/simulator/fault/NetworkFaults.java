@@ -79,6 +79,19 @@ final class NetworkFaults {
         scheduleHealing(durationNs);
     }
 
+    /** Drops the requests to {@code target}, its responses, or both. Replicas still reach each other. */
+    void separateFromClients(SimulatedReplica target, long durationNs) {
+        List<String> clients =
+                workload.getClients().stream().map(SimulatedClient::getHost).toList();
+        String host = target.getHost();
+        boolean dropsRequests = cluster.getRandom().nextBoolean();
+        boolean dropsResponses = !dropsRequests || cluster.getRandom().nextBoolean();
+        network.setPartition(
+                (sender, recipient) -> (dropsRequests && clients.contains(sender) && recipient.equals(host))
+                        || (dropsResponses && sender.equals(host) && clients.contains(recipient)));
+        scheduleHealing(durationNs);
+    }
+
     void healPartition() {
         partitionVersion++;
         network.healPartition();

@@ -1,16 +1,22 @@
 package io.ruthven.simulator.workload;
 
 import io.ruthven.client.ClientSettings;
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.PinEndOfDay;
+import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.platform.Scheduler;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -18,11 +24,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 
 /** Sends bookings, reads, cuts and administrative commands through several clients, open loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // A SimulatedClient checks every outcome itself.
 public final class Workload {
     private static final int CLIENT_COUNT = 3;
+    private static final int OPERATIONS_PER_INVALID_REQUEST = 20;
     private static final int OPERATIONS_PER_COUNTER_BURST = 60;
     private static final String ARCHIVE_CHECKSUM = "0".repeat(64);
 
@@ -31,6 +39,7 @@ public final class Workload {
     private final SplittableRandom random;
     private final CommandGenerator generator;
     private final List<SimulatedClient> clients = new ArrayList<>();
+    private int nextLateAccountId = 1_000_000;
     private boolean running;
 
     /** Starts the clients and loads the reference data. */
@@ -82,6 +91,9 @@ public final class Workload {
         scheduler.scheduleEvent(random.nextLong(2 * meanIntervalNs), () -> {
             if (running) {
                 startOperation(scheduler.drawElement(clients));
+                if (random.nextInt(OPERATIONS_PER_INVALID_REQUEST) == 0) {
+                    startInvalidRequest(scheduler.drawElement(clients));
+                }
                 if (random.nextInt(OPERATIONS_PER_COUNTER_BURST) == 0) {
                     generator.createCounterBurst().forEach(scheduler.drawElement(clients)::submitCommand);
                 }
@@ -112,6 +124,30 @@ public final class Workload {
         } else {
             startAdministration(client);
         }
+    }
+
+    private void startInvalidRequest(SimulatedClient client) {
+        switch (random.nextInt(6)) {
+            case 0 -> client.submitForbiddenCommand();
+            case 1 -> client.submitMalformedCommand();
+            case 2 -> client.presentForeignHistory();
+            default -> submitFillBeforeItsAccount(client);
+        }
+    }
+
+    /** Returns the result of a fill that is rejected in submission order, but would apply if evaluated again. */
+    public CompletableFuture<Result> submitFillBeforeItsAccount(SimulatedClient client) {
+        int accountId = nextLateAccountId++;
+        String name = "late-" + accountId;
+        int instrumentId = CommandGenerator.INSTRUMENTS.get(0).id();
+        CompletableFuture<Result> result = client.submitCommand(Fill.of(
+                new FillId(generator.getTradeDate(), 1, name),
+                accountId,
+                instrumentId,
+                BigDecimal.ONE,
+                BigDecimal.TEN));
+        client.submitCommand(new PutAccount(new Account(accountId, name, "")));
+        return result;
     }
 
     private void readRandomPositions(SimulatedClient client) {

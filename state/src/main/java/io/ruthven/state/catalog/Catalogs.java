@@ -5,6 +5,7 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.history.HistorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class Catalogs {
     private static final int MAX_REPORT_COUNT = 1024;
 
     private final LogState log;
+    private final ClientCatalog clients = new ClientCatalog();
     private final ReferenceCatalog reference;
     private final MarksCatalog marks;
     private final CutCatalog cuts;
@@ -41,6 +43,10 @@ public final class Catalogs {
         this.marks = marks;
         this.cuts = cuts;
         this.checkpoints = checkpoints;
+    }
+
+    public ClientCatalog getClients() {
+        return clients;
     }
 
     public LogState getLog() {
@@ -126,6 +132,7 @@ public final class Catalogs {
         copy.reports.addAll(reports);
         copy.closedDates = closedDates;
         copy.pending = pending;
+        clients.copyTo(copy.clients);
         return copy;
     }
 
@@ -136,6 +143,9 @@ public final class Catalogs {
         cuts.encode(writer);
         checkpoints.encode(writer);
         writer.writeList(reports, ChecksumReport::encodeBody);
+        if (log.getVersion() >= ClientCatalog.MIN_VERSION) {
+            clients.encode(writer);
+        }
         closedDates.encode(writer);
         pending.encode(writer);
     }
@@ -150,6 +160,9 @@ public final class Catalogs {
                 CheckpointCatalog.decode(reader));
         catalogs.reports.addAll(
                 reader.readList(input -> (ChecksumReport) CommandType.CHECKSUM_REPORT.decodeBody(input)));
+        if (catalogs.log.getVersion() >= ClientCatalog.MIN_VERSION) {
+            catalogs.clients.decode(reader);
+        }
         catalogs.closedDates = ClosedDates.decode(reader);
         catalogs.pending = PendingAmendments.decode(reader);
         return catalogs;

@@ -1,0 +1,37 @@
+package io.ruthven.simulator.cluster;
+
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.simulator.model.ReferenceModel;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Checks that no command takes effect after a later command of its client. */
+final class OrderChecker {
+    private final ReferenceModel model;
+    private final Map<Command, Integer> submissionCounts = new HashMap<>();
+    private final Map<String, Long> lastPositionsByClient = new HashMap<>();
+
+    OrderChecker(ReferenceModel model) {
+        this.model = model;
+    }
+
+    void recordSubmission(Command command) {
+        submissionCounts.merge(command, 1, Integer::sum);
+    }
+
+    /** Receives the results of each client in submission order. */
+    void checkResult(String client, Command command, Result result) {
+        boolean isOwnRetry = result.status() == Status.DUPLICATE
+                && submissionCounts.getOrDefault(command, 0) == 1
+                && model.isValidResult(command, Result.ofApplied(result.position()));
+        if (result.status() == Status.APPLIED || isOwnRetry) {
+            Long previous = lastPositionsByClient.put(client, result.position());
+            if (previous != null && previous >= result.position()) {
+                throw new AssertionError("submission order: " + command + " of " + client + " has position "
+                        + result.position() + ", but an earlier command has " + previous);
+            }
+        }
+    }
+}

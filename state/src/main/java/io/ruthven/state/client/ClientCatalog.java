@@ -1,0 +1,102 @@
+package io.ruthven.state.client;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Retains the results that a retry could not otherwise learn: rejections, which reserve no identity, and the results of
+ * commands that have none. Evaluating such a command again could apply it after later commands of its client.
+ */
+public final class ClientCatalog {
+    public static final int MIN_VERSION = 2;
+
+    /** Above this, the least recently active clients lose their results, and their retries are unknown. */
+    static final int MAX_RANGE_COUNT = 1 << 16;
+
+    private static final int ADDITIONS_PER_LIMIT_CHECK = 1 << 12;
+    private static final Comparator<ClientRecord> ACTIVITY_ORDER =
+            Comparator.comparingLong(ClientRecord::getLastPosition);
+
+    private final ClientTable<ClientRecord> clients = new ClientTable<>(ClientRecord::new, ACTIVITY_ORDER);
+    private final SequenceRange entryRanges = new SequenceRange();
+    private int additionCount;
+
+    /** Starts a log entry with commands from {@code position}. Its ranges extend from {@code offset} to its end. */
+    public void beginEntry(byte[] payload, int offset, long position) {
+        if (additionCount >= ADDITIONS_PER_LIMIT_CHECK) {
+            enforceLimit();
+        }
+        entryRanges.wrap(payload, offset, position);
+        while (entryRanges.advance()) {
+            additionCount += clients.getOrAdd(entryRanges.clientId).recordCommands(entryRanges) ? 1 : 0;
+        }
+        entryRanges.wrap(payload, offset, position);
+    }
+
+    /** Records the result at {@code position} of the current entry, unless the booking's identity determines it. */
+    public void recordResult(long position, Command command, Result result) {
+        boolean hasIdentity = command instanceof Booking || command instanceof Group;
+        if ((hasIdentity && result.status() != Status.REJECTED) || !entryRanges.seekPosition(position)) {
+            return;
+        }
+        ClientRecord client = clients.find(entryRanges.clientId);
+        if (client != null) {
+            client.recordResult(entryRanges.firstSequence + position - entryRanges.firstPosition, result);
+            additionCount++;
+        }
+    }
+
+    /** Returns the number after that of the client's last logged command. */
+    public long getNextSequence(long clientId) {
+        ClientRecord client = clients.find(clientId);
+        return client == null ? 0 : client.getNextSequence();
+    }
+
+    /** Returns the result for a retry that is no duplicate booking, or null if the command may enter the log. */
+    public @Nullable Result findResult(long clientId, long sequence) {
+        ClientRecord client = clients.find(clientId);
+        return client == null ? null : client.findResult(sequence);
+    }
+
+    /** Copies all clients to the empty {@code target}. */
+    public void copyTo(ClientCatalog target) {
+        target.additionCount = additionCount;
+        clients.forEach((client, clientId) -> target.clients.add(clientId, client.copy()));
+    }
+
+    public void encode(ByteWriter writer) {
+        writer.writeVarLong(additionCount).writeVarLong(clients.getValues().size());
+        clients.forEach((client, clientId) -> client.encode(writer.writeLong(clientId)));
+    }
+
+    /** Loads this empty catalog. */
+    public void decode(ByteReader reader) {
+        additionCount = reader.readVarInt(Integer.MAX_VALUE);
+        for (int count = reader.readVarInt(ClientTable.MAX_CLIENT_COUNT); count > 0; count--) {
+            clients.add(reader.readLong(), ClientRecord.decode(reader));
+        }
+    }
+
+    private void enforceLimit() {
+        additionCount = 0;
+        long rangeCount = 0;
+        List<ClientRecord> newestFirst = clients.getValues().stream()
+                .filter(client -> client.getRangeCount() > 0)
+                .sorted(ACTIVITY_ORDER.reversed())
+                .toList();
+        for (ClientRecord client : newestFirst) {
+            if (rangeCount + client.getRangeCount() > MAX_RANGE_COUNT) {
+                client.discardResultsBefore(client.getNextSequence());
+            }
+            rangeCount += client.getRangeCount();
+        }
+    }
+}

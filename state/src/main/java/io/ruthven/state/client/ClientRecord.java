@@ -1,0 +1,121 @@
+package io.ruthven.state.client;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** How far the log has decided one client's commands, and those results that the client may ask for again. */
+final class ClientRecord {
+    private static final Result NOT_RETAINED = Result.ofUnknown(Reason.OUT_OF_ORDER);
+
+    /** Equal results of consecutive commands, except that the positions of applied commands count up. */
+    private record ResultRange(long firstSequence, long count, Result firstResult) {
+        long getEndSequence() {
+            return firstSequence + count;
+        }
+
+        Result getResult(long sequence) {
+            long step = firstResult.status() == Status.APPLIED ? sequence - firstSequence : 0;
+            return new Result(firstResult.status(), firstResult.position() + step, firstResult.reason());
+        }
+
+        void encode(ByteWriter writer) {
+            firstResult.encode(writer.writeVarLong(firstSequence).writeVarLong(count));
+        }
+    }
+
+    private final NavigableMap<Long, ResultRange> ranges = new TreeMap<>();
+    private long firstRetainedSequence;
+    private long nextSequence;
+    private long lastPosition;
+
+    long getLastPosition() {
+        return lastPosition;
+    }
+
+    long getNextSequence() {
+        return nextSequence;
+    }
+
+    int getRangeCount() {
+        return ranges.size();
+    }
+
+    /** Returns whether commands were skipped. The leader answered those without logging them. */
+    boolean recordCommands(SequenceRange logged) {
+        discardResultsBefore(logged.oldestPending);
+        long firstSkipped = Math.max(nextSequence, firstRetainedSequence);
+        boolean hasSkipped = firstSkipped < logged.firstSequence;
+        if (hasSkipped) {
+            addRange(new ResultRange(firstSkipped, logged.firstSequence - firstSkipped, NOT_RETAINED));
+        }
+        nextSequence = Math.max(nextSequence, logged.firstSequence + logged.commandCount);
+        lastPosition = logged.firstPosition;
+        return hasSkipped;
+    }
+
+    void recordResult(long sequence, Result result) {
+        ResultRange previous = findRange(sequence - 1);
+        if (findRange(sequence) == null) {
+            addRange(
+                    previous != null && previous.getResult(sequence).equals(result)
+                            ? new ResultRange(previous.firstSequence, previous.count + 1, previous.firstResult)
+                            : new ResultRange(sequence, 1, result));
+        }
+    }
+
+    @Nullable
+    Result findResult(long sequence) {
+        ResultRange range = findRange(sequence);
+        if (range != null) {
+            return range.getResult(sequence);
+        }
+        return sequence < firstRetainedSequence ? NOT_RETAINED : null;
+    }
+
+    void discardResultsBefore(long sequence) {
+        firstRetainedSequence = Math.max(firstRetainedSequence, sequence);
+        while (!ranges.isEmpty() && ranges.firstEntry().getValue().getEndSequence() <= sequence) {
+            ranges.pollFirstEntry();
+        }
+    }
+
+    ClientRecord copy() {
+        ClientRecord copy = new ClientRecord();
+        copy.firstRetainedSequence = firstRetainedSequence;
+        copy.nextSequence = nextSequence;
+        copy.lastPosition = lastPosition;
+        copy.ranges.putAll(ranges);
+        return copy;
+    }
+
+    void encode(ByteWriter writer) {
+        writer.writeVarLong(firstRetainedSequence).writeVarLong(nextSequence).writeVarLong(lastPosition);
+        writer.writeList(ranges.values(), ResultRange::encode);
+    }
+
+    static ClientRecord decode(ByteReader reader) {
+        ClientRecord client = new ClientRecord();
+        client.firstRetainedSequence = reader.readVarLong();
+        client.nextSequence = reader.readVarLong();
+        client.lastPosition = reader.readVarLong();
+        reader.readList(input -> new ResultRange(input.readVarLong(), input.readVarLong(), Result.decode(input)))
+                .forEach(client::addRange);
+        return client;
+    }
+
+    private void addRange(ResultRange range) {
+        ranges.put(range.firstSequence, range);
+    }
+
+    private @Nullable ResultRange findRange(long sequence) {
+        Map.Entry<Long, ResultRange> floor = ranges.floorEntry(sequence);
+        return floor != null && sequence < floor.getValue().getEndSequence() ? floor.getValue() : null;
+    }
+}
