@@ -19,6 +19,10 @@ same kind. That needs a second pass, which runs only when such a value occurs, o
 `Type`) are used only if their first value is a side, because `Action` is also our column for cancels. The checks are attached in
 `CsvLoadCommand` from the columns that a parser asked for, so a new loader cannot forget them.
 
+**A wrong first version** accepted any side under a generic header. Rereading it showed that `Type` = `S` (stock) would have been
+booked as a sale, and that `Side` = `Short` beside `Buy` is a purchase. Generic headers now need a whole word, and a long or short side
+is checked against the other columns.
+
 **Cases without a clean answer.**
 
 - `1,500` unquoted before an empty last column looks exactly like a row with a trailing comma, which some exporters write on
@@ -32,6 +36,17 @@ same kind. That needs a second pass, which runs only when such a value occurs, o
 - A fill that is booked, cancelled and booked again under one ID is a duplicate to the cluster, and so is every row of a
   reloaded file. Tracking all IDs would end constant memory, so the loader reads its spool again only if a result was
   `duplicate` with the reason `cancelled`.
+
+**Cost.** CPU seconds of `load fills` for 3 million duplicate rows against one replica, in alternating runs on a busy machine. Wall
+times were 3.5 to 7.6 s and did not separate the versions.
+
+| File | 0.1.0 | First version | Final |
+| --- | --- | --- | --- |
+| Seven columns, IDs | 10.6 to 14.5 | 12.8 to 13.6 | 11.3 to 15.1 |
+| Symbols, side, currency, two ignored text columns | 15.4 to 17.5 | 22.6 to 22.7 | 17.7 to 19.2 |
+
+The first version compiled a regular expression per currency value. That was removed together with a conversion to lower case per
+name and per repeated ignored value; the three were not measured apart. 0.1.0 does not read the currency at all.
 
 **Not detected.** Sides coded as digits under a header that does not suggest a side, and a cancel whose quantity is less than
 its fill's.

@@ -9,6 +9,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -49,7 +50,7 @@ public final class CsvField implements InputField {
     private final NumberParser numberParser;
     private @Nullable DateParser dateParser;
     private String keyword = "";
-    private long keywordLineNumber;
+    private char[] keywordSource = {};
 
     CsvField(CsvInput input, ColumnSelection.Source source, CsvColumn.Type type, @Nullable CsvField synonym) {
         this.input = input;
@@ -100,9 +101,14 @@ public final class CsvField implements InputField {
 
     /** Returns the first letters of the value in lower case, up to its first digit: "Sold 5 ACME" gives "sold". */
     public String getKeyword() {
-        if (keywordLineNumber != getLineNumber()) {
-            keywordLineNumber = getLineNumber();
-            keyword = isEmpty() || Character.isDigit(row.getCharacters()[row.getOffset(index)]) ? "" : extractKeyword();
+        if (isEmpty() || Character.isDigit(row.getCharacters()[row.getOffset(index)])) {
+            return "";
+        }
+        int start = row.getOffset(index);
+        int end = start + Math.min(MAX_KEYWORD_LENGTH, row.getLength(index));
+        if (!Arrays.equals(row.getCharacters(), start, end, keywordSource, 0, keywordSource.length)) {
+            keywordSource = Arrays.copyOfRange(row.getCharacters(), start, end);
+            keyword = extractKeyword(keywordSource);
         }
         return keyword;
     }
@@ -264,11 +270,9 @@ public final class CsvField implements InputField {
                 : input.getColumnNames().get(source.index());
     }
 
-    private String extractKeyword() {
-        StringBuilder letters = new StringBuilder(MAX_KEYWORD_LENGTH);
-        char[] characters = row.getCharacters();
-        int end = row.getOffset(index) + Math.min(MAX_KEYWORD_LENGTH, row.getLength(index));
-        for (int i = row.getOffset(index); i < end && !Character.isDigit(characters[i]); i++) {
+    private static String extractKeyword(char[] characters) {
+        StringBuilder letters = new StringBuilder(characters.length);
+        for (int i = 0; i < characters.length && !Character.isDigit(characters[i]); i++) {
             if (Character.isLetter(characters[i])) {
                 letters.append(Character.toLowerCase(characters[i]));
             }

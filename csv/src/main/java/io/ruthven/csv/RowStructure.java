@@ -2,6 +2,7 @@ package io.ruthven.csv;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes rows that are not one record: totals, and rows whose fields have shifted or merged. */
@@ -16,6 +17,7 @@ final class RowStructure {
     private final ColumnScanner scanner;
     private final int[] numericIndexes;
     private final int[] keyIndexes;
+    private final int dateIndex;
     private final boolean isLastColumnRequired;
 
     RowStructure(Header header, RowReader rows, ColumnScanner scanner, List<CsvColumn> columns, int[] numericIndexes) {
@@ -30,6 +32,10 @@ final class RowStructure {
                 .mapToInt(header::findIndex)
                 .filter(index -> index != Header.ABSENT)
                 .toArray();
+        dateIndex = IntStream.of(keyIndexes)
+                .filter(index -> header.normalizedNames().get(index).endsWith("date"))
+                .findFirst()
+                .orElse(Header.ABSENT);
         isLastColumnRequired = required.stream()
                 .anyMatch(column -> header.findIndex(column) == header.names().size() - 1);
     }
@@ -39,6 +45,14 @@ final class RowStructure {
         int labelIndex = 0;
         while (row.getLength(labelIndex) == 0) {
             labelIndex++;
+        }
+        if (labelIndex == dateIndex && Character.isLetter(row.getCharacters()[row.getOffset(labelIndex)])) {
+            // A spreadsheet also sums the numeric IDs.
+            return isTotalLabel(row.getString(labelIndex))
+                    && IntStream.of(keyIndexes)
+                            .allMatch(index -> index == dateIndex
+                                    || row.getLength(index) == 0
+                                    || NumberParser.isNumber(row.getString(index)));
         }
         boolean lacksKey = false;
         for (int index : keyIndexes) {

@@ -35,6 +35,7 @@ class CsvInputTest {
                 "trade_date,price,name\n2024-01-31,-1234.5,Zoë\n",
                 "\ufefftrade_date,price,name\r\n2024-01-31,-1234.5,Zoë",
                 "trade_date,price,name\r2024-01-31,-1234.5,Zoe\u0308\r",
+                "trade_date,price,name\n2024-01-31,-1234.5,Zoë\nTotal,-1234.5,\n",
                 "sep=;\nTrade Date;PRICE ;Name\n31.01.2024;-1.234,50;Zoë\n;;\n",
                 "name\tother\tpx\ttradeDate\nZoë\tx\t1234.5-\t1/31/2024\n",
                 "Fills of January\nExported,today\n\ntrade_date,price,name,\n   \n31 Jan 2024,\"(1,234.5)\",Zoë,\n\n",

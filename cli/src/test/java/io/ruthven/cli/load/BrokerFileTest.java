@@ -81,6 +81,9 @@ class BrokerFileTest {
             fill_id,symbol,Way,qty,price / a,ACME,B,10,1 / b,ACME,S,4,1 | | --column side='Way'
             fill_id,symbol,Text,qty,price / a,ACME,You sold 4 ACME,4,1 | | --column side='Text'
             fill_id,symbol,Side Code,qty,price / a,ACME,2,4,1 | | --column side='Side Code'
+            fill_id,symbol,Type,qty,price / a,ACME,S,4,1 | | --column side='Type'
+            fill_id,symbol,side,Order,qty,price / a,ACME,Short,Buy,4,1 | | --column side='Order'
+            fill_id,symbol,side,Effect,qty,price / a,ACME,Long,Close,4,1 | | --column side='Effect'
             fill_id,symbol,side,qty,price / a,ACME,-1,4,1 | | expected one of
             fill_id,symbol,qty,price,Unit / a,ACME,4,1,EUR | | --column currency='Unit'
             fill_id,symbol,qty,price,ccy / a,SAP,4,1,usd | | the currency of SAP is EUR

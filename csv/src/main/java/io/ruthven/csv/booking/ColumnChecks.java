@@ -34,6 +34,7 @@ public final class ColumnChecks {
 
     private static final Set<String> OTHER_PURCHASE_KEYWORDS =
             Set.of("by", "p", "k", "a", "c", "kauf", "achat", "compra", "receive");
+    private static final Set<String> CLOSING_KEYWORDS = Set.of("close", "closing", "exit");
     private static final Predicate<String> MENTIONS_SIDE = ColumnChecks::mentionsSide;
     private static final Predicate<String> IS_NEGATIVE =
             Pattern.compile("[-(\u2212]").asPredicate();
@@ -69,28 +70,28 @@ public final class ColumnChecks {
 
     private ColumnChecks() {}
 
-    /** Refuses sides in an ignored column, unless a side column is read or the signs of {@code quantity} agree with them. */
+    /** Refuses sides in an ignored column, unless a side column is read or the signs of {@code quantity} agree with them. Call it after selecting the side. */
     public static void checkSides(CsvInput input, CsvField quantity) {
         input.addRowCheck(() -> {
             if (!quantity.isEmpty() && quantity.hasCurrencySign()) {
                 throw quantity.createError("expected a number of units, not an amount of money");
             }
         });
+        CsvField side = input.findRequestedField(SignedQuantity.SIDE)
+                .filter(field -> field.getIndex() >= 0)
+                .orElse(null);
         BitSet sideHeaders = findHeaders(input, SIDE_HEADER.asMatchPredicate());
         input.addIgnoredFieldCheck(field -> {
-            boolean isSideHeader = sideHeaders.get(field.getIndex());
-            if (quantity.isEmpty() || (!isSideHeader && !mayBeSale(field.getKeyword()))) {
+            if (quantity.isEmpty()) {
                 return;
             }
-            CsvField side = input.findRequestedField(SignedQuantity.SIDE)
-                    .filter(read -> read.getIndex() >= 0)
-                    .orElse(null);
-            // "Long" beside "Sell" is the side of the position that the sale reduces.
             boolean changesSign = side != null
-                    ? side.getKeyword().startsWith("l") && holdsSale(field)
-                    : quantity.getDecimal().signum() > 0
-                            && (holdsSale(field)
-                                    || (isSideHeader && !isPurchase(field) && quantity.computeShare(IS_NEGATIVE) == 0));
+                    ? contradictsPositionSide(field, side.getKeyword())
+                    : (holdsSale(field)
+                                    || (sideHeaders.get(field.getIndex())
+                                            && !isPurchase(field)
+                                            && quantity.computeShare(IS_NEGATIVE) == 0))
+                            && quantity.getDecimal().signum() > 0;
             if (changesSign) {
                 throw createRefusal(field, "sides, which decide the sign of a quantity", "side");
             }
@@ -143,7 +144,7 @@ public final class ColumnChecks {
     /** Refuses a row without an {@code action} that an ignored column marks as cancelled or corrected. */
     public static void checkActions(CsvInput input, CsvField action) {
         input.addIgnoredFieldCheck(field -> {
-            if (AMENDMENT_KEYWORDS.contains(field.getKeyword()) && action.isEmpty()) {
+            if (action.isEmpty() && AMENDMENT_KEYWORDS.contains(field.getKeyword())) {
                 throw createRefusal(field, "cancels or corrections, which would be booked as new fills", "action");
             }
         });
@@ -175,6 +176,17 @@ public final class ColumnChecks {
     private static boolean isUnderlying(Instrument instrument) {
         return instrument.multiplier().compareTo(BigDecimal.ONE) == 0
                 && !NONZERO_DIGIT.matcher(instrument.symbol()).find();
+    }
+
+    /** Long and short may describe the position, which a purchase, a sale or a closing trade then changes either way. */
+    private static boolean contradictsPositionSide(CsvField field, String side) {
+        return switch (side) {
+            case "long", "l" -> CLOSING_KEYWORDS.contains(field.getKeyword()) || holdsSale(field);
+            case "short" ->
+                CLOSING_KEYWORDS.contains(field.getKeyword())
+                        || (isPurchase(field) && field.computeShare(MENTIONS_SIDE) > MAJORITY);
+            default -> false;
+        };
     }
 
     private static boolean mayBeSale(String keyword) {

@@ -5,11 +5,13 @@ import java.util.Currency;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Currency codes as users type them. */
 public final class Currencies {
+    private static final Pattern MINOR_UNIT = Pattern.compile("[A-Z]{2}[a-z]");
     private static final Set<String> KNOWN_CODES = Stream.concat(
                     Currency.getAvailableCurrencies().stream().map(Currency::getCurrencyCode),
                     Stream.of("GBX", "CNH", "USDT", "USDC"))
@@ -45,7 +47,7 @@ public final class Currencies {
 
     /** GBX and GBp both mean pence. */
     static boolean isSameCurrency(String text, String code) {
-        return normalizeCode(text).replace("GBX", "GBp").equals(code.replace("GBX", "GBp"));
+        return text.equals(code) || normalizeCode(text).replace("GBX", "GBp").equals(code.replace("GBX", "GBp"));
     }
 
     /** Returns whether {@code sign}, such as $, HK$ or HKD, can stand for {@code code}. */
@@ -71,6 +73,6 @@ public final class Currencies {
 
     /** Converts to upper case, except for the convention that a final lower-case letter means a minor unit (GBp). */
     public static String normalizeCode(String code) {
-        return code.matches("[A-Z]{2}[a-z]") ? code : code.toUpperCase(Locale.ROOT);
+        return MINOR_UNIT.matcher(code).matches() ? code : code.toUpperCase(Locale.ROOT);
     }
 }

@@ -16,19 +16,31 @@ public final class NameIndex {
     private final String kind;
     private final Map<String, List<Entry>> entriesByLowerCaseName = new HashMap<>();
 
+    /** The names that are unique in any letter case: one probe, without a conversion to lower case. */
+    private final Map<String, OptionalInt> uniqueNumbers = new HashMap<>();
+
     /** {@code kind} says what the numbers identify, such as "instrument". */
     public NameIndex(String kind) {
         this.kind = kind;
     }
 
     public void addName(String name, int number) {
-        entriesByLowerCaseName
-                .computeIfAbsent(name.toLowerCase(Locale.ROOT), key -> new ArrayList<>(1))
-                .add(new Entry(name, number));
+        List<Entry> entries =
+                entriesByLowerCaseName.computeIfAbsent(name.toLowerCase(Locale.ROOT), key -> new ArrayList<>(1));
+        if (entries.isEmpty()) {
+            uniqueNumbers.put(name, OptionalInt.of(number));
+        } else {
+            uniqueNumbers.remove(entries.get(0).name());
+        }
+        entries.add(new Entry(name, number));
     }
 
     /** Throws {@link IllegalArgumentException} if several entries match equally well. */
     public OptionalInt findNumber(String name) {
+        OptionalInt unique = uniqueNumbers.get(name);
+        if (unique != null) {
+            return unique;
+        }
         List<Entry> candidates = entriesByLowerCaseName.getOrDefault(name.toLowerCase(Locale.ROOT), List.of());
         if (candidates.size() <= 1) {
             return candidates.isEmpty()

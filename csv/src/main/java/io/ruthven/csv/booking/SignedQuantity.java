@@ -5,7 +5,10 @@ import io.ruthven.csv.InputField;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A quantity whose sign comes from the side column, if the input has one. */
@@ -15,9 +18,14 @@ public final class SignedQuantity {
             "buy b bought bot purchase long l cover buytocover buytoopen buytoclose bto btc",
             "sell s sold sld sale short ss sellshort shortsell shortsale sellshortexempt selltoopen selltoclose sto stc");
 
-    public static final CsvColumn SIDE = CsvColumn.ofText("side", "buy/sell", "b/s")
+    /** Under a generic header, S may be a stock and "short" a type of account, so only these words imply sides. */
+    private static final Set<String> UNAMBIGUOUS_KEYWORDS = SIGNS_BY_KEYWORD.keySet().stream()
+            .filter(Pattern.compile("buy|bought|bot|sell|sold|sld").asPredicate())
+            .collect(Collectors.toSet());
+
+    public static final CsvColumn SIDE = CsvColumn.ofText("side", "buy/sell", "b/s", "long/short")
             .withGenericNames(
-                    SIGNS_BY_KEYWORD.keySet(),
+                    UNAMBIGUOUS_KEYWORDS,
                     "trade_side",
                     "order_side",
                     "trade_type",
@@ -25,8 +33,7 @@ public final class SignedQuantity {
                     "trans_code",
                     "action",
                     "type",
-                    "direction",
-                    "long/short");
+                    "direction");
 
     private static final Map<String, Integer> SIGNS = addFixSides(SIGNS_BY_KEYWORD);
 
@@ -47,7 +54,8 @@ public final class SignedQuantity {
         int sign = side.getChoice(SIGNS);
         InputField synonym = side.getSynonym();
         if (synonym != null && !synonym.isEmpty() && synonym.getChoice(SIGNS) != sign) {
-            throw synonym.createError("this contradicts side '" + side.getText() + "'");
+            throw synonym.createError(
+                    "this contradicts side '" + side.getText() + "'; select one of the two with --column");
         }
         if (sign > 0 && value.signum() < 0) {
             throw quantity.createError("a negative quantity contradicts side '" + side.getText() + "'");
