@@ -24,6 +24,7 @@
     <module>http</module>
     <module>csv</module>
     <module>risk</module>
+    <module>eod</module>
     <module>fix-gateway</module>
     <module>loadgen</module>
     <module>cli</module>

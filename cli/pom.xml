@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>io.ruthven</groupId>
-      <artifactId>ruthven-risk</artifactId>
+      <artifactId>ruthven-eod</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -24,16 +24,22 @@ public final class RetirementClient {
     private static final int MAX_OUTSTANDING_COUNT = 64;
 
     private final RuthvenClient client;
+    private final Awaiter awaiter;
 
     public RetirementClient(RuthvenClient client) {
+        this(client, Awaiter.BLOCKING);
+    }
+
+    public RetirementClient(RuthvenClient client, Awaiter awaiter) {
         this.client = client;
+        this.awaiter = awaiter;
     }
 
     /** Retires each expired instrument that nothing needs any more, and returns their number. */
     public int retireExpiredInstruments(LocalDate tradeDate) {
         long firstOpenEpochDay =
-                client.getSummary().join().value().firstOpenDate().toEpochDay();
-        return submitRetirements(client.listExpiries().join().value().stream()
+                awaiter.await(client.getSummary()).value().firstOpenDate().toEpochDay();
+        return submitRetirements(awaiter.await(client.listExpiries()).value().stream()
                 .filter(expiry -> expiry.getEpochDay() < firstOpenEpochDay)
                 .map(expiry -> expiry.action().instrumentId())
                 .distinct()
@@ -55,7 +61,7 @@ public final class RetirementClient {
             while (unsent.hasNext() && outstanding.size() < MAX_OUTSTANDING_COUNT) {
                 outstanding.add(client.submit(unsent.next()));
             }
-            Result result = outstanding.remove().join();
+            Result result = awaiter.await(outstanding.remove());
             if (result.status() == Status.UNKNOWN || result.reason() == Reason.FORBIDDEN) {
                 throw new RequestFailedException(
                         ErrorCode.FAILED_PRECONDITION,

@@ -75,9 +75,10 @@ class ArchitectureTest {
         "server, protocol runtime consensus storage state history client",
         "http, protocol runtime consensus client server csv",
         "risk, protocol csv",
+        "eod, protocol runtime client csv risk",
         "fix, protocol runtime client csv",
         "loadgen, protocol runtime client",
-        "cli, protocol runtime storage state client server http csv risk fix loadgen"
+        "cli, protocol runtime storage state client server http csv risk eod fix loadgen"
     })
     void moduleUsesOnlyItsListedModules(String module, String allowedModules) {
         String[] allowedPackages = formatPackages(module + " " + allowedModules);

@@ -8,6 +8,7 @@ import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.EndOfDay;
+import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.MarksVersion;
@@ -58,6 +59,7 @@ final class AdminCommandHandler {
             case RELEASE_CUT -> selectResult(cuts.releaseCut(((ReleaseCut) command).position()), Reason.CUT_NOT_FOUND);
             case SET_RETENTION -> applyAction(() -> setRetention((SetRetention) command));
             case PIN_END_OF_DAY -> endOfDayRules.pinEndOfDay((PinEndOfDay) command);
+            case FREEZE_DATES -> endOfDayRules.freezeDates((FreezeDates) command);
             case CLOSE_DATES -> endOfDayRules.closeDates((CloseDates) command);
             case DISMISS_PENDING ->
                 selectResult(ledger.dismissPending(((DismissPending) command).amendmentId()), Reason.PENDING_NOT_FOUND);

@@ -114,7 +114,7 @@ class AdminCommandHandlerTest {
                 .containsExactly(second, pinned, third);
         assertThat(state.machine.getRetainedCheckpoints()).containsExactly(first, pinned, third);
 
-        state.machine.beginEntry(1, 61_000_000);
+        state.machine.beginEntry(1, StateFixture.START_MICROS + 61_000_000);
         long fourth = state.requireApplied(new SetRetention(60), new Checkpoint());
         assertThat(state.machine.getCuts().isReleased(cut)).isTrue();
         assertThat(state.machine.getRetainedSegments())

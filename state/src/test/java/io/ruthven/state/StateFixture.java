@@ -48,6 +48,9 @@ import java.util.UUID;
 final class StateFixture implements StateListener {
     static final String PRINCIPAL = "operator";
 
+    /** In 2027, after every trade date of the tests. */
+    static final long START_MICROS = 1_800_000_000_000_000L;
+
     final InMemoryFillHistory history = new InMemoryFillHistory();
     final NavigableMap<Long, byte[]> checkpoints = new TreeMap<>();
     final NavigableMap<Long, Cut> cuts = new TreeMap<>();
@@ -61,7 +64,7 @@ final class StateFixture implements StateListener {
     StateFixture(int version) {
         machine = new StateMachine(history, new PositionStore(PositionSettings.createSmall(2), Runnable::run), 2);
         machine.setListener(this);
-        machine.beginEntry(1, 1_000_000);
+        machine.beginEntry(1, START_MICROS + 1_000_000);
         requireApplied(new Genesis(new UUID(1, 2), 42, version));
         Commands.ACCOUNT_IDS.forEach(id -> requireApplied(new PutAccount(new Account(id, "account-" + id, ""))));
         Commands.INSTRUMENTS.forEach(instrument -> requireApplied(new PutInstrument(instrument)));

@@ -111,8 +111,8 @@ class StateMachinePropertyTest {
         StateFixture continuous = new StateFixture();
         StateFixture restarted = new StateFixture();
         for (int entry = 1; entry <= 4; entry++) {
-            continuous.machine.beginEntry(entry, entry * 60_000_000L);
-            restarted.machine.beginEntry(entry, entry * 60_000_000L);
+            continuous.machine.beginEntry(entry, StateFixture.START_MICROS + entry * 60_000_000L);
+            restarted.machine.beginEntry(entry, StateFixture.START_MICROS + entry * 60_000_000L);
             ByteWriter run = new ByteWriter();
             List<Result> expected = new ArrayList<>();
             while (expected.size() < 70) {

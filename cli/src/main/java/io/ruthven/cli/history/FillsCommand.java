@@ -10,6 +10,11 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.client.history.HistoryClient;
 import io.ruthven.csv.booking.ReferenceIndex;
+import io.ruthven.eod.DateLocator;
+import io.ruthven.eod.JobContext;
+import io.ruthven.eod.history.EntryFields;
+import io.ruthven.eod.history.HistoryColumn;
+import io.ruthven.eod.history.HistoryCsv;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.HistoryFilter;
@@ -20,7 +25,10 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Spliterators;
 import java.util.concurrent.ForkJoinPool;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -49,14 +57,13 @@ public final class FillsCommand {
         @Override
         protected ExitStatus runWithClient(RuthvenClient client) {
             FillId id = new FillId(tradeDate, source, fillId);
-            HistoryEntry entry = new HistoryClient(client, ForkJoinPool.commonPool())
-                    .findFill(id)
-                    .join()
-                    .orElseThrow(() -> describeAbsence(client, id));
-            printResult(toJson(EntryFields.describeEntry(entry))
-                    .put(
-                            "changes",
-                            entry.changes().stream().map(Get::describeChange).toList()));
+            HistoryClient history = new HistoryClient(client, ForkJoinPool.commonPool());
+            HistoryEntry entry = history.findFill(id).join().orElseThrow(() -> describeAbsence(client, id));
+            Iterable<JsonObject> changes = () -> StreamSupport.stream(
+                            Spliterators.spliteratorUnknownSize(history.iterateChanges(id, entry.position()), 0), false)
+                    .map(Get::describeChange)
+                    .iterator();
+            printResult(toJson(EntryFields.describeEntry(entry)).put("changes", changes));
             return ExitStatus.SUCCESS;
         }
 
@@ -65,8 +72,8 @@ public final class FillsCommand {
                     tradeDate.isBefore(client.getSummary().join().value().firstOpenDate());
             return new CommandFailedException(
                     closed
-                            ? "date_closed: trade date " + tradeDate
-                                    + " is closed; its fills are in the end-of-day archive"
+                            ? "date_closed: trade date " + tradeDate + " is closed; use 'fills export --from-date "
+                                    + tradeDate + " --to-date " + tradeDate + "' or its archive"
                             : "not_found: fill " + id + " has not been applied");
         }
 
@@ -81,7 +88,7 @@ public final class FillsCommand {
         }
     }
 
-    @Command(name = "export", description = "Write the bookings in a range of log positions as CSV.")
+    @Command(name = "export", description = "Write the bookings in a range of log positions or trade dates as CSV.")
     static final class Export extends ClientCommand {
         @Option(names = "--output", required = true, paramLabel = "FILE", description = "The CSV file to write.")
         private Path outputFile;
@@ -91,6 +98,15 @@ public final class FillsCommand {
 
         @Option(names = "--to", paramLabel = "N", description = "The last log position (default: the latest).")
         private @Nullable Long toPosition;
+
+        @Option(
+                names = "--from-date",
+                paramLabel = "D",
+                description = "The first trade date, YYYY-MM-DD. It may be closed.")
+        private @Nullable LocalDate fromDate;
+
+        @Option(names = "--to-date", paramLabel = "D", description = "The last trade date, YYYY-MM-DD.")
+        private @Nullable LocalDate toDate;
 
         @Option(names = "--account", paramLabel = "A", description = "Only changes to this account, by ID or name.")
         private @Nullable String account;
@@ -112,22 +128,35 @@ public final class FillsCommand {
             if (fromPosition < 0 || (toPosition != null && toPosition < fromPosition)) {
                 throw new UsageException("--from " + fromPosition + " must be at least 0 and at most --to");
             }
-            long latestPosition = client.getSummary().join().position();
-            long first = Math.max(1, fromPosition);
+            LocalDate firstDate = Objects.requireNonNullElse(fromDate, LocalDate.MIN);
+            LocalDate lastDate = Objects.requireNonNullElse(toDate, LocalDate.MAX);
+            if (firstDate.isAfter(lastDate)) {
+                throw new UsageException("--from-date " + fromDate + " is after --to-date " + toDate);
+            }
+            if (allCommands && (fromDate != null || toDate != null)) {
+                throw new UsageException(
+                        "--all-commands lists commands without a trade date, so it excludes --from-date and --to-date");
+            }
+            JobContext context = JobContext.of(client, unit -> startProgress(unit)::reportCount, this::printMessage);
+            long latestPosition = context.readSummary().position();
+            long first =
+                    Math.max(fromPosition, fromDate == null ? 1 : DateLocator.findFirstPosition(context, fromDate));
             long last = toPosition == null ? latestPosition : toPosition;
             if (last > latestPosition) {
                 throw new CommandFailedException(
                         "--to " + last + " is after the latest log position " + latestPosition);
             }
             HistoryFilter filter = HistoryFilter.ofRows(
-                    resolveId("--account", account, ClusterReferences.indexAccounts(client)),
-                    resolveId("--instrument", instrument, ClusterReferences.indexInstruments(client)),
-                    allCommands);
+                            resolveId("--account", account, ClusterReferences.indexAccounts(client)),
+                            resolveId("--instrument", instrument, ClusterReferences.indexInstruments(client)),
+                            allCommands)
+                    .withDates(firstDate, lastDate);
             long lineCount;
             try (OutputFile file = new OutputFile(outputFile)) {
                 try (OutputStream output = file.openStream()) {
                     HistoryCsv format = verbatim ? HistoryCsv.VERBATIM : HistoryCsv.SPREADSHEET;
-                    lineCount = format.exportRange(client, first, last, filter, output, startProgress("rows exported"));
+                    lineCount = format.exportRange(
+                            context.openHistory(), first, last, filter, output, context.startProgress("rows exported"));
                 }
                 file.commit();
             }

@@ -11,6 +11,7 @@ import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.booking.FieldResolver;
+import io.ruthven.eod.Extract;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.OpeningPosition;
@@ -21,7 +22,6 @@ import io.ruthven.protocol.cut.RowKey;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +42,6 @@ import picocli.CommandLine.Option;
             "A cut also defines those of its instruments and accounts that the cluster lacks."
         })
 final class LoadPositionsCommand extends CsvLoadCommand {
-    private static final String EXTRACT_CUT_NAME = "positions.cut";
 
     @Option(
             names = "--trade-date",
@@ -56,13 +55,13 @@ final class LoadPositionsCommand extends CsvLoadCommand {
 
     @Override
     ExitStatus loadFile(List<RuthvenClient> clients) throws IOException {
-        Path cutFile = Files.isDirectory(file) ? file.resolve(EXTRACT_CUT_NAME) : file;
-        if (!cutFile.toString().endsWith(".cut")) {
+        boolean isExtract = Files.isDirectory(file);
+        if (!isExtract && !file.toString().endsWith(".cut")) {
             return super.loadFile(clients);
         }
-        try (Cut cut = CutFile.readCut(cutFile)) {
+        try (Cut cut = isExtract ? Extract.readTradeDateView(file) : CutFile.readCut(file)) {
             CutReferenceData.defineMissingEntries(clients.get(0), cut);
-            return submitCommands(clients, cutFile + ", row ", List.of(consumer -> readRows(cut, consumer)));
+            return submitCommands(clients, file + ", row ", List.of(consumer -> readRows(cut, consumer)));
         }
     }
 

@@ -14,12 +14,11 @@ import io.ruthven.cli.testing.CommandResult;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
-import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
-import io.ruthven.protocol.command.PinEndOfDay;
+import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Status;
@@ -28,10 +27,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,8 +37,6 @@ import tools.jackson.databind.JsonNode;
 
 /** Runs {@code eod} and {@code fills} against replica processes. */
 class EndOfDayTest {
-    private static final PinEndOfDay PIN_SECOND_DAY =
-            new PinEndOfDay(getDate(2), "pin", "", CreateCut.FORMAT_VERSION, false, false);
 
     @TempDir
     private Path directory;
@@ -77,52 +71,24 @@ class EndOfDayTest {
                         "positions.csv",
                         "positions.parquet",
                         "later-dated-changes.csv",
+                        "trade-date-positions.cut",
+                        "trade-date-positions.csv",
+                        "trade-date-positions.parquet",
                         "fills-2026-03-01.csv.gz");
         manifest.get("files")
                 .properties()
                 .forEach(file -> assertThat(output.resolve(file.getKey()))
                         .hasDigest("SHA-256", file.getValue().asString()));
-        assertThat(manifest.get("open_dates").findValuesAsString("fill_count")).containsExactly("9", "1", "1");
+        assertThat(manifest.get("open_dates").findValuesAsString("fill_count")).containsExactly("10", "1", "1");
         assertThat(manifest.get("pending_amendments").findValuesAsString("fill_id"))
                 .containsExactly("orphan");
         assertThat(readColumns(output.resolve("later-dated-changes.csv"), "fill_id", "quantity_change", "cash_change"))
                 .containsExactly("night,6,-60");
         assertThat(readColumns(output.resolve("fills-2026-03-01.csv.gz"), "fill_id"))
-                .containsOnly("=a,\"1\"", "fix", "early", "late", "leg-1", "leg-2", "orphan", "move", "split");
+                .containsOnly("=a,\"1\"", "fix", "early", "late", "leg-1", "leg-2", "orphan", "open", "move", "split");
         assertThat(client.submit(createFill(1, "new", 1)).join().reason()).isEqualTo(Reason.DATE_CLOSED);
         assertThat(client.submit(createFill(2, "today", 4)).join().status()).isEqualTo(Status.DUPLICATE);
         assertThat(getFill(1, "late").assertExitStatus(1).err()).contains("date_closed");
-    }
-
-    @Test
-    void archivesAgainIfAFillArrivesDuringTheArchive() throws IOException {
-        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2), PIN_SECOND_DAY);
-        List<String> messages = new ArrayList<>();
-        LongConsumer submitLateFill = count -> assertThat(
-                        client.submit(createFill(1, "late", 4)).join().isSuccess())
-                .isTrue();
-
-        DateCloser.Outcome outcome = new DateCloser(client, directory, unit -> submitLateFill, messages::add)
-                .closeDatesBefore(getDate(2), false);
-
-        assertThat(outcome.result().status()).isEqualTo(Status.APPLIED);
-        assertThat(messages).singleElement().asString().contains("archiving again");
-        assertThat(readColumns(directory.resolve("fills-2026-03-01.csv.gz"), "fill_id"))
-                .containsExactly("a", "late");
-    }
-
-    @Test
-    void leavesTheDateOpenIfAFillArrivesDuringEveryArchive() throws IOException {
-        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2), PIN_SECOND_DAY);
-        AtomicInteger lateCount = new AtomicInteger();
-        LongConsumer submitLateFill =
-                count -> applyCommands(client, createFill(1, "late-" + lateCount.incrementAndGet(), 4));
-
-        DateCloser.Outcome outcome = new DateCloser(client, directory, unit -> submitLateFill, message -> {})
-                .closeDatesBefore(getDate(2), false);
-
-        assertThat(outcome.result().reason()).isEqualTo(Reason.ARCHIVE_INCOMPLETE);
-        applyCommands(client, createFill(1, "still-open", 1));
     }
 
     @Test
@@ -201,6 +167,7 @@ class EndOfDayTest {
         Fill original = createFill(1, "=a,\"1\"", 100);
         applyCommands(
                 client,
+                new OpeningPosition(FillId.ofBackOffice(getDate(1), "open"), 2, 1, TEN, ONE, "migration"),
                 original,
                 new Correction(createId(1, "fix"), original.id(), new Execution(2, 1, BigDecimal.valueOf(80), TEN, 0)),
                 new Cancel(createId(1, "early"), createId(1, "late")),

@@ -15,6 +15,7 @@ public sealed interface Command
                 ReleaseCut,
                 SetRetention,
                 PinEndOfDay,
+                FreezeDates,
                 CloseDates,
                 DismissPending,
                 Genesis,

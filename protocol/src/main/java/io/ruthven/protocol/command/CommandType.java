@@ -32,7 +32,8 @@ public enum CommandType {
     CHECKED_CORRECTION(24, Category.TRADE, 2),
     DELIVERING_EXPIRY(25, Category.ADMINISTRATION, 2),
     REVERSAL(26, Category.ADMINISTRATION, 2),
-    RETIREMENT(27, Category.ADMINISTRATION, 2);
+    RETIREMENT(27, Category.ADMINISTRATION, 2),
+    FREEZE_DATES(50, Category.ADMINISTRATION, 2);
 
     /** The unit of authorization. */
     public enum Category {
@@ -97,7 +98,8 @@ public enum CommandType {
             case CHECKED_CANCEL, CHECKED_CORRECTION, DELIVERING_EXPIRY, REVERSAL -> true;
             case RETIREMENT -> false;
             case PUT_INSTRUMENT, PUT_ACCOUNT, MARKS_CHUNK, COMMIT_MARKS -> true;
-            case CREATE_CUT, RELEASE_CUT, SET_RETENTION, PIN_END_OF_DAY, CLOSE_DATES, DISMISS_PENDING -> false;
+            case CREATE_CUT, RELEASE_CUT, SET_RETENTION, PIN_END_OF_DAY, FREEZE_DATES, CLOSE_DATES, DISMISS_PENDING ->
+                false;
             case GENESIS, CHECKPOINT, CHECKSUM_REPORT -> false;
         };
     }
@@ -132,6 +134,7 @@ public enum CommandType {
             case RELEASE_CUT -> ReleaseCut.decodeBody(reader);
             case SET_RETENTION -> SetRetention.decodeBody(reader);
             case PIN_END_OF_DAY -> PinEndOfDay.decodeBody(reader);
+            case FREEZE_DATES -> FreezeDates.decodeBody(reader);
             case CLOSE_DATES -> CloseDates.decodeBody(reader);
             case DISMISS_PENDING -> DismissPending.decodeBody(reader);
             case GENESIS -> Genesis.decodeBody(reader);

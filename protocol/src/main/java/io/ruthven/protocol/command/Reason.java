@@ -60,6 +60,7 @@ public enum Reason {
             INSTRUMENT_HAS_POSITIONS),
     INSTRUMENT_RETIRED("the instrument is retired, and its ID cannot be used again", UNKNOWN_INSTRUMENT),
     OUT_OF_ORDER("the result was lost, and a retry would apply after later commands of its client", TIMEOUT),
+    DATE_IN_FUTURE("the trade date is after the current date", DATE_HAS_NO_FILLS),
     ;
 
     private static final Reason[] VALUES = values();

@@ -29,6 +29,16 @@ public record HistoryFilter(int accountId, int instrumentId, int firstEpochDay, 
         return new HistoryFilter(0, 0, Math.toIntExact(tradeDate.toEpochDay() + 1), Integer.MAX_VALUE, false);
     }
 
+    /** Returns this filter restricted to an inclusive range of trade dates. */
+    public HistoryFilter withDates(LocalDate firstDate, LocalDate lastDate) {
+        return new HistoryFilter(
+                accountId, instrumentId, clampEpochDay(firstDate), clampEpochDay(lastDate), allCommands);
+    }
+
+    private static int clampEpochDay(LocalDate date) {
+        return (int) Math.max(0, Math.min(Integer.MAX_VALUE, date.toEpochDay()));
+    }
+
     public boolean selectsAllRows() {
         return accountId == 0 && instrumentId == 0;
     }

@@ -10,9 +10,11 @@ import java.util.List;
  * The answer to a history query: records as stored, a 0 byte and {@code nextPosition}. The replica copies records
  * without decoding them.
  *
- * @param nextPosition the page has every selected entry from the query's first position to before this one
+ * @param nextPosition the page has every selected entry from the query's first position to before this one,
+ *     which is beyond the query's range if the replica knows that nothing up to it is selected
+ * @param nextRecordIndex the number of records at {@code nextPosition} that the page covers too; omitted if 0
  */
-public record HistoryPage(List<HistoryEntry> entries, long nextPosition) {
+public record HistoryPage(List<HistoryEntry> entries, long nextPosition, int nextRecordIndex) {
     /** Writes a record whose value directly follows its key. {@code position} is at least 1. */
     public static void writeRecord(
             ByteWriter page, long position, byte[] buffer, int keyOffset, int keyLength, int valueLength) {
@@ -20,8 +22,11 @@ public record HistoryPage(List<HistoryEntry> entries, long nextPosition) {
         page.writeRaw(buffer, keyOffset, keyLength + valueLength);
     }
 
-    public static void writeEnd(ByteWriter page, long nextPosition) {
+    public static void writeEnd(ByteWriter page, long nextPosition, int nextRecordIndex) {
         page.writeVarLong(0).writeVarLong(nextPosition);
+        if (nextRecordIndex > 0) {
+            page.writeVarLong(nextRecordIndex);
+        }
     }
 
     public static HistoryPage decode(byte[] bytes) {
@@ -37,7 +42,8 @@ public record HistoryPage(List<HistoryEntry> entries, long nextPosition) {
             }
             entries.add(entry);
         }
-        HistoryPage page = new HistoryPage(entries, reader.readVarLong());
+        HistoryPage page = new HistoryPage(
+                entries, reader.readVarLong(), reader.hasRemaining() ? reader.readVarInt(Integer.MAX_VALUE) : 0);
         reader.requireEnd();
         return page;
     }

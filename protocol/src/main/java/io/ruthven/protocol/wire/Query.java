@@ -9,6 +9,11 @@ import io.ruthven.protocol.history.HistoryFilter;
 public sealed interface Query {
     void encode(ByteWriter writer);
 
+    /** Returns the closest query that a replica of an older {@code protocolVersion} can decode. */
+    default Query downgradeTo(int protocolVersion) {
+        return this;
+    }
+
     /** The rows of one account, or one row if {@code instrumentId} is not 0. */
     record Positions(int accountId, int instrumentId) implements Query {
         private static final int TYPE = 1;
@@ -49,24 +54,56 @@ public sealed interface Query {
         }
     }
 
-    /** The history record of the fill with the packed {@code identity}. */
-    record Fill(byte[] identity) implements Query {
-        private static final int TYPE = 3;
+    /** The history record of the fill with the packed {@code identity}, for a reader of {@code protocolVersion}. */
+    record Fill(byte[] identity, int protocolVersion) implements Query {
+        private static final int VERSION_1_TYPE = 3;
+        private static final int TYPE = 13;
+
+        public Fill(byte[] identity) {
+            this(identity, 2);
+        }
+
+        @Override
+        public Fill downgradeTo(int olderVersion) {
+            return new Fill(identity, olderVersion);
+        }
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeByte(TYPE).writeBytes(identity);
+            writer.writeByte(protocolVersion == 1 ? VERSION_1_TYPE : TYPE).writeBytes(identity);
         }
     }
 
-    /** The first page of history records in an inclusive range of positions. */
-    record History(long fromPosition, long toPosition, HistoryFilter filter) implements Query {
-        private static final int TYPE = 4;
+    /**
+     * The first page of history records in an inclusive range of positions, for a reader of {@code protocolVersion}.
+     *
+     * @param fromRecordIndex the number of records at {@code fromPosition} that earlier pages have covered
+     */
+    record History(long fromPosition, long toPosition, HistoryFilter filter, int fromRecordIndex, int protocolVersion)
+            implements Query {
+        private static final int VERSION_1_TYPE = 4;
+        private static final int TYPE = 12;
+
+        public History(long fromPosition, long toPosition, HistoryFilter filter) {
+            this(fromPosition, toPosition, filter, 0, 2);
+        }
+
+        public History resumeAt(long position, int recordIndex) {
+            return new History(position, toPosition, filter, recordIndex, protocolVersion);
+        }
+
+        @Override
+        public History downgradeTo(int olderVersion) {
+            return new History(fromPosition, toPosition, filter, fromRecordIndex, olderVersion);
+        }
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeByte(TYPE).writeVarLong(fromPosition).writeVarLong(toPosition);
-            filter.encode(writer);
+            writer.writeByte(protocolVersion == 1 ? VERSION_1_TYPE : TYPE);
+            filter.encode(writer.writeVarLong(fromPosition).writeVarLong(toPosition));
+            if (protocolVersion > 1) {
+                writer.writeVarLong(fromRecordIndex);
+            }
         }
     }
 
@@ -98,8 +135,17 @@ public sealed interface Query {
             case Empty.TYPE -> new Empty();
             case Table.TYPE -> reader.readEnum(Table.values());
             case Fill.TYPE -> new Fill(reader.readBytes());
-            case History.TYPE -> new History(reader.readVarLong(), reader.readVarLong(), HistoryFilter.decode(reader));
             case Lookup.TYPE -> new Lookup(ReferenceFilter.decode(reader));
+            case Fill.VERSION_1_TYPE -> new Fill(reader.readBytes(), 1);
+            case History.TYPE ->
+                new History(
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        HistoryFilter.decode(reader),
+                        reader.readVarInt(Integer.MAX_VALUE),
+                        2);
+            case History.VERSION_1_TYPE ->
+                new History(reader.readVarLong(), reader.readVarLong(), HistoryFilter.decode(reader), 0, 1);
             default -> throw new MalformedDataException("unknown query type " + type);
         };
     }

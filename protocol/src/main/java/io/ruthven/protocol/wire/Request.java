@@ -66,7 +66,9 @@ public sealed interface Request extends Message {
             if (query instanceof Query.Lookup lookup) {
                 return new Read(barrier, lookup.filter().table());
             }
-            return query instanceof Query.Empty ? new Read(barrier, new Query.Positions(0, 0)) : this;
+            return new Read(
+                    barrier,
+                    query instanceof Query.Empty ? new Query.Positions(0, 0) : query.downgradeTo(protocolVersion));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.ruthven.server.history;
 
+import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
@@ -19,22 +20,25 @@ public final class HistoryService {
     private static final int SCAN_THREAD_COUNT = 2;
     private static final int MAX_PENDING_SCANS = 32;
 
+    private final Executor sequencer;
     private final Executor scanners;
     private final Semaphore scanPermits = new Semaphore(MAX_PENDING_SCANS);
 
-    public HistoryService(Platform platform) {
+    public HistoryService(Platform platform, Executor sequencer) {
+        this.sequencer = sequencer;
         scanners = platform.startWorkerPool("history-scan", SCAN_THREAD_COUNT);
     }
 
     /** Runs on the sequencer. */
     public CompletableFuture<byte[]> answer(Query query, StateMachine state, FillHistory history) {
         return query instanceof Query.Fill fill
-                ? findFill(fill.identity(), state, history)
+                ? findFill(fill, state, history)
                 : startScan((Query.History) query, state, history);
     }
 
-    private static CompletableFuture<byte[]> findFill(byte[] key, StateMachine state, FillHistory history) {
+    private static CompletableFuture<byte[]> findFill(Query.Fill query, StateMachine state, FillHistory history) {
         long appliedPosition = state.getPosition();
+        byte[] key = query.identity();
         if (key.length == 0 || key.length > FillHistory.MAX_KEY_BYTES) {
             return failRequest(ErrorCode.MALFORMED_REQUEST, "a fill identity cannot have " + key.length + " bytes");
         }
@@ -42,6 +46,9 @@ public final class HistoryService {
                 .thenApply(record -> {
                     PageBuilder page = new PageBuilder(
                             HistoryFilter.ofRows(0, 0, false),
+                            query.protocolVersion(),
+                            0,
+                            false,
                             state.getReferenceData().getPrincipals());
                     record.ifPresent(page::offerRecord);
                     return page.finishPage(appliedPosition + 1);
@@ -61,25 +68,53 @@ public final class HistoryService {
         if (!scanPermits.tryAcquire()) {
             return failRequest(ErrorCode.OVERLOADED, "the limit of " + MAX_PENDING_SCANS + " history scans is reached");
         }
-        PageBuilder page =
-                new PageBuilder(query.filter(), state.getReferenceData().getPrincipals());
-        return CompletableFuture.supplyAsync(() -> scanPage(query, history, page), scanners)
-                .whenComplete((bytes, failure) -> scanPermits.release());
+        // Under version 1 the next page may come from a replica that cannot resume within a position.
+        boolean splitsPositions = query.protocolVersion() >= 2 && state.getVersion() >= 2;
+        PageBuilder page = new PageBuilder(
+                query.filter(),
+                query.protocolVersion(),
+                query.fromRecordIndex(),
+                splitsPositions,
+                state.getReferenceData().getPrincipals());
+        return CompletableFuture.completedFuture(page)
+                .thenComposeAsync(builder -> scanPage(query, builder, state, history, appliedPosition), scanners)
+                .whenComplete((answer, failure) -> scanPermits.release());
     }
 
-    private static byte[] scanPage(Query.History query, FillHistory history, PageBuilder page) {
-        HistoryCursor cursor = history.openCursor(query.fromPosition(), query.toPosition());
+    /** Ends the page at the end of a deleted range, if it meets one. */
+    private CompletableFuture<byte[]> scanPage(
+            Query.History query, PageBuilder page, StateMachine state, FillHistory history, long appliedPosition) {
         try {
+            HistoryCursor cursor = history.openCursor(query.fromPosition(), query.toPosition());
             for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
                 if (page.endsBefore(record.getPosition())) {
-                    return page.finishPage(record.getPosition());
+                    return CompletableFuture.completedFuture(page.finishPage(record.getPosition()));
                 }
                 page.offerRecord(record);
+                if (page.areDatesClosed()) {
+                    return CompletableFuture.completedFuture(page.finishPage(appliedPosition + 1));
+                }
             }
         } catch (HistoryDeletedException e) {
-            throw new RequestFailedException(ErrorCode.NOT_FOUND, String.valueOf(e.getMessage()));
+            return CompletableFuture.runAsync(() -> requireUnarchivedDates(query.filter(), state, e), sequencer)
+                    .thenApplyAsync(unused -> page.finishPage(e.getNextRetainedPosition()), scanners);
         }
-        return page.finishPage(query.toPosition() + 1);
+        return CompletableFuture.completedFuture(page.finishPage(query.toPosition() + 1));
+    }
+
+    /**
+     * Deleted history held only bookings of archived dates, so a scan for later dates loses nothing by skipping it. The
+     * check follows the scan, because a date can be archived and deleted while the scan runs.
+     */
+    private static void requireUnarchivedDates(
+            HistoryFilter filter, StateMachine state, HistoryDeletedException deletion) {
+        LedgerSummary summary = state.getSummary();
+        long firstUnarchivedEpochDay = summary.sources().stream()
+                .mapToLong(source -> source.tradeDate().toEpochDay())
+                .reduce(summary.firstOpenDate().toEpochDay(), Math::min);
+        if (filter.firstEpochDay() == 0 || filter.firstEpochDay() < firstUnarchivedEpochDay) {
+            throw new RequestFailedException(ErrorCode.NOT_FOUND, String.valueOf(deletion.getMessage()));
+        }
     }
 
     private static CompletableFuture<byte[]> failRequest(ErrorCode code, String message) {

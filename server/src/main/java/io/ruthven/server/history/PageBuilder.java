@@ -2,7 +2,9 @@ package io.ruthven.server.history;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.history.HistoryPage;
@@ -17,51 +19,97 @@ final class PageBuilder {
     private static final int TARGET_PAGE_BYTES = 960 << 10;
     private static final int MAX_SCANNED_RECORDS = 1 << 17;
 
+    /** A change takes a few bytes here, but a whole line of an export. */
+    private static final int MAX_CHANGE_COUNT = 1 << 15;
+
     private final HistoryFilter filter;
+    private final int protocolVersion;
+    private final int skippedRecordCount;
+    private final boolean splitsPositions;
     private final PrincipalExpander expander;
     private final ByteWriter page = new ByteWriter();
     private final ByteReader value = new ByteReader(new byte[0]);
-    private int scannedCount;
+    private int offeredCount;
+    private int changeCount;
     private long lastPosition;
+    private int recordCountAtLastPosition;
+    private boolean areDatesClosed;
 
-    PageBuilder(HistoryFilter filter, List<String> principals) {
+    /** Ignores the first {@code skippedRecordCount} records, which earlier pages have covered. */
+    PageBuilder(
+            HistoryFilter filter,
+            int protocolVersion,
+            int skippedRecordCount,
+            boolean splitsPositions,
+            List<String> principals) {
         this.expander = new PrincipalExpander(principals);
         this.filter = filter;
+        this.protocolVersion = protocolVersion;
+        this.skippedRecordCount = skippedRecordCount;
+        this.splitsPositions = splitsPositions;
     }
 
-    /** Returns whether the page is full. It never splits the records of one position. */
+    /** Returns whether the page is full before the next record, which is at {@code position}. */
     boolean endsBefore(long position) {
-        return position != lastPosition
-                && (page.getLength() >= TARGET_PAGE_BYTES || scannedCount >= MAX_SCANNED_RECORDS);
+        return (splitsPositions || position != lastPosition)
+                && (page.getLength() >= TARGET_PAGE_BYTES
+                        || changeCount >= MAX_CHANGE_COUNT
+                        || offeredCount - skippedRecordCount >= MAX_SCANNED_RECORDS);
+    }
+
+    /** Returns whether an offered record closed every selected date, so that no later record is selected. */
+    boolean areDatesClosed() {
+        return areDatesClosed;
     }
 
     void offerRecord(HistoryRecord record) {
-        scannedCount++;
+        recordCountAtLastPosition = record.getPosition() == lastPosition ? recordCountAtLastPosition + 1 : 1;
         lastPosition = record.getPosition();
-        if (filter.matchesDate(record.getTradeDate()) && matchesContents(record)) {
-            HistoryRecord expanded = expander.expandRecord(record);
-            HistoryPage.writeRecord(
-                    page,
-                    lastPosition,
-                    expanded.getBuffer(),
-                    expanded.getKeyOffset(),
-                    expanded.getKeyLength(),
-                    expanded.getValueLength());
+        boolean matchesDate = filter.matchesDate(record.getTradeDate());
+        if (++offeredCount <= skippedRecordCount || (!matchesDate && record.getTradeDate() != 0)) {
+            return;
+        }
+        value.wrap(record.getBuffer(), record.getValueOffset(), record.getValueLength());
+        if (RecordKind.readTag(value) != RecordKind.FILL) {
+            offerEntry(record, matchesDate);
+        } else if (matchesDate
+                && filter.matchesRow(value.readVarInt(Integer.MAX_VALUE), value.readVarInt(Integer.MAX_VALUE))) {
+            copyRecord(expander.expandRecord(record));
         }
     }
 
     byte[] finishPage(long nextPosition) {
-        HistoryPage.writeEnd(page, nextPosition);
+        HistoryPage.writeEnd(page, nextPosition, nextPosition == lastPosition ? recordCountAtLastPosition : 0);
         return page.toByteArray();
     }
 
-    private boolean matchesContents(HistoryRecord record) {
-        value.wrap(record.getBuffer(), record.getValueOffset(), record.getValueLength());
-        if (RecordKind.readTag(value) == RecordKind.FILL) {
-            return filter.matchesRow(value.readVarInt(Integer.MAX_VALUE), value.readVarInt(Integer.MAX_VALUE));
-        }
+    private void offerEntry(HistoryRecord record, boolean matchesDate) {
         HistoryEntry entry = HistoryRecorder.decodeEntry(record);
         // Genesis holds the secret hash seed.
-        return entry != null && !(entry.command() instanceof Genesis) && filter.matchesEntry(entry);
+        if (entry == null || entry.command() instanceof Genesis) {
+            return;
+        }
+        areDatesClosed |= !filter.allCommands()
+                && entry.result().status() == Status.APPLIED
+                && entry.command() instanceof CloseDates close
+                && close.tradeDate().toEpochDay() > filter.lastEpochDay();
+        if (matchesDate && filter.matchesEntry(entry)) {
+            changeCount += entry.changes().size();
+            if (protocolVersion == 1) {
+                Version1Records.writeRecord(page, entry);
+            } else {
+                copyRecord(record);
+            }
+        }
+    }
+
+    private void copyRecord(HistoryRecord record) {
+        HistoryPage.writeRecord(
+                page,
+                lastPosition,
+                record.getBuffer(),
+                record.getKeyOffset(),
+                record.getKeyLength(),
+                record.getValueLength());
     }
 }

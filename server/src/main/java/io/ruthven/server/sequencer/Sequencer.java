@@ -124,8 +124,11 @@ public final class Sequencer {
                 platform,
                 environment.loop,
                 new CutLookup(raft, applier, barriers, store, audit));
-        queries =
-                new QueryService(applier, barriers, platform.startWorkerPool("query", 2), new HistoryService(platform));
+        queries = new QueryService(
+                applier,
+                barriers,
+                platform.startWorkerPool("query", 2),
+                new HistoryService(platform, environment.loop));
         control = new ControlService(raft, applier, internalCommands, store, peers);
     }
 

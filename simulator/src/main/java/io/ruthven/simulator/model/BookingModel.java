@@ -4,25 +4,15 @@ import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides bookings: first by date, then by identity, then by the {@link RuleModel}. */
 final class BookingModel {
     final Book book = new Book();
     private ChainModel chains = new ChainModel(book);
-
-    /** Returns the open trade dates that have a booking or a change above {@code position}. */
-    List<LocalDate> getDatesBookedAfter(long position) {
-        return book.lastPositions.entrySet().stream()
-                .filter(entry -> entry.getValue() > position && !entry.getKey().isBefore(book.firstOpenDate))
-                .map(Map.Entry::getKey)
-                .toList();
-    }
 
     boolean hasClosedDate(List<? extends Booking> bookings) {
         return bookings.stream().map(Booking::id).anyMatch(book::isClosed);

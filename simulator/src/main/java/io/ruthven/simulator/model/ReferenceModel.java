@@ -6,6 +6,8 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommitMarks;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.DismissPending;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.MarksChunk;
@@ -19,6 +21,7 @@ import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.command.Status;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,12 +41,15 @@ public final class ReferenceModel {
     private final Map<String, Long> cutsByRequestId = new HashMap<>();
     private final Map<Long, String> marksVersionsByCut = new TreeMap<>();
     private final NavigableMap<LocalDate, Long> endOfDayCuts = new TreeMap<>();
+
+    private final List<FillId> appliedIds = new ArrayList<>();
     private final Set<Long> pinnedCuts = new HashSet<>();
     private final Set<Long> releasedCuts = new HashSet<>();
     private final Set<String> stagedMarksVersions = new HashSet<>();
     private final Map<String, Long> marksPositions = new HashMap<>();
 
     private long position;
+    private LocalDate firstUnarchivedDate = LocalDate.EPOCH;
     private long closurePosition;
     private long archivedPosition;
     private String latestMarksVersion = "";
@@ -61,6 +67,13 @@ public final class ReferenceModel {
 
     public List<Row> getRowsAt(long rowsPosition) {
         return book.getRowsAt(rowsPosition);
+    }
+
+    /** Returns the identities of the applied bookings of one trade date, in log order. */
+    public List<FillId> getAppliedIds(LocalDate tradeDate) {
+        return appliedIds.stream()
+                .filter(id -> id.tradeDate().equals(tradeDate))
+                .toList();
     }
 
     public List<Long> getCutPositions() {
@@ -123,11 +136,13 @@ public final class ReferenceModel {
             throw new AssertionError("a command of version 2 was logged at " + position + " under version 1");
         }
         if (command instanceof Booking || command instanceof Group) {
-            return bookingModel.applyBookings(getBookings(command));
+            return applyBookings(getBookings(command));
         } else if (command instanceof CreateCut cut) {
-            return createCut(cut.requestId());
+            return createCut(cut.requestId(), latestMarksVersion);
         } else if (command instanceof PinEndOfDay pin) {
             return pinEndOfDay(pin);
+        } else if (command instanceof FreezeDates freeze) {
+            return freezeDates(freeze.tradeDate());
         } else if (command instanceof CloseDates close) {
             return closeDates(close);
         } else if (command instanceof MarksChunk chunk) {
@@ -136,6 +151,14 @@ public final class ReferenceModel {
             return commitMarks(commit.version());
         }
         return applySimpleCommand(command) ? Result.ofApplied(position) : REJECTED;
+    }
+
+    private Result applyBookings(List<? extends Booking> bookings) {
+        Result result = bookingModel.applyBookings(bookings);
+        if (result.status() == Status.APPLIED) {
+            bookings.forEach(booking -> appliedIds.add(booking.id()));
+        }
+        return result;
     }
 
     private boolean applySimpleCommand(Command command) {
@@ -184,12 +207,12 @@ public final class ReferenceModel {
         return Result.ofApplied(position);
     }
 
-    private Result createCut(String requestId) {
+    private Result createCut(String requestId, String marksVersion) {
         Long existing = cutsByRequestId.putIfAbsent(requestId, position);
         if (existing != null) {
             return Result.ofDuplicate(existing);
         }
-        marksVersionsByCut.put(position, latestMarksVersion);
+        marksVersionsByCut.put(position, marksVersion);
         return Result.ofApplied(position);
     }
 
@@ -205,21 +228,42 @@ public final class ReferenceModel {
         if (pin.tradeDate().isBefore(book.firstOpenDate)) {
             return REJECTED;
         }
+        Long earlierRevision = endOfDayCuts.get(pin.tradeDate());
+        String marksVersion = earlierRevision == null || book.isVersion1()
+                ? latestMarksVersion
+                : findMarksVersion(earlierRevision).orElseThrow();
+        if (!marksPositions.containsKey(marksVersion) && !latestMarksVersion.isEmpty()) {
+            return REJECTED;
+        }
         endOfDayCuts.put(pin.tradeDate(), position);
         pinnedCuts.add(position);
-        return createCut(pin.requestId());
+        return createCut(pin.requestId(), marksVersion);
+    }
+
+    private Result freezeDates(LocalDate tradeDate) {
+        if (!tradeDate.isAfter(book.firstOpenDate)) {
+            return Result.ofDuplicate(closurePosition);
+        }
+        if (!endOfDayCuts.containsKey(tradeDate)) {
+            return REJECTED;
+        }
+        book.firstOpenDate = tradeDate;
+        closurePosition = position;
+        return Result.ofApplied(position);
     }
 
     private Result closeDates(CloseDates close) {
-        if (!close.tradeDate().isAfter(book.firstOpenDate)) {
+        LocalDate endDate = Collections.max(List.of(firstUnarchivedDate, close.tradeDate()));
+        Map<LocalDate, Long> lastPositions = new TreeMap<>(book.lastPositions).subMap(firstUnarchivedDate, endDate);
+        if (!close.tradeDate().isAfter(book.firstOpenDate) && lastPositions.isEmpty()) {
             return Result.ofDuplicate(closurePosition);
         }
-        boolean archived = bookingModel.getDatesBookedAfter(close.archivedPosition()).stream()
-                .noneMatch(close.tradeDate()::isAfter);
+        boolean archived = lastPositions.values().stream().allMatch(last -> last <= close.archivedPosition());
         if (!archived || !endOfDayCuts.containsKey(close.tradeDate())) {
             return REJECTED;
         }
-        book.firstOpenDate = close.tradeDate();
+        firstUnarchivedDate = endDate;
+        book.firstOpenDate = Collections.max(List.of(book.firstOpenDate, close.tradeDate()));
         closurePosition = position;
         archivedPosition = Math.max(archivedPosition, close.archivedPosition());
         Map.Entry<LocalDate, Long> previousEndOfDay = endOfDayCuts.lowerEntry(close.tradeDate());

@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
 /** One process, from its start until it stops, on the machine named {@code host}. */
 public final class SimulatedProcess implements Platform, Clock {
     private static final long START_EPOCH_MICROS =
-            Instant.parse("2027-01-04T14:30:00Z").toEpochMilli() * 1000;
+            Instant.parse("2028-01-04T14:30:00Z").toEpochMilli() * 1000;
 
     final Scheduler scheduler;
     final Network network;

@@ -21,6 +21,7 @@ import io.ruthven.state.catalog.ClosedDates;
 import io.ruthven.state.catalog.PendingAmendments;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.position.PositionStore;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -168,9 +169,10 @@ public final class Ledger {
         return true;
     }
 
-    public void closeDates(ClosedDates closedDates) {
+    /** Closed dates from {@code firstUnarchivedDate} on keep their control totals. */
+    public void closeDates(ClosedDates closedDates, LocalDate firstUnarchivedDate) {
         catalogs.setClosedDates(closedDates);
-        context.counters().removeDatesBefore(closedDates.firstOpenEpochDay());
+        context.counters().removeDatesBefore((int) firstUnarchivedDate.toEpochDay());
         context.history().closeDatesBefore(closedDates.firstOpenEpochDay());
     }
 

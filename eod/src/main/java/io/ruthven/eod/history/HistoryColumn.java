@@ -1,9 +1,10 @@
-package io.ruthven.cli.history;
+package io.ruthven.eod.history;
 
+import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.Locale;
 
 /** The columns of a history export, in order. docs/end-of-day.md describes them. */
-enum HistoryColumn {
+public enum HistoryColumn {
     POSITION,
     TIME,
     ACTION,
@@ -26,7 +27,13 @@ enum HistoryColumn {
     STATUS_REASON,
     DETAIL;
 
-    String getLabel() {
+    /** Returns this column's field of a data line. */
+    @SuppressWarnings("EnumOrdinal")
+    public String getField(CsvRecord line) {
+        return line.getField(ordinal());
+    }
+
+    public String getLabel() {
         return name().toLowerCase(Locale.ROOT);
     }
 }

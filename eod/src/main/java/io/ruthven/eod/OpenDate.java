@@ -1,4 +1,4 @@
-package io.ruthven.cli.eod;
+package io.ruthven.eod;
 
 import io.ruthven.protocol.command.SourceStatistics;
 import java.time.LocalDate;
@@ -18,6 +18,15 @@ record OpenDate(LocalDate tradeDate, List<SourceStatistics> sources) {
                 .stream()
                 .map(entry -> new OpenDate(entry.getKey(), entry.getValue()))
                 .toList();
+    }
+
+    /** Returns the first position of a booking of {@code dates}. Without dates, the range to the last is empty. */
+    static long findFirstPosition(List<OpenDate> dates) {
+        return dates.stream().mapToLong(OpenDate::getFirstPosition).min().orElse(1);
+    }
+
+    static long findLastPosition(List<OpenDate> dates) {
+        return dates.stream().mapToLong(OpenDate::getLastPosition).max().orElse(0);
     }
 
     long getFillCount() {

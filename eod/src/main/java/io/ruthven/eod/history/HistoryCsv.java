@@ -1,8 +1,6 @@
-package io.ruthven.cli.history;
+package io.ruthven.eod.history;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
-import io.ruthven.cli.framework.Progress;
-import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.history.HistoryClient;
 import io.ruthven.csv.CsvOutput;
 import io.ruthven.protocol.history.HistoryEntry;
@@ -17,9 +15,9 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.ToIntFunction;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
@@ -37,9 +35,11 @@ public enum HistoryCsv {
 
     /** Complete lines, of which {@code lineCount} are data; with {@link #GZIP}, one gzip member. */
     public record Batch(ByteArrayOutputStream bytes, int lineCount) {
-        public void writeTo(OutputStream output) {
+        /** Returns the number of bytes written. */
+        public int writeTo(OutputStream output) {
             try {
                 bytes.writeTo(output);
+                return bytes.size();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -48,35 +48,39 @@ public enum HistoryCsv {
 
     /** Writes the header and the selected entries, and returns the number of data lines. */
     public long exportRange(
-            RuthvenClient client,
+            HistoryClient history,
             long firstPosition,
             long lastPosition,
             HistoryFilter filter,
             OutputStream output,
-            Progress progress) {
+            LongConsumer onProgress) {
         AtomicLong lineCount = new AtomicLong();
-        encodeRange(client, firstPosition, lastPosition, filter, batch -> {
+        encodeHeader().writeTo(output);
+        encodeRange(history, firstPosition, lastPosition, filter, batch -> {
             batch.writeTo(output);
-            progress.reportCount(lineCount.addAndGet(batch.lineCount()));
+            onProgress.accept(lineCount.addAndGet(batch.lineCount()));
         });
         return lineCount.get();
     }
 
-    /** Passes the header, as a batch of its own, and then the selected entries to {@code consumer}, in order. */
+    public Batch encodeHeader() {
+        return encodeBatch(HistoryCsv::writeHeader);
+    }
+
+    /** Passes the lines of the selected entries to {@code consumer}, in order. */
     public void encodeRange(
-            RuthvenClient client,
+            HistoryClient history,
             long firstPosition,
             long lastPosition,
             HistoryFilter filter,
             Consumer<Batch> consumer) {
-        consumer.accept(encodeBatch(HistoryCsv::writeHeader));
-        new HistoryClient(client, ForkJoinPool.commonPool())
-                .scanRange(
-                        firstPosition,
-                        lastPosition,
-                        filter,
-                        entries -> encodeBatch(csv -> writeEntries(csv, entries, filter)),
-                        consumer);
+
+        history.scanRange(
+                firstPosition,
+                lastPosition,
+                filter,
+                entries -> encodeBatch(csv -> writeEntries(csv, entries, filter)),
+                consumer);
     }
 
     private static int writeHeader(CsvWriter csv) {

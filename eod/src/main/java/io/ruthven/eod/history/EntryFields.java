@@ -1,4 +1,4 @@
-package io.ruthven.cli.history;
+package io.ruthven.eod.history;
 
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Adjustment;
@@ -22,11 +22,11 @@ import java.util.Locale;
 import java.util.Map;
 
 /** Maps history entries to columns, for both JSON and CSV. */
-final class EntryFields {
+public final class EntryFields {
     private EntryFields() {}
 
     /** Returns the fields of the command and its result, without the row changes. */
-    static Map<HistoryColumn, Object> describeEntry(HistoryEntry entry) {
+    public static Map<HistoryColumn, Object> describeEntry(HistoryEntry entry) {
         Map<HistoryColumn, Object> fields = new EnumMap<>(HistoryColumn.class);
         fields.put(HistoryColumn.POSITION, entry.position());
         fields.put(HistoryColumn.TIME, EpochMicros.toInstant(entry.timestampMicros()));
@@ -42,7 +42,7 @@ final class EntryFields {
         return fields;
     }
 
-    static Map<HistoryColumn, Object> addChange(Map<HistoryColumn, Object> fields, RowChange change) {
+    public static Map<HistoryColumn, Object> addChange(Map<HistoryColumn, Object> fields, RowChange change) {
         fields.put(HistoryColumn.ACCOUNT_ID, change.accountId());
         fields.put(HistoryColumn.INSTRUMENT_ID, change.instrumentId());
         fields.put(HistoryColumn.QUANTITY_CHANGE, change.quantity());

@@ -1,0 +1,104 @@
+package io.ruthven.eod;
+
+import io.ruthven.protocol.FileChecksums;
+import io.ruthven.protocol.command.CloseDates;
+import io.ruthven.protocol.command.FreezeDates;
+import io.ruthven.protocol.command.LedgerSummary;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Archives the dates before a trade date and closes them. The cluster refuses to close a date with a booking that the archive lacks. */
+final class DateCloser {
+    /** Only a cluster of state machine version 1, which cannot freeze dates, needs more than two. */
+    private static final int MAX_ATTEMPT_COUNT = 20;
+
+    private final JobContext context;
+    private final Path directory;
+    private final LocalDate tradeDate;
+    private final Map<LocalDate, FillArchive> writtenArchives = new TreeMap<>();
+    private boolean isClosedByThisRun;
+
+    DateCloser(JobContext context, Path directory, LocalDate tradeDate) {
+        this.context = context;
+        this.directory = directory;
+        this.tradeDate = tradeDate;
+    }
+
+    /** Returns the cluster's answer to the last attempt. */
+    Result closeEarlierDates(boolean confirmed) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            LedgerSummary summary = context.readSummary();
+            List<Path> files = new ArrayList<>();
+            for (OpenDate date : OpenDate.groupSources(summary.sources(), tradeDate::isAfter)) {
+                FillArchive archive = writtenArchives.computeIfAbsent(date.tradeDate(), this::openArchive);
+                archive.extendTo(date, summary.position());
+                files.add(archive.getFile());
+            }
+            Result result = context.submitCommand(
+                    new CloseDates(tradeDate, summary.position(), FileChecksums.computeSha256(files), confirmed));
+            if (result.reason() != Reason.ARCHIVE_INCOMPLETE || attempt == MAX_ATTEMPT_COUNT) {
+                isClosedByThisRun = result.status() == Status.APPLIED && files.size() == writtenArchives.size();
+                return result;
+            }
+            if (attempt == 1) {
+                boolean isFrozen = context.submitCommand(new FreezeDates(tradeDate, confirmed))
+                        .isSuccess();
+                context.onWarning()
+                        .accept("a fill for an earlier date arrived during the archive; "
+                                + (isFrozen ? "further ones are refused; " : "") + "archiving again from there");
+            }
+        }
+    }
+
+    boolean hasArchivedDates() {
+        return !writtenArchives.isEmpty();
+    }
+
+    /**
+     * Lists the directory's archives in {@code manifest}. A run with another directory may have closed a date after more
+     * fills arrived, so an archive that the cluster has not accepted is first completed up to {@code closingPosition}.
+     */
+    void addArchives(Manifest manifest, long closingPosition) throws IOException {
+        SortedSet<LocalDate> dates = new TreeSet<>(manifest.getClosedDates());
+        dates.addAll(FillArchive.listDates(directory));
+        List<LocalDate> closedDates = new ArrayList<>();
+        List<LocalDate> unverifiedDates = new ArrayList<>();
+        for (LocalDate date : dates.headSet(tradeDate)) {
+            FillArchive archive = writtenArchives.getOrDefault(date, openArchive(date));
+            boolean isListed = manifest.getClosedDates().contains(date);
+            if (isListed && !manifest.matchesFile(archive.getFile())) {
+                throw new EndOfDayException("archive " + archive.getFile()
+                        + " is missing or does not match its checksum in the manifest; restore it");
+            }
+            if (isListed
+                    || (isClosedByThisRun && writtenArchives.containsKey(date))
+                    || archive.tryCompleteTo(closingPosition)) {
+                closedDates.add(date);
+            } else {
+                unverifiedDates.add(date);
+                context.onWarning()
+                        .accept("archive " + archive.getFile()
+                                + " cannot be compared with deleted history; if another run closed " + date
+                                + ", use its archive");
+            }
+            if (!isListed) {
+                manifest.addFile(archive.getFile());
+            }
+        }
+        manifest.setArchivedDates(closedDates, unverifiedDates);
+    }
+
+    private FillArchive openArchive(LocalDate date) {
+        return new FillArchive(context, directory, date);
+    }
+}

@@ -1,0 +1,66 @@
+package io.ruthven.eod;
+
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.EndOfDay;
+import io.ruthven.protocol.command.LedgerSummary;
+import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.wire.ErrorCode;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+
+/** Maps trade dates to log positions. */
+public final class DateLocator {
+    private DateLocator() {}
+
+    /**
+     * Returns a position at or before every booking of {@code firstDate} and later dates. The cluster has forgotten where
+     * a closed date starts, but a cut from before its closing lists the first positions of all dates that were open.
+     */
+    public static long findFirstPosition(JobContext context, LocalDate firstDate) {
+        LedgerSummary summary = context.readSummary();
+        if (!firstDate.isBefore(summary.firstOpenDate())) {
+            return findFirstPosition(summary.sources(), summary.position(), firstDate);
+        }
+        Optional<CutInfo> earlierCut =
+                findEndOfDayCut(context, cut -> !getEndOfDay(cut).tradeDate().isAfter(firstDate));
+        if (earlierCut.isEmpty()) {
+            return 1;
+        }
+        try (Cut cut = context.downloadCut(earlierCut.get().position())) {
+            return findFirstPosition(cut.decodeSources(), cut.getPosition(), firstDate);
+        } catch (CompletionException e) {
+            JobContext.requireErrorCode(e, ErrorCode.CUT_EXPIRED);
+            return 1;
+        }
+    }
+
+    private static long findFirstPosition(List<SourceStatistics> sources, long sourcesPosition, LocalDate firstDate) {
+        return sources.stream()
+                .filter(source -> !source.tradeDate().isBefore(firstDate))
+                .mapToLong(SourceStatistics::firstPosition)
+                .min()
+                .orElse(sourcesPosition + 1);
+    }
+
+    /** Returns the last pinned cut that meets {@code condition}. Only an old one needs the list of all cuts. */
+    static Optional<CutInfo> findEndOfDayCut(JobContext context, Predicate<CutInfo> condition) {
+        return findLast(context.readSummary().endOfDayCuts(), condition)
+                .or(() -> findLast(
+                        context.awaiter().await(context.client().listCuts()).value(), condition));
+    }
+
+    static EndOfDay getEndOfDay(CutInfo pinnedCut) {
+        return Objects.requireNonNull(pinnedCut.endOfDay());
+    }
+
+    private static Optional<CutInfo> findLast(List<CutInfo> cuts, Predicate<CutInfo> condition) {
+        return cuts.stream()
+                .filter(cut -> cut.endOfDay() != null && condition.test(cut))
+                .reduce((earlier, later) -> later);
+    }
+}

@@ -1,0 +1,169 @@
+package io.ruthven.eod;
+
+import io.ruthven.client.RetirementClient;
+import io.ruthven.eod.EndOfDayRequest.Option;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.EndOfDay;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.LedgerSummary;
+import io.ruthven.protocol.command.PendingAmendment;
+import io.ruthven.protocol.command.PinEndOfDay;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.cut.Cut;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/**
+ * Pins the cut of a trade date, writes its extract, archives and closes the earlier dates, and retires expired
+ * instruments. Every step is idempotent, so running the job again completes an interrupted run.
+ */
+public final class EndOfDayJob {
+    private final JobContext context;
+    private final EndOfDayRequest request;
+    private final LocalDate tradeDate;
+
+    public EndOfDayJob(JobContext context, EndOfDayRequest request) {
+        this.context = context;
+        this.request = request;
+        this.tradeDate = request.tradeDate();
+    }
+
+    /** Returns the manifest that it wrote last. */
+    public Manifest run() throws IOException {
+        try (DirectoryLock lock = DirectoryLock.acquire(request.outputDirectory())) {
+            Extract extract = new Extract(lock.getDirectory(), tradeDate);
+            CutInfo pinnedCut = pinCut();
+            EndOfDay endOfDay = DateLocator.getEndOfDay(pinnedCut);
+            Manifest manifest;
+            try (Cut cut = context.downloadCut(pinnedCut.position())) {
+                manifest = extract.writeCut(context, cut, endOfDay);
+            }
+            DateCloser closer = new DateCloser(context, lock.getDirectory(), tradeDate);
+            Result closing = closer.closeEarlierDates(request.hasOption(Option.CONFIRM));
+            requireSuccess(closing, "close the dates before " + tradeDate);
+            closer.addArchives(manifest, closing.position());
+            LedgerSummary summary = context.readSummary();
+            if (!tradeDate.isBefore(summary.firstOpenDate())) {
+                retireRows(manifest);
+                describeOpenItems(manifest, summary, endOfDay);
+            }
+            extract.writeManifest(manifest);
+            if (closer.hasArchivedDates()) {
+                requestCheckpoint();
+            }
+            return manifest;
+        }
+    }
+
+    private CutInfo pinCut() {
+        RandomGenerator random = context.client().getPlatform().getRandom();
+        String requestId = "eod-" + new UUID(random.nextLong(), random.nextLong());
+        Result result = context.submitCommand(new PinEndOfDay(
+                tradeDate,
+                requestId,
+                selectMarksVersion(),
+                CreateCut.FORMAT_VERSION,
+                request.hasOption(Option.RESTATE),
+                request.hasOption(Option.CONFIRM)));
+        requireSuccess(result, "pin the cut of " + tradeDate);
+        CutInfo pinnedCut = DateLocator.findEndOfDayCut(context, cut -> cut.position() == result.position())
+                .orElseThrow(() -> new EndOfDayException("the pinned cut " + result.position() + " was released"));
+        if (!request.marksVersion().isEmpty() && !request.marksVersion().equals(pinnedCut.marksVersion())) {
+            throw new EndOfDayException("the cut of " + tradeDate + " is already pinned with marks version '"
+                    + pinnedCut.marksVersion() + "'; pass --restate to pin one with '" + request.marksVersion() + "'");
+        }
+        return pinnedCut;
+    }
+
+    /** The latest marks may be those of a later day, so a restatement never takes them by default. */
+    private String selectMarksVersion() {
+        if (!request.hasOption(Option.RESTATE) || !request.marksVersion().isEmpty()) {
+            return request.marksVersion();
+        }
+        LedgerSummary summary = context.readSummary();
+        Optional<String> earlierVersion = summary.endOfDayCuts().stream()
+                .filter(cut -> DateLocator.getEndOfDay(cut).tradeDate().equals(tradeDate))
+                .map(CutInfo::marksVersion)
+                .findAny();
+        if (earlierVersion.filter(String::isEmpty).isPresent()
+                && !summary.marksVersions().isEmpty()) {
+            throw new EndOfDayException("the earlier revision of " + tradeDate
+                    + " has no marks; name its closing marks with --marks-version");
+        }
+        return earlierVersion.orElse("");
+    }
+
+    private void retireRows(Manifest manifest) {
+        RetirementClient retirements = new RetirementClient(context.client(), context.awaiter());
+        if (!request.hasOption(Option.KEEP_EXPIRED)) {
+            manifest.addRetiredInstruments(retirements.retireExpiredInstruments(tradeDate));
+        }
+        if (request.hasOption(Option.RETIRE_FLAT_ROWS)) {
+            List<Instrument> instruments =
+                    context.awaiter().await(context.client().listInstruments()).value();
+            retirements.retireFlatRows(
+                    tradeDate, instruments.stream().map(Instrument::id).toList());
+        }
+    }
+
+    private void describeOpenItems(Manifest manifest, LedgerSummary summary, EndOfDay endOfDay) {
+        long lateCount = OpenDate.groupSources(summary.sources(), tradeDate::equals).stream()
+                        .mapToLong(OpenDate::getFillCount)
+                        .sum()
+                - endOfDay.fillCount();
+        if (lateCount > 0) {
+            context.onWarning()
+                    .accept("fills for " + tradeDate + " after its pinned cut: " + lateCount
+                            + "; --restate pins a revision that includes them");
+        }
+        List<PendingAmendment> pending = context.awaiter()
+                .await(context.client().listPendingAmendments())
+                .value();
+        if (!pending.isEmpty()) {
+            context.onWarning()
+                    .accept("pending cancels and corrections: " + pending.size() + "; see 'ruthven pending list'");
+        }
+        manifest.setOpenItems(lateCount, pending);
+    }
+
+    /** Replicas release the files of closed dates at a checkpoint, and an idle cluster takes none by itself. */
+    private void requestCheckpoint() {
+        Result result = context.submitCommand(new Checkpoint());
+        if (!result.isSuccess()) {
+            context.onWarning()
+                    .accept("disk space is released at the next checkpoint: "
+                            + result.reason().getDescription());
+        }
+    }
+
+    private void requireSuccess(Result result, String operation) {
+        if (result.isSuccess()) {
+            return;
+        }
+        Reason reason = result.reason();
+        String advice = switch (reason) {
+            case DATE_HAS_NO_FILLS, CLOSES_SEVERAL_DATES ->
+                " with --confirm. Closing cannot be undone. Open dates: " + listOpenDates();
+            case DATE_IN_FUTURE -> "; check --trade-date. Open dates: " + listOpenDates();
+            case TIMEOUT, NO_QUORUM, OVERLOADED, ARCHIVE_INCOMPLETE -> "; it is safe to run eod again";
+            default -> "";
+        };
+        throw new EndOfDayException(
+                "cannot " + operation + ": " + reason.getLabel() + ": " + reason.getDescription() + advice);
+    }
+
+    private List<LocalDate> listOpenDates() {
+        return context.readSummary().sources().stream()
+                .map(SourceStatistics::tradeDate)
+                .distinct()
+                .toList();
+    }
+}

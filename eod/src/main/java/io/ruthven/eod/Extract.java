@@ -1,0 +1,180 @@
+package io.ruthven.eod;
+
+import io.ruthven.client.file.OutputFile;
+import io.ruthven.eod.history.HistoryCsv;
+import io.ruthven.protocol.command.EndOfDay;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutFile;
+import io.ruthven.protocol.history.HistoryFilter;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.risk.export.CsvExporter;
+import io.ruthven.risk.export.ParquetExporter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The output directory of one trade date. From its first file on, a manifest says which cut the files belong to:
+ * {@code incomplete.json} until all are written, then {@code manifest.json}. Files of another cut are never replaced.
+ */
+public final class Extract {
+    private static final String MANIFEST_NAME = "manifest.json";
+    private static final String INCOMPLETE_MANIFEST_NAME = "incomplete.json";
+    private static final String LATER_CHANGES_NAME = "later-dated-changes.csv";
+    private static final String CUT_STEM = "positions";
+    private static final String VIEW_STEM = "trade-date-positions";
+    private static final List<String> REVISION_FILE_NAMES = Stream.concat(
+                    Stream.of(CUT_STEM, VIEW_STEM)
+                            .flatMap(stem ->
+                                    Stream.of(".cut", ".csv", ".parquet").map(stem::concat)),
+                    Stream.of(LATER_CHANGES_NAME))
+            .toList();
+
+    private final Path directory;
+    private final LocalDate tradeDate;
+    private final Path manifestFile;
+    private final Path incompleteManifestFile;
+    private final @Nullable Manifest existing;
+
+    /** Checks that the locked {@code directory} holds no other date, so that a wrong path fails before anything is pinned. */
+    Extract(Path directory, LocalDate tradeDate) throws IOException {
+        this.directory = directory;
+        this.tradeDate = tradeDate;
+        manifestFile = directory.resolve(MANIFEST_NAME);
+        incompleteManifestFile = directory.resolve(INCOMPLETE_MANIFEST_NAME);
+        Path file = Files.exists(manifestFile) ? manifestFile : incompleteManifestFile;
+        existing = Files.exists(file) ? Manifest.readFile(file) : null;
+        if (existing != null && !existing.getTradeDate().equals(tradeDate)) {
+            throw describeConflict("the extract of " + existing.getTradeDate());
+        }
+    }
+
+    /** Returns the trade date of the complete extract in {@code directory}. */
+    public static LocalDate readTradeDate(Path directory) throws IOException {
+        return Manifest.readFile(directory.resolve(MANIFEST_NAME)).getTradeDate();
+    }
+
+    /** Returns the verified {@link TradeDateView} of the complete extract in {@code directory}. */
+    public static Cut readTradeDateView(Path directory) throws IOException {
+        Manifest manifest = Manifest.readFile(directory.resolve(MANIFEST_NAME));
+        Path viewFile = directory.resolve(VIEW_STEM + ".cut");
+        // A cut without later-dated bookings is its own view.
+        Path file = manifest.listsFile(viewFile) ? viewFile : directory.resolve(CUT_STEM + ".cut");
+        Cut cut = CutFile.readCut(file);
+        if (!manifest.matchesFile(file)) {
+            throw new IOException(file + " does not match its checksum in " + MANIFEST_NAME);
+        }
+        if (!OpenDate.groupSources(cut.decodeSources(), manifest.getTradeDate()::isBefore)
+                .isEmpty()) {
+            throw new IOException(
+                    file + " includes later-dated changes and the extract has no positions by trade date; run eod for "
+                            + manifest.getTradeDate() + " again with this directory");
+        }
+        return cut;
+    }
+
+    /** Writes the missing files that depend on the cut alone, and returns a manifest that lists them. */
+    Manifest writeCut(JobContext context, Cut cut, EndOfDay endOfDay) throws IOException {
+        Manifest manifest = existing != null && existing.getChecksum().equals(cut.getChecksum())
+                ? existing
+                : startRevision(cut, endOfDay);
+        writeExports(manifest, CUT_STEM, cut);
+        List<OpenDate> laterDates = OpenDate.groupSources(cut.decodeSources(), tradeDate::isBefore);
+        try {
+            writeFile(
+                    manifest,
+                    LATER_CHANGES_NAME,
+                    output -> HistoryCsv.SPREADSHEET.exportRange(
+                            context.openHistory(),
+                            OpenDate.findFirstPosition(laterDates),
+                            OpenDate.findLastPosition(laterDates),
+                            HistoryFilter.ofDatesAfter(tradeDate),
+                            output,
+                            context.startProgress("later-dated changes exported")));
+            manifest.setLaterChangesName(LATER_CHANGES_NAME);
+            writeExports(manifest, VIEW_STEM, TradeDateView.computeView(cut, tradeDate, context.openHistory()));
+        } catch (CompletionException e) {
+            JobContext.requireErrorCode(e, ErrorCode.NOT_FOUND);
+            context.onWarning()
+                    .accept("cannot compute the positions by trade date: "
+                            + RequestFailedException.fromCause(e).getMessage());
+        }
+        return manifest;
+    }
+
+    void writeManifest(Manifest manifest) throws IOException {
+        manifest.writeFile(manifestFile);
+        Files.deleteIfExists(incompleteManifestFile);
+    }
+
+    private Manifest startRevision(Cut cut, EndOfDay endOfDay) throws IOException {
+        if (existing == null) {
+            requireNoForeignFiles(cut);
+        } else if (existing.getRevision() < endOfDay.revision()) {
+            moveToSubdirectory(existing);
+        } else {
+            throw describeConflict("revision " + existing.getRevision() + " with the cut " + existing.getChecksum()
+                    + ", but the cluster's revision " + endOfDay.revision() + " is " + cut.getChecksum());
+        }
+        Manifest manifest = Manifest.describeCut(cut, endOfDay);
+        manifest.writeFile(incompleteManifestFile);
+        return manifest;
+    }
+
+    /** Without a manifest, only the cut file can show that existing files belong to {@code cut}. */
+    private void requireNoForeignFiles(Cut cut) throws IOException {
+        Path cutFile = directory.resolve(CUT_STEM + ".cut");
+        if (Files.exists(cutFile) && CutFile.readCut(cutFile).getChecksum().equals(cut.getChecksum())) {
+            return;
+        }
+        for (String name : REVISION_FILE_NAMES) {
+            if (Files.exists(directory.resolve(name))) {
+                throw describeConflict("a " + name + " that no manifest describes");
+            }
+        }
+    }
+
+    /** The manifest moves last, so that the next run resumes an interrupted move. Archives belong to every revision, and stay. */
+    private void moveToSubdirectory(Manifest earlier) throws IOException {
+        Path subdirectory = OutputFile.createDirectories(directory.resolve("revision-" + earlier.getRevision()));
+        if (Files.exists(manifestFile)) {
+            Files.move(manifestFile, incompleteManifestFile, StandardCopyOption.ATOMIC_MOVE);
+            OutputFile.syncPath(directory);
+        }
+        for (String name : REVISION_FILE_NAMES) {
+            if (Files.exists(directory.resolve(name))) {
+                Files.move(directory.resolve(name), subdirectory.resolve(name));
+            }
+        }
+        OutputFile.syncPath(subdirectory);
+        boolean isComplete = earlier.listsFile(directory.resolve(CUT_STEM + ".cut"));
+        Files.move(incompleteManifestFile, subdirectory.resolve(isComplete ? MANIFEST_NAME : INCOMPLETE_MANIFEST_NAME));
+        OutputFile.syncPath(subdirectory);
+    }
+
+    private void writeExports(Manifest manifest, String stem, Cut cut) throws IOException {
+        writeFile(manifest, stem + ".cut", cut::writeTo);
+        writeFile(manifest, stem + ".csv", output -> CsvExporter.exportCut(cut, output));
+        writeFile(manifest, stem + ".parquet", output -> ParquetExporter.exportCut(cut, output));
+    }
+
+    private void writeFile(Manifest manifest, String name, OutputFile.ContentWriter writer) throws IOException {
+        Path file = directory.resolve(name);
+        if (!manifest.matchesFile(file)) {
+            OutputFile.writeFile(file, writer);
+            manifest.addFile(file);
+        }
+    }
+
+    private EndOfDayException describeConflict(String contents) {
+        return new EndOfDayException("the output directory " + directory + " holds " + contents
+                + "; use another directory for " + tradeDate);
+    }
+}

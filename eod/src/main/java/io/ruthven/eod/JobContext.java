@@ -1,0 +1,69 @@
+package io.ruthven.eod;
+
+import io.ruthven.client.Awaiter;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.cut.CutClient;
+import io.ruthven.client.history.HistoryClient;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.LedgerSummary;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+
+/**
+ * What blocking code needs to work with a cluster.
+ *
+ * @param workers converts and verifies pages of history in parallel
+ * @param progressFactory given the unit of a long step, returns the receiver of its growing count
+ * @param onWarning receives what the operator should know about a run that succeeds
+ */
+public record JobContext(
+        RuthvenClient client,
+        Executor workers,
+        Awaiter awaiter,
+        Function<String, LongConsumer> progressFactory,
+        Consumer<String> onWarning) {
+    private static final int CUT_STREAMS_PER_REPLICA = 2;
+
+    /** Returns a context that blocks the calling thread and computes on the common pool. */
+    public static JobContext of(
+            RuthvenClient client, Function<String, LongConsumer> progressFactory, Consumer<String> onWarning) {
+        return new JobContext(client, ForkJoinPool.commonPool(), Awaiter.BLOCKING, progressFactory, onWarning);
+    }
+
+    public LedgerSummary readSummary() {
+        return awaiter.await(client.getSummary()).value();
+    }
+
+    public HistoryClient openHistory() {
+        return new HistoryClient(client, workers, awaiter);
+    }
+
+    public LongConsumer startProgress(String unit) {
+        return progressFactory.apply(unit);
+    }
+
+    Result submitCommand(Command command) {
+        return awaiter.await(client.submit(command));
+    }
+
+    Cut downloadCut(long position) {
+        try (CutClient cuts = new CutClient(client, CUT_STREAMS_PER_REPLICA)) {
+            return awaiter.await(cuts.getCut(position));
+        }
+    }
+
+    /** Rethrows {@code failure} unless the cluster answered with {@code expectedCode}. */
+    static void requireErrorCode(CompletionException failure, ErrorCode expectedCode) {
+        if (RequestFailedException.fromCause(failure).getCode() != expectedCode) {
+            throw failure;
+        }
+    }
+}
