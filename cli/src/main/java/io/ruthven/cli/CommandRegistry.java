@@ -17,6 +17,7 @@ final class CommandRegistry {
             Map.entry("bootstrap", "cluster.BootstrapCommand"),
             Map.entry("credential", "security.CredentialCommand"),
             Map.entry("cut", "cut.CutCommand"),
+            Map.entry("history", "cut.HistoryCommand"),
             Map.entry("demo", "bench.DemoCommand"),
             Map.entry("eod", "eod.EndOfDayCommand"),
             Map.entry("fills", "history.FillsCommand"),

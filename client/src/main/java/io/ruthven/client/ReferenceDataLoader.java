@@ -8,9 +8,11 @@ import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Loads instruments, accounts and marks. Each method blocks while the client is full, and is safe to repeat. */
 public final class ReferenceDataLoader {
@@ -28,7 +30,17 @@ public final class ReferenceDataLoader {
 
     /** Returns the result of the command that makes {@code version} visible, or of the chunk that prevented it. */
     public static CompletableFuture<Result> loadMarks(RuthvenClient client, MarksVersion version) {
-        return submitAll(client, version.toCommands().stream()).thenApply(results -> {
+        return loadMarks(client, version, "", null);
+    }
+
+    /**
+     * Loads {@code version} as changes to {@code baseVersion}, or by itself if that is empty.
+     *
+     * @param asOf when the marks were observed, with the offset that gives their trade date; null for now
+     */
+    public static CompletableFuture<Result> loadMarks(
+            RuthvenClient client, MarksVersion version, String baseVersion, @Nullable OffsetDateTime asOf) {
+        return submitAll(client, version.toCommands(baseVersion, asOf).stream()).thenApply(results -> {
             Result commit = results.get(results.size() - 1);
             return commit.reason() == Reason.MARKS_INCOMPLETE
                     ? results.stream()

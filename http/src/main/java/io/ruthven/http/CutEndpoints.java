@@ -6,6 +6,7 @@ import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.CutManifest;
 import io.ruthven.protocol.handshake.Purpose;
@@ -17,7 +18,6 @@ import io.ruthven.protocol.wire.Watermark;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -37,7 +37,7 @@ final class CutEndpoints {
             long byteCount,
             int leaderId) {}
 
-    record ListBody(UUID clusterId, long position, List<CutBody> cuts) {}
+    record ListBody(UUID clusterId, long position, long retainedCount, List<CutBody> cuts) {}
 
     record CutBody(
             long position,
@@ -87,15 +87,12 @@ final class CutEndpoints {
     }
 
     static void listCuts(ApiCall call) throws IOException {
-        long limit = call.findParameter("limit", 1, Integer.MAX_VALUE).orElse(Long.MAX_VALUE);
-        Response.Answer answer = call.runQuery(Query.Table.CUTS);
-        List<CutBody> cuts = new ByteReader(answer.fragment())
-                .readList(CutInfo::decode).stream()
-                        .sorted(Comparator.comparingLong(CutInfo::position).reversed())
-                        .limit(limit)
-                        .map(CutBody::new)
-                        .toList();
-        call.sendJson(new ListBody(call.getClusterId(), answer.watermark().position(), cuts));
+        long limit = call.findParameter("limit", 1, CutPage.MAX_CUT_COUNT).orElse((long) CutPage.MAX_CUT_COUNT);
+        long maxPosition = call.findParameter("max_position", 0, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
+        Response.Answer answer = call.runQuery(new Query.Cuts(maxPosition, (int) limit, true));
+        CutPage page = CutPage.decode(new ByteReader(answer.fragment()));
+        List<CutBody> cuts = page.cuts().stream().map(CutBody::new).toList();
+        call.sendJson(new ListBody(call.getClusterId(), answer.watermark().position(), page.retainedCount(), cuts));
     }
 
     /** Holds one part at a time, so a slow reader costs little memory. */

@@ -52,7 +52,7 @@ public final class HttpService implements AutoCloseable {
                         "min_position",
                         "min_term")
                 .addRoute("POST", "/v1/fills", FillEndpoint::submitFills, "min_position", "min_term")
-                .addRoute("GET", "/v1/cuts", CutEndpoints::listCuts, "limit")
+                .addRoute("GET", "/v1/cuts", CutEndpoints::listCuts, "limit", "max_position")
                 .addRoute("POST", "/v1/cuts", CutEndpoints::createCut, "min_position", "min_term")
                 .addRoute("GET", "/v1/cuts/{position}", cuts::downloadCut, "min_position", "min_term");
         server = bindServer(address, config.getTlsCredentials(), router);

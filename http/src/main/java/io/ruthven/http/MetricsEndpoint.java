@@ -14,6 +14,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.ruthven.client.config.TlsCredentials;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Status;
@@ -109,8 +110,9 @@ record MetricsEndpoint(ReplicaProcess process, ReplicaMetrics metrics, Path data
         }
         try {
             LedgerSummary summary = LedgerSummary.decode(readLocalTable(call, Query.Table.SUMMARY));
-            List<CutInfo> cuts = readLocalTable(call, Query.Table.CUTS).readList(CutInfo::decode);
-            long lastCutMicros = cuts.stream()
+            CutPage newest =
+                    CutPage.decode(readLocalTable(call, new Query.Cuts(Long.MAX_VALUE, CutPage.MAX_CUT_COUNT, true)));
+            long lastCutMicros = newest.cuts().stream()
                     .filter(CutInfo::isConfirmed)
                     .mapToLong(CutInfo::timestampMicros)
                     .max()
@@ -121,7 +123,7 @@ record MetricsEndpoint(ReplicaProcess process, ReplicaMetrics metrics, Path data
                             "ruthven_pending_amendments",
                             "Amendments without an original",
                             summary.pendingAmendmentCount()),
-                    createGauge("ruthven_retained_cuts", "Cuts that can be downloaded", cuts.size()),
+                    createGauge("ruthven_retained_cuts", "Cuts that can be downloaded", newest.retainedCount()),
                     createGauge(
                             "ruthven_last_cut_timestamp_seconds",
                             "Time of the last confirmed cut",
@@ -131,7 +133,7 @@ record MetricsEndpoint(ReplicaProcess process, ReplicaMetrics metrics, Path data
         }
     }
 
-    private static ByteReader readLocalTable(ApiCall call, Query.Table table) {
+    private static ByteReader readLocalTable(ApiCall call, Query table) {
         Request read = new Request.Read(new ReadBarrier(Watermark.NONE, false), table);
         return new ByteReader(call.openSession(Purpose.SESSION)
                 .call(read, Response.Answer.class)

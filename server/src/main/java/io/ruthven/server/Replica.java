@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +128,11 @@ public final class Replica {
     /** Makes the cluster refuse fills while this replica is near its heap limit. */
     public void setMemoryLow(boolean isLow) {
         sequencer.setMemoryLow(isLow);
+    }
+
+    /** Makes a rebuild of an old cut fail unless {@code hasFreeBytes} accepts the heap that it needs. */
+    public void setHeapCheck(LongPredicate hasFreeBytes) {
+        sequencer.getStore().setHeapCheck(hasFreeBytes);
     }
 
     /** Returns the loop and the handler for a connection that is already authenticated. */

@@ -164,6 +164,7 @@ class SessionTest {
 
         assertThat(overtaking.status()).isEqualTo(Status.APPLIED);
         assertThat(Stream.generate(session::awaitResponse)
+                        .filter(response -> !(response instanceof Response.Answer answer) || answer.isLast())
                         .limit(readCount + 1)
                         .filter(response -> !(response instanceof Response.Answer))
                         .map(RawSession::decodeResults))

@@ -3,28 +3,31 @@ package io.ruthven.state;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommitDatedMarks;
 import io.ruthven.protocol.command.CommitMarks;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.MarksChunk;
-import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
-import io.ruthven.protocol.command.Status;
 import io.ruthven.state.booking.Ledger;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
+import io.ruthven.state.catalog.MarksCatalog;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides and applies the commands that are not bookings. */
@@ -33,6 +36,7 @@ final class AdminCommandHandler {
     private final Catalogs catalogs;
     private final LogState log;
     private final CutCatalog cuts;
+    private final MarksCatalog marks;
     private final EndOfDayRules endOfDayRules;
     private final int requiredReportCount;
 
@@ -41,6 +45,7 @@ final class AdminCommandHandler {
         this.catalogs = state.getCatalogs();
         this.log = catalogs.getLog();
         this.cuts = catalogs.getCuts();
+        this.marks = catalogs.getMarks();
         this.endOfDayRules = new EndOfDayRules(state, this::createEndOfDayCut);
         this.requiredReportCount = requiredReportCount;
     }
@@ -53,37 +58,88 @@ final class AdminCommandHandler {
                         ledger.putInstrument(((PutInstrument) command).instrument()), Reason.INSTRUMENT_HAS_POSITIONS);
             case PUT_ACCOUNT -> applyAction(() -> ledger.putAccount(((PutAccount) command).account()));
             case MARKS_CHUNK ->
-                catalogs.getMarks().stageChunk((MarksChunk) command, catalogs.getReference(), log.getPosition());
-            case COMMIT_MARKS -> catalogs.getMarks().commitVersion((CommitMarks) command, log.getPosition());
-            case CREATE_CUT -> createCut((CreateCut) command, null);
-            case RELEASE_CUT -> selectResult(cuts.releaseCut(((ReleaseCut) command).position()), Reason.CUT_NOT_FOUND);
+                applyUnlessDecided(command, marks.checkChunk((MarksChunk) command, catalogs.getReference()));
+            case COMMIT_MARKS, COMMIT_DATED_MARKS ->
+                applyUnlessDecided(command, marks.checkCommit(toDatedCommit(command), getOldestPosition()));
+            case RESTORE_MARKS -> applyUnlessDecided(command, marks.checkFragment((RestoreMarks) command));
+            case CREATE_CUT -> applyUnlessDecided(command, checkCut((CreateCut) command));
+            case RELEASE_CUT ->
+                selectResult(catalogs.releaseCut(((ReleaseCut) command).position()), Reason.CUT_NOT_FOUND);
             case SET_RETENTION -> applyAction(() -> setRetention((SetRetention) command));
+            case DELETE_HISTORY -> deleteHistory((DeleteHistory) command);
             case PIN_END_OF_DAY -> endOfDayRules.pinEndOfDay((PinEndOfDay) command);
             case FREEZE_DATES -> endOfDayRules.freezeDates((FreezeDates) command);
             case CLOSE_DATES -> endOfDayRules.closeDates((CloseDates) command);
             case DISMISS_PENDING ->
                 selectResult(ledger.dismissPending(((DismissPending) command).amendmentId()), Reason.PENDING_NOT_FOUND);
-            case GENESIS -> applyAction(() -> state.applyGenesis((Genesis) command));
+            case GENESIS -> applyAction(() -> applyGenesis((Genesis) command));
             case CHECKPOINT -> applyAction(this::addCheckpoint);
             case CHECKSUM_REPORT -> addReport((ChecksumReport) command);
             default -> throw new IllegalArgumentException(command.getType() + " is a booking");
         };
     }
 
-    private Result createCut(CreateCut request, @Nullable EndOfDay endOfDay) {
+    /** Repeats the effect of an applied command on the contents of cuts, without deciding it again. */
+    void replayCommand(Command command) {
+        switch (command.getType()) {
+            case MARKS_CHUNK -> marks.stageChunk((MarksChunk) command);
+            case COMMIT_MARKS, COMMIT_DATED_MARKS ->
+                marks.commitVersion(toDatedCommit(command), catalogs.getReference());
+            case RESTORE_MARKS -> marks.restoreFragment((RestoreMarks) command);
+            case CREATE_CUT -> addCut((CreateCut) command, null);
+            case PIN_END_OF_DAY -> endOfDayRules.createPinnedCut((PinEndOfDay) command);
+            case FREEZE_DATES -> endOfDayRules.applyFreeze((FreezeDates) command);
+            case CLOSE_DATES -> endOfDayRules.applyClosing((CloseDates) command);
+            case RELEASE_CUT, SET_RETENTION, DELETE_HISTORY, CHECKPOINT, CHECKSUM_REPORT -> {}
+            default -> applyCommand(command);
+        }
+    }
+
+    /** Returns the name of the marks version that the history must supply before {@code command} applies, if any. */
+    Optional<String> findMarksToRestore(Command command) {
+        return Optional.of(getRequiredMarks(command))
+                .filter(name -> !name.isEmpty() && log.getVersion() > 1 && !marks.isLoaded(name))
+                .filter(name -> marks.findCommitPosition(name) > getOldestPosition());
+    }
+
+    private String getRequiredMarks(Command command) {
+        if (command instanceof CreateCut request) {
+            return request.marksVersion();
+        }
+        if (command instanceof PinEndOfDay pin) {
+            CutInfo restated =
+                    pin.restate() && pin.marksVersion().isEmpty() ? cuts.findEndOfDay(pin.tradeDate()) : null;
+            return restated == null ? pin.marksVersion() : restated.marksVersion();
+        }
+        return command instanceof CommitDatedMarks commit ? commit.baseVersion() : "";
+    }
+
+    private static CommitDatedMarks toDatedCommit(Command command) {
+        return command instanceof CommitMarks commit
+                ? new CommitDatedMarks(commit, "", null)
+                : (CommitDatedMarks) command;
+    }
+
+    /** Returns the result of {@code request} if it must not be applied, or null. */
+    private @Nullable Result checkCut(CreateCut request) {
+        String marksVersion = request.marksVersion();
         CutInfo existing = cuts.findCutByRequestId(request.requestId());
         if (existing != null) {
-            return request.marksVersion().isEmpty() || request.marksVersion().equals(existing.marksVersion())
+            return marksVersion.isEmpty() || marksVersion.equals(existing.marksVersion())
                     ? Result.ofDuplicate(existing.position())
                     : Result.ofConflict(existing.position());
         }
         if (request.formatVersion() != CreateCut.FORMAT_VERSION) {
             return Result.ofRejected(Reason.UNSUPPORTED_VERSION);
         }
-        MarksVersion marks = catalogs.getMarks().findVersion(request.marksVersion());
-        if (marks == null && !request.marksVersion().isEmpty()) {
-            return Result.ofRejected(Reason.UNKNOWN_MARKS_VERSION);
-        }
+        return marksVersion.isEmpty() || marks.isLoaded(marksVersion)
+                ? null
+                : Result.ofRejected(marks.explainAbsence(marksVersion, getOldestPosition()));
+    }
+
+    private void addCut(CreateCut request, @Nullable EndOfDay endOfDay) {
+        String marksVersion = marks.resolveName(request.marksVersion());
+        marks.recordUse(marksVersion);
         cuts.releaseExpiredCuts(log.getTimestampMicros());
         cuts.putCut(new CutInfo(
                 log.getPosition(),
@@ -91,32 +147,53 @@ final class AdminCommandHandler {
                 request.requestId(),
                 log.getTimestampMicros(),
                 request.formatVersion(),
-                marks == null ? "" : marks.name(),
+                marksVersion,
                 endOfDay,
                 0,
                 ""));
-        return Result.ofApplied(log.getPosition());
     }
 
     /** Creates the cut and a checkpoint at its position, so that it is never rebuilt by replay. */
     private Result createEndOfDayCut(CreateCut request, EndOfDay endOfDay) {
-        Result result = createCut(request, endOfDay);
-        if (result.status() == Status.APPLIED) {
-            addCheckpoint();
+        Result decided = checkCut(request);
+        if (decided != null) {
+            return decided;
         }
-        return result;
+        addCut(request, endOfDay);
+        return applyAction(this::addCheckpoint);
     }
 
     private void setRetention(SetRetention retention) {
         cuts.setRetentionSeconds(retention.periodSeconds());
-        cuts.releaseExpiredCuts(log.getTimestampMicros());
+        catalogs.releaseExpiredCuts();
+    }
+
+    private Result deleteHistory(DeleteHistory deletion) {
+        if (deletion.position() > catalogs.getClosedDates().archivedPosition()) {
+            return Result.ofRejected(Reason.HISTORY_NOT_ARCHIVED);
+        }
+        catalogs.deleteHistory(deletion.position());
+        return applyAction(this::addCheckpoint);
+    }
+
+    private void applyGenesis(Genesis genesis) {
+        int previousVersion = log.getVersion();
+        state.applyGenesis(genesis);
+        if (previousVersion == 1 && log.getVersion() > 1) {
+            catalogs.upgradeToVersion2();
+        }
     }
 
     private void addCheckpoint() {
-        cuts.releaseExpiredCuts(log.getTimestampMicros());
-        catalogs.getCheckpoints()
-                .addCheckpoint(
-                        log.getPosition(), state.getRecorder().pollMaxEpochDay(), cuts, catalogs.getClosedDates());
+        catalogs.addCheckpoint(state.getRecorder().pollMaxEpochDay());
+    }
+
+    private long getOldestPosition() {
+        return catalogs.getCheckpoints().getOldestPosition();
+    }
+
+    private Result applyUnlessDecided(Command command, @Nullable Result decided) {
+        return decided != null ? decided : applyAction(() -> replayCommand(command));
     }
 
     private Result addReport(ChecksumReport report) {

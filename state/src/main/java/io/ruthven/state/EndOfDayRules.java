@@ -139,7 +139,7 @@ final class EndOfDayRules {
                 && latest != null
                 && latest.marksVersion().isEmpty()
                 && pin.marksVersion().isEmpty()
-                && catalogs.getMarks().findVersion("") != null) {
+                && !catalogs.getMarks().resolveName("").isEmpty()) {
             // An empty name would select the latest marks, which may be those of a later day.
             return Reason.UNKNOWN_MARKS_VERSION;
         }

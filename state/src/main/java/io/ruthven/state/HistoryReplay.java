@@ -57,7 +57,7 @@ final class HistoryReplay {
         } else if (entry.command() instanceof PutInstrument put) {
             bookings.replayInstrument(put.instrument());
         } else {
-            adminCommands.applyCommand(entry.command());
+            adminCommands.replayCommand(entry.command());
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.state.booking.RecordedBatch;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.FillHistory;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -37,18 +39,30 @@ public final class ReplayPipeline {
      * @param history holds the records after {@code base}, up to and including {@code cutPosition}
      */
     public CompletableFuture<CutSource> replayToCut(StateMachine base, FillHistory history, long cutPosition) {
+        return replayToPosition(base, history, cutPosition, replay -> replay.finishAtCut(cutPosition));
+    }
+
+    /** Like {@link #replayToCut}, but returns the commands that load the marks version {@code name} again. */
+    public CompletableFuture<List<RestoreMarks>> replayToMarks(
+            StateMachine base, FillHistory history, long commitPosition, String name) {
+        return replayToPosition(
+                base, history, commitPosition, replay -> base.getMarks().createRestoreCommands(name));
+    }
+
+    private <T> CompletableFuture<T> replayToPosition(
+            StateMachine base, FillHistory history, long position, Function<HistoryReplay, T> finisher) {
         HistoryReplay replay = base.startReplay();
         CompletableFuture<Void> replayed = CompletableFuture.allOf();
         buffers.forEach(buffer -> buffer.released = CompletableFuture.allOf());
         int rangeIndex = 0;
-        for (HistoryCursor range : history.openParallelCursors(base.getPosition() + 1, cutPosition)) {
+        for (HistoryCursor range : history.openParallelCursors(base.getPosition() + 1, position)) {
             RangeBuffer buffer = buffers.get(rangeIndex++ % RANGE_BUFFER_COUNT);
             replayed = buffer.released
                     .thenRunAsync(() -> buffer.readBatches(range, replay), readers)
                     .runAfterBothAsync(replayed, () -> buffer.replayBatches(replay), replayer);
             buffer.released = replayed;
         }
-        return replayed.thenApplyAsync(unused -> replay.finishAtCut(cutPosition), replayer);
+        return replayed.thenApplyAsync(unused -> finisher.apply(replay), replayer);
     }
 
     private static final class RangeBuffer {

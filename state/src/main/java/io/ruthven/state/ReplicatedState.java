@@ -76,7 +76,7 @@ final class ReplicatedState {
                 ledger.getSourceStatistics(),
                 catalogs.getReference().getInstruments(),
                 catalogs.getReference().getAccounts(),
-                catalogs.getMarks().findVersion(cut.marksVersion()),
+                catalogs.getMarks().findCutMarks(cut.marksVersion(), catalogs.getReference()),
                 positions.takeSnapshot());
     }
 

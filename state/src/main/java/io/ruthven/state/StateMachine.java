@@ -22,7 +22,9 @@ import io.ruthven.state.booking.PreparedBatch;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
+import io.ruthven.state.catalog.MarksCatalog;
 import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.catalog.StoredCatalog;
 import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistorySegment;
@@ -32,6 +34,7 @@ import java.io.InputStream;
 import java.time.LocalDate;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -235,6 +238,34 @@ public final class StateMachine {
     /** Directly after {@link #restore}, equals {@link StateSnapshot#getRetainedSegments}. */
     public List<HistorySegment> getRetainedSegments() {
         return catalogs.getRetainedSegments();
+    }
+
+    /** Directly after {@link #restore}, equals {@link StateSnapshot#getHotSegments}. */
+    public List<HistorySegment> getHotSegments() {
+        return catalogs.getHotSegments();
+    }
+
+    public StoredCatalog getStoredCatalog() {
+        return catalogs.getStored();
+    }
+
+    /** Returns the position from which every state can be rebuilt, and after which the history has no gap. */
+    public long getOldestPosition() {
+        return catalogs.getCheckpoints().getOldestPosition();
+    }
+
+    public boolean isCheckpointDue() {
+        return catalogs.isCheckpointDue();
+    }
+
+    /** Returns the marks catalog, for reads only. */
+    public MarksCatalog getMarks() {
+        return catalogs.getMarks();
+    }
+
+    /** Returns the name of the marks version that the history must supply before {@code command} applies, if any. */
+    public Optional<String> findMarksToRestore(Command command) {
+        return adminCommands.findMarksToRestore(command);
     }
 
     private void applySingleCommand(PreparedBatch batch, int index, String principal) {

@@ -7,6 +7,7 @@ import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.catalog.StoredCatalog;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistorySegment;
 import io.ruthven.state.position.PositionSnapshot;
@@ -46,6 +47,16 @@ public final class StateSnapshot implements AutoCloseable {
     /** Returns the history segments that must be kept while this checkpoint is in use, in ascending order. */
     public List<HistorySegment> getRetainedSegments() {
         return catalogs.getRetainedSegments();
+    }
+
+    /** Returns the retained segments that apply may read, in ascending order. */
+    public List<HistorySegment> getHotSegments() {
+        return catalogs.getHotSegments();
+    }
+
+    /** Returns the catalog that this checkpoint depends on. If both have the same position, the host must write it. */
+    public StoredCatalog getStoredCatalog() {
+        return catalogs.getStored();
     }
 
     /** Returns a future that completes, on any thread, once the shards have reached the snapshot's position. */

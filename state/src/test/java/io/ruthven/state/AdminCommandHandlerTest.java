@@ -47,7 +47,7 @@ class AdminCommandHandlerTest {
         long second = state.requireApplied(createFill("late", "1", "1"), createPin(0, "restate", true, false));
 
         assertThat(state.applyCommand(createPin(0, "restate", true, false))).isEqualTo(Result.ofDuplicate(second));
-        assertThat(state.machine.getCuts().getRetainedCuts())
+        assertThat(state.machine.getCuts().streamRetainedCuts(0).toList())
                 .map(CutInfo::endOfDay)
                 .containsExactly(new EndOfDay(DATE, 1, 1), new EndOfDay(DATE, 2, 2));
         assertThat(state.checkpoints).containsOnlyKeys(first, second);
@@ -99,7 +99,8 @@ class AdminCommandHandlerTest {
     }
 
     @Test
-    void filesAreRetainedWhileAnOpenDateOrACutNeedsThem() {
+    void version1RetainsFilesWhileAnOpenDateOrACutNeedsThem() {
+        StateFixture state = new StateFixture(1);
         long first = state.requireApplied(createFill(createId(-1, "a"), STOCK, "1", "1"), new Checkpoint());
         long cut = state.requireApplied(new CreateCut("cut", ""));
         long second = state.requireApplied(new Checkpoint());

@@ -23,6 +23,7 @@ import io.ruthven.protocol.number.Int128;
 import io.ruthven.state.booking.BatchParser;
 import io.ruthven.state.booking.HistoryRecorder;
 import io.ruthven.state.booking.PreparedBatch;
+import io.ruthven.state.catalog.StoredCatalog;
 import io.ruthven.state.cut.CutRenderer;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.cut.RenderedCut;
@@ -123,7 +124,10 @@ final class StateFixture implements StateListener {
 
     /** Takes a checkpoint and continues from its bytes. */
     void restartMachine(int shardCount) {
-        machine = restoreMachine(checkpoints.get(requireApplied(new Checkpoint())), history, shardCount);
+        byte[] checkpoint = checkpoints.get(requireApplied(new Checkpoint()));
+        StoredCatalog catalog = machine.getStoredCatalog();
+        machine = restoreMachine(checkpoint, history, shardCount);
+        machine.getStoredCatalog().attachFile(catalog);
         machine.setListener(this);
     }
 

@@ -50,7 +50,7 @@ class StateFuzzTest {
             return;
         }
         state.restartMachine(1);
-        for (CutInfo cut : state.machine.getCuts().getRetainedCuts()) {
+        for (CutInfo cut : state.machine.getCuts().streamRetainedCuts(0).toList()) {
             assertThat(state.rebuildCut(cut.position()).getChecksum())
                     .isEqualTo(state.cuts.get(cut.position()).getChecksum());
         }

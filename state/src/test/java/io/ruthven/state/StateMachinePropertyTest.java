@@ -132,7 +132,7 @@ class StateMachinePropertyTest {
         assertThat(ReferenceModel.sumByRow(
                         continuous.getEntries(1).stream().flatMap(entry -> entry.changes().stream())))
                 .containsExactlyInAnyOrderElementsOf(continuous.getNonZeroRows());
-        for (CutInfo cut : restarted.machine.getCuts().getRetainedCuts()) {
+        for (CutInfo cut : restarted.machine.getCuts().streamRetainedCuts(0).toList()) {
             assertThat(restarted.rebuildCut(cut.position()).getChecksum())
                     .isEqualTo(continuous.cuts.get(cut.position()).getChecksum());
         }

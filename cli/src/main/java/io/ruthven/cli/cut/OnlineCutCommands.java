@@ -4,6 +4,7 @@ import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
+import io.ruthven.client.CutLister;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.file.OutputFile;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +61,10 @@ final class OnlineCutCommands {
                 description = "A retry with the same ID returns the same cut (default: random).")
         private @Nullable String requestId;
 
-        @Option(names = "--marks-version", paramLabel = "NAME", description = "Default: the latest version, if any.")
+        @Option(
+                names = "--marks-version",
+                paramLabel = "NAME",
+                description = "Default: the version with the latest as-of time, if any.")
         private String marksVersion = "";
 
         @Override
@@ -81,11 +86,25 @@ final class OnlineCutCommands {
 
     @Command(name = "list", description = "List the retained cuts.")
     static final class ListCuts extends ClientCommand {
+        @Option(names = "--max-position", paramLabel = "N", description = "Omit the cuts after this position.")
+        private long maxPosition = Long.MAX_VALUE;
+
+        @Option(names = "--limit", paramLabel = "COUNT", description = "List only the newest COUNT cuts.")
+        private long limit = Long.MAX_VALUE;
+
         @Override
         protected ExitStatus runWithClient(RuthvenClient client) {
-            List<CutInfo> cuts = client.listCuts().join().value();
-            printResult(new JsonObject()
-                    .put("cuts", cuts.stream().map(ListCuts::describeCut).toList()));
+            if (limit < 1) {
+                throw new UsageException("--limit " + limit + " must be positive");
+            }
+            List<CutInfo> cuts = new CutLister(client)
+                    .streamCuts(maxPosition, true)
+                    .limit(limit)
+                    .sorted(Comparator.comparingLong(CutInfo::position))
+                    .toList();
+            Iterable<JsonObject> rows =
+                    () -> cuts.stream().map(ListCuts::describeCut).iterator();
+            printResult(new JsonObject().put("cuts", rows));
             return ExitStatus.SUCCESS;
         }
 
@@ -115,9 +134,11 @@ final class OnlineCutCommands {
         }
     }
 
-    @Command(name = "retention", description = "Show or set the age at which unpinned cuts are released.")
+    @Command(
+            name = "retention",
+            description = "Show or set the age at which unpinned cuts are released and archived history is deleted.")
     static final class Retention extends ClientCommand {
-        @Parameters(arity = "0..1", paramLabel = "DURATION", description = "Such as 7d; 0 keeps every cut.")
+        @Parameters(arity = "0..1", paramLabel = "DURATION", description = "Such as 7d; 0 keeps everything.")
         private @Nullable Duration period;
 
         @Override

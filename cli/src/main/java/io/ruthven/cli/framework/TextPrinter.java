@@ -8,11 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Prints a result for a terminal: fields as {@code name: value} lines, and lists of objects as tables. */
 public final class TextPrinter {
     private static final String INDENT = "  ";
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
     private TextPrinter() {}
 
@@ -80,8 +82,16 @@ public final class TextPrinter {
         } else if (value instanceof Iterable<?> elements && !(value instanceof Path)) {
             elements.forEach(element -> joiner.add(formatValue(element)));
         } else {
-            joiner.add(JsonObject.formatScalar(value));
+            joiner.add(escapeControlCharacters(JsonObject.formatScalar(value)));
         }
         return joiner.toString();
+    }
+
+    /** Keeps a name that another user chose from acting on the terminal or forging a line. */
+    private static String escapeControlCharacters(String text) {
+        return CONTROL_CHARACTER
+                .matcher(text)
+                .replaceAll(
+                        match -> String.format("\\\\x%02x", (int) match.group().charAt(0)));
     }
 }

@@ -4,15 +4,22 @@ import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.CsvFormatOptions;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.query.ClusterReferences;
 import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.CsvOptions;
+import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import java.nio.file.Path;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,17 +43,36 @@ final class LoadMarksCommand extends ClientCommand {
             description = "Columns: from_currency, to_currency, rate (the value of one unit of from_currency).")
     private @Nullable Path exchangeRatesFile;
 
+    @Option(
+            names = "--as-of",
+            paramLabel = "TIME",
+            description = "When the marks were observed, such as 2026-03-02T16:00:00-05:00 (default: now).")
+    private @Nullable String asOfText;
+
+    @Option(
+            names = "--base",
+            paramLabel = "VERSION",
+            description = "Take the marks and rates that the files omit from this version.")
+    private String baseVersion = "";
+
     @Mixin
     private CsvFormatOptions formatOptions;
 
     @Override
     protected ExitStatus runWithClient(RuthvenClient client) {
+        OffsetDateTime asOf = parseAsOf();
         CsvOptions options = formatOptions.toCsvOptions();
         MarksVersion version = MarksVersion.of(
                 versionName,
-                MarksFiles.readMarks(file, options, ClusterReferences.indexInstruments(client)),
+                MarksFiles.readMarks(
+                        file,
+                        options,
+                        ClusterReferences.indexInstruments(client),
+                        readRetiredIds(client),
+                        !baseVersion.isEmpty()),
                 exchangeRatesFile == null ? List.of() : MarksFiles.readExchangeRates(exchangeRatesFile, options));
-        Result result = ReferenceDataLoader.loadMarks(client, version).join();
+        Result result = ReferenceDataLoader.loadMarks(client, version, baseVersion, asOf)
+                .join();
         if (result.status() == Status.CONFLICT) {
             printMessage("marks version '" + versionName + "' cannot change; load " + file + " under a new name");
         }
@@ -54,6 +80,28 @@ final class LoadMarksCommand extends ClientCommand {
                 .put("marks_version", versionName)
                 .put("mark_count", version.getMarkCount())
                 .put("exchange_rate_count", version.exchangeRates().size());
+        if (asOf != null && result.isSuccess()) {
+            List<String> names = client.getSummary().join().value().marksVersions();
+            details.put("live_marks_version", names.get(names.size() - 1));
+        }
         return printCommandResult(details, result);
+    }
+
+    private @Nullable OffsetDateTime parseAsOf() {
+        try {
+            return asOfText == null ? null : OffsetDateTime.parse(asOfText);
+        } catch (DateTimeParseException e) {
+            throw new UsageException("--as-of '" + asOfText
+                    + "' is not an ISO 8601 time with an offset, such as 2026-03-02T16:00:00-05:00");
+        }
+    }
+
+    private static IntPredicate readRetiredIds(RuthvenClient client) {
+        Map<Integer, IdBlock> blocks = client.listRetiredInstruments().join().value().stream()
+                .collect(Collectors.toMap(IdBlock::index, block -> block));
+        return id -> {
+            IdBlock block = blocks.get(IdBlock.getIndexOf(id));
+            return block != null && block.containsId(id);
+        };
     }
 }

@@ -7,13 +7,16 @@ import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.csv.KeyedRows;
+import io.ruthven.csv.booking.ColumnChecks;
 import io.ruthven.csv.booking.Currencies;
 import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.Mark;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Reads the two files of a marks version. A version is all or nothing, so any invalid row is an input error. */
 final class MarksFiles {
@@ -24,21 +27,32 @@ final class MarksFiles {
 
     private MarksFiles() {}
 
-    static List<Mark> readMarks(Path file, CsvOptions options, ReferenceIndex instruments) {
+    /** Skips and lists the rows of retired instruments. */
+    static List<Mark> readMarks(
+            Path file, CsvOptions options, ReferenceIndex instruments, IntPredicate isRetired, boolean hasBase) {
         try (CsvInput input = CsvInput.open(file, options, List.of(INSTRUMENT_COLUMN, MARK))) {
             CsvField instrument = input.getField(INSTRUMENT_COLUMN);
             CsvField price = input.getField(MARK);
+            ColumnChecks.checkInstrument(input, instrument, instruments);
+            List<Integer> retiredIds = new ArrayList<>();
             KeyedRows<Integer, Mark> marks = new KeyedRows<>(instrument);
             while (input.nextRow()) {
                 try {
                     Mark mark = new Mark(instruments.getId(instrument), price.getDecimal());
-                    marks.addRow(mark.instrumentId(), mark);
+                    if (isRetired.test(mark.instrumentId())) {
+                        retiredIds.add(mark.instrumentId());
+                    } else {
+                        marks.addRow(mark.instrumentId(), mark);
+                    }
                 } catch (InvalidCommandException e) {
                     throw price.createError(e);
                 }
             }
             List<Mark> distinctMarks = List.copyOf(marks.toMap().values());
-            if (distinctMarks.isEmpty()) {
+            if (!retiredIds.isEmpty()) {
+                options.notices().accept(file + ": skipped the marks of the retired instruments " + retiredIds);
+            }
+            if (distinctMarks.isEmpty() && !hasBase) {
                 throw input.createHeaderError("no row follows the header; later cuts would have no marks");
             }
             return distinctMarks;

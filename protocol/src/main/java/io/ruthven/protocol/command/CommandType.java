@@ -33,6 +33,10 @@ public enum CommandType {
     DELIVERING_EXPIRY(25, Category.ADMINISTRATION, 2),
     REVERSAL(26, Category.ADMINISTRATION, 2),
     RETIREMENT(27, Category.ADMINISTRATION, 2),
+
+    COMMIT_DATED_MARKS(40, Category.ADMINISTRATION, 2),
+    RESTORE_MARKS(41, Category.INTERNAL, 2),
+    DELETE_HISTORY(42, Category.ADMINISTRATION, 2),
     FREEZE_DATES(50, Category.ADMINISTRATION, 2);
 
     /** The unit of authorization. */
@@ -88,7 +92,7 @@ public enum CommandType {
 
     /** Returns whether a command of this type may take a checkpoint, and so must be the last of its log entry. */
     public boolean takesCheckpoint() {
-        return this == CHECKPOINT || this == PIN_END_OF_DAY;
+        return this == CHECKPOINT || this == PIN_END_OF_DAY || this == DELETE_HISTORY;
     }
 
     /** Returns whether this is a booking or reference data, which a cluster near its disk or memory limit refuses. */
@@ -97,9 +101,12 @@ public enum CommandType {
             case FILL, CANCEL, CORRECTION, GROUP, OPENING_POSITION, ADJUSTMENT, TRANSFER, EXPIRY, SPLIT -> true;
             case CHECKED_CANCEL, CHECKED_CORRECTION, DELIVERING_EXPIRY, REVERSAL -> true;
             case RETIREMENT -> false;
-            case PUT_INSTRUMENT, PUT_ACCOUNT, MARKS_CHUNK, COMMIT_MARKS -> true;
+
             case CREATE_CUT, RELEASE_CUT, SET_RETENTION, PIN_END_OF_DAY, FREEZE_DATES, CLOSE_DATES, DISMISS_PENDING ->
                 false;
+            case PUT_INSTRUMENT, PUT_ACCOUNT, MARKS_CHUNK, COMMIT_MARKS, COMMIT_DATED_MARKS -> true;
+            case RESTORE_MARKS, DELETE_HISTORY -> false;
+
             case GENESIS, CHECKPOINT, CHECKSUM_REPORT -> false;
         };
     }
@@ -130,6 +137,9 @@ public enum CommandType {
             case PUT_ACCOUNT -> PutAccount.decodeBody(reader);
             case MARKS_CHUNK -> MarksChunk.decodeBody(reader);
             case COMMIT_MARKS -> CommitMarks.decodeBody(reader);
+            case COMMIT_DATED_MARKS -> CommitDatedMarks.decodeBody(reader);
+            case RESTORE_MARKS -> RestoreMarks.decodeBody(reader);
+            case DELETE_HISTORY -> DeleteHistory.decodeBody(reader);
             case CREATE_CUT -> CreateCut.decodeBody(reader);
             case RELEASE_CUT -> ReleaseCut.decodeBody(reader);
             case SET_RETENTION -> SetRetention.decodeBody(reader);

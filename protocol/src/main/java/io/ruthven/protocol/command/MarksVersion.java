@@ -5,6 +5,7 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.Sha256;
 import java.security.MessageDigest;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -12,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A named, immutable set of marks and exchange rates. The marks stay encoded, at about 6 bytes each, because a replica
@@ -87,11 +89,17 @@ public record MarksVersion(String name, String checksum, List<Chunk> chunks, Lis
 
     /** Returns the commands that load this version. The last one must apply after all the others. */
     public List<Command> toCommands() {
+        return toCommands("", null);
+    }
+
+    /** Like {@link #toCommands()}, with the options of {@link CommitDatedMarks}. */
+    public List<Command> toCommands(String baseVersion, @Nullable OffsetDateTime asOf) {
         List<Command> commands = new ArrayList<>();
         for (Chunk chunk : chunks) {
             commands.add(new MarksChunk(name, checksum, commands.size(), chunk.decodeMarks()));
         }
-        commands.add(new CommitMarks(name, checksum, getMarkCount(), exchangeRates));
+        CommitMarks commit = new CommitMarks(name, checksum, getMarkCount(), exchangeRates);
+        commands.add(baseVersion.isEmpty() && asOf == null ? commit : new CommitDatedMarks(commit, baseVersion, asOf));
         return commands;
     }
 

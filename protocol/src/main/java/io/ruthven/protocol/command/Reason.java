@@ -61,6 +61,10 @@ public enum Reason {
     INSTRUMENT_RETIRED("the instrument is retired, and its ID cannot be used again", UNKNOWN_INSTRUMENT),
     OUT_OF_ORDER("the result was lost, and a retry would apply after later commands of its client", TIMEOUT),
     DATE_IN_FUTURE("the trade date is after the current date", DATE_HAS_NO_FILLS),
+    MARKS_DELETED(
+            "the history that held the marks version was deleted; load it under a new name", UNKNOWN_MARKS_VERSION),
+    TOO_MANY_EXCHANGE_RATES("with its base, the marks version would have more than 100 exchange rates", MALFORMED),
+    HISTORY_NOT_ARCHIVED("end of day has not archived the history up to this position", ARCHIVE_INCOMPLETE),
     ;
 
     private static final Reason[] VALUES = values();

@@ -3,6 +3,7 @@ package io.ruthven.protocol.wire;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.history.HistoryFilter;
 
 /** A question about the applied state. Its answer shows exactly one log position. */
@@ -127,6 +128,19 @@ public sealed interface Query {
         }
     }
 
+    /** The {@link CutPage} of up to {@code maxCount} retained cuts from {@code fromPosition} upwards, or downwards. */
+    record Cuts(long fromPosition, int maxCount, boolean isDescending) implements Query {
+        private static final int TYPE = 5;
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE)
+                    .writeVarLong(fromPosition)
+                    .writeVarLong(maxCount)
+                    .writeBoolean(isDescending);
+        }
+    }
+
     static Query decode(ByteReader reader) {
         int type = reader.readUnsignedByte();
         return switch (type) {
@@ -146,6 +160,8 @@ public sealed interface Query {
                         2);
             case History.VERSION_1_TYPE ->
                 new History(reader.readVarLong(), reader.readVarLong(), HistoryFilter.decode(reader), 0, 1);
+            case Cuts.TYPE ->
+                new Cuts(reader.readVarLong(), reader.readVarInt(CutPage.MAX_CUT_COUNT), reader.readBoolean());
             default -> throw new MalformedDataException("unknown query type " + type);
         };
     }

@@ -64,8 +64,8 @@ final class CutCache {
         }
     }
 
-    /** Evicts confirmed cuts, least recently used first, before another cut is rendered. */
-    void evictCuts() {
+    /** Evicts confirmed cuts, least recently used first, to leave {@code reservedBytes} for the cuts in progress. */
+    void evictCuts(long reservedBytes) {
         long nowNs = clock.getMonotonicNs();
         record Candidate(CachedCut cut, long idleNs) {}
         List<Candidate> candidates = cuts.values().stream()
@@ -79,7 +79,9 @@ final class CutCache {
                 .sum();
         for (Candidate candidate : candidates) {
             boolean isIdle = candidate.idleNs > IDLE_TIMEOUT_NS && byteCount > IDLE_RETAINED_BYTES;
-            if (isIdle || cutCount >= settings.maxCachedCuts() || byteCount > settings.maxCacheBytes()) {
+            if (isIdle
+                    || cutCount >= settings.maxCachedCuts()
+                    || byteCount + reservedBytes > settings.maxCacheBytes()) {
                 cutCount--;
                 byteCount -= candidate.cut.getByteCount();
                 cuts.remove(candidate.cut.position);

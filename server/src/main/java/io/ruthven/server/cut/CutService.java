@@ -16,6 +16,8 @@ import io.ruthven.runtime.Platform;
 import io.ruthven.state.cut.CutRenderer;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.cut.RenderedCut;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -39,7 +41,18 @@ public final class CutService {
     private final CutHost host;
     private final CutRenderer renderer;
     private final CutCache cache;
+
+    /** Applied cuts that wait for memory, in position order. Each holds a snapshot, and counts as in progress. */
+    private final Queue<DeferredRender> deferredRenders = new ArrayDeque<>();
+
     private int rebuildCount;
+
+    /** The size of the newest rendered cut. Until one is known, cuts render one at a time. */
+    private long expectedCutBytes;
+
+    private long newestRenderedPosition;
+
+    private record DeferredRender(CachedCut cut, CutSource source) {}
 
     public CutService(int replicaId, CutSettings settings, Platform platform, EventLoop sequencer, CutHost host) {
         this.replicaId = replicaId;
@@ -50,8 +63,9 @@ public final class CutService {
         renderer = new CutRenderer(
                 platform.startLowPriorityPool("render", settings.renderParallelism()),
                 settings.renderParallelism(),
-                new PartPool(PartPool.DEFAULT_MAX_FREE_BYTES),
+                new PartPool(Math.min(PartPool.DEFAULT_MAX_FREE_BYTES, settings.maxCacheBytes())),
                 platform::yieldCore);
+        expectedCutBytes = settings.maxCacheBytes();
         cache = new CutCache(settings, clock);
         sequencer.execute(() -> sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts));
     }
@@ -61,8 +75,12 @@ public final class CutService {
         if (cache.listCutsInProgress().size() >= settings.maxRenderBacklog()) {
             // A replica that replays its log meets cuts faster than it renders. They are rebuilt if they are needed.
             source.discard();
-        } else {
-            startRender(cache.getOrCreate(source.info().position(), created -> {}), source);
+            return;
+        }
+        CachedCut cut = cache.getOrCreate(source.info().position(), created -> {});
+        if (tryClaimRender(cut, source)) {
+            deferredRenders.add(new DeferredRender(cut, source));
+            startDeferredRenders();
         }
     }
 
@@ -83,6 +101,7 @@ public final class CutService {
                     new RequestFailedException(
                             ErrorCode.UNAVAILABLE, "replica " + replicaId + " has diverged at cut " + position));
         }
+        startDeferredRenders();
     }
 
     /** Returns whether the leader must refuse new cut commands as overloaded. Sequencer only. */
@@ -147,16 +166,38 @@ public final class CutService {
         rebuildCount++;
         CompletionStage<CutSource> source = host.rebuildCut(info);
         source.whenComplete((result, failure) -> sequencer.execute(() -> rebuildCount--));
-        awaitHost(cut, source, rebuilt -> startRender(cut, rebuilt));
+        awaitHost(cut, source, rebuilt -> {
+            // The rebuild has checked the free heap. Waiting could deadlock: another replica may need this report
+            // first.
+            if (tryClaimRender(cut, rebuilt)) {
+                startRender(cut, rebuilt);
+            }
+        });
+    }
+
+    private boolean tryClaimRender(CachedCut cut, CutSource source) {
+        if (cut.renderStarted) {
+            source.discard(); // The replica reloaded a checkpoint and applied the command again.
+            return false;
+        }
+        cut.recordStart(source.info().timestampMicros(), clock.getEpochMicros());
+        return true;
+    }
+
+    private void startDeferredRenders() {
+        long maxRenderCount = Math.max(1, settings.maxCacheBytes() / expectedCutBytes);
+        while (!deferredRenders.isEmpty() && countUnconfirmedRenders() < maxRenderCount) {
+            DeferredRender next = deferredRenders.remove();
+            startRender(next.cut, next.source);
+        }
+    }
+
+    private int countUnconfirmedRenders() {
+        return cache.listCutsInProgress().size() - deferredRenders.size();
     }
 
     private void startRender(CachedCut cut, CutSource source) {
-        if (cut.renderStarted) {
-            source.discard(); // The replica reloaded a checkpoint and applied the command again.
-            return;
-        }
-        cache.evictCuts();
-        cut.recordStart(source.info().timestampMicros(), clock.getEpochMicros());
+        cache.evictCuts(countUnconfirmedRenders() * expectedCutBytes);
         // Two followers suffice to confirm and send a cut. The leader renders it only to check its own state.
         CompletionStage<RenderedCut> render =
                 host.isLeader() ? renderer.renderCutInBackground(source) : renderer.renderCut(source);
@@ -171,6 +212,11 @@ public final class CutService {
 
     private void onRendered(CachedCut cut, CutManifest manifest) {
         cut.localManifest = manifest;
+        if (cut.position > newestRenderedPosition) {
+            newestRenderedPosition = cut.position;
+            expectedCutBytes = manifest.getFileLength();
+            startDeferredRenders();
+        }
         cut.renderEndMicros = clock.getEpochMicros();
         host.reportChecksum(new ChecksumReport(
                 ChecksumReport.Subject.CUT, cut.position, replicaId, manifest.getRowCount(), manifest.getChecksum()));
@@ -194,6 +240,7 @@ public final class CutService {
         for (CachedCut cut : cache.listCutsInProgress()) {
             checkConfirmation(cut);
         }
+        startDeferredRenders();
         sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts);
     }
 

@@ -8,12 +8,17 @@ package io.ruthven.server.cut;
  * @param maxRenderBacklog the count beyond which an applied cut is not rendered. It is higher, because the leader admits
  *     all cuts that arrive before the first of them applies
  * @param maxCachedCuts confirmed cuts that stay in memory; older ones are rebuilt on request
- * @param maxCacheBytes the size limit of those cuts, which the most recently used one may exceed
+ * @param maxCacheBytes the size limit of those cuts and the ones in progress together, which a single cut may exceed
  */
 public record CutSettings(
         int renderParallelism, int maxCutsInProgress, int maxRenderBacklog, int maxCachedCuts, long maxCacheBytes) {
     public static CutSettings createDefault(int renderParallelism) {
-        return new CutSettings(renderParallelism, 8, 32, 32, 1L << 30);
+        return new CutSettings(
+                renderParallelism,
+                8,
+                32,
+                32,
+                Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 10));
     }
 
     /** Returns settings that evict and rebuild often, for tests and simulation. */

@@ -3,26 +3,36 @@ package io.ruthven.server.process;
 import io.ruthven.runtime.EventLoop;
 import java.util.function.Consumer;
 
-/** Reports whether the heap stays near its limit after a collection. */
+/** Measures how much of the heap stays in use after a collection. */
 record HeapMonitor(EventLoop loop, Consumer<Boolean> onMemoryLow) {
     private static final long INTERVAL_NS = 500_000_000;
 
     /** The rest must hold the cuts and the checkpoint of an end of day. */
     private static final double MAX_USED_FRACTION = 0.8;
 
+    /** An allocation of this share of the heap fits in that rest, so an end of day can rebuild a small cut at the limit. */
+    private static final double RESERVED_FRACTION = 0.05;
+
     void samplePeriodically() {
-        onMemoryLow.accept(isNearLimit() && isNearLimitAfterCollection());
+        onMemoryLow.accept(!fitsAfterCollection(0));
         loop.schedule(INTERVAL_NS, this::samplePeriodically);
     }
 
-    /** A replica that refuses fills allocates too little to cause a collection that would show released memory. */
-    private static boolean isNearLimitAfterCollection() {
-        System.gc();
-        return isNearLimit();
+    /** Returns whether {@code byteCount} more bytes can be allocated without stopping fills. May block for a collection. */
+    static boolean hasFreeBytes(long byteCount) {
+        return byteCount <= RESERVED_FRACTION * Runtime.getRuntime().maxMemory() || fitsAfterCollection(byteCount);
     }
 
-    private static boolean isNearLimit() {
+    /** A replica that refuses fills allocates too little to cause a collection that would show released memory. */
+    private static boolean fitsAfterCollection(long byteCount) {
+        if (!fitsBelowLimit(byteCount)) {
+            System.gc();
+        }
+        return fitsBelowLimit(byteCount);
+    }
+
+    private static boolean fitsBelowLimit(long byteCount) {
         Runtime runtime = Runtime.getRuntime();
-        return runtime.totalMemory() - runtime.freeMemory() > MAX_USED_FRACTION * runtime.maxMemory();
+        return runtime.totalMemory() - runtime.freeMemory() + byteCount <= MAX_USED_FRACTION * runtime.maxMemory();
     }
 }

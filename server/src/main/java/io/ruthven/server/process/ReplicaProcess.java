@@ -68,6 +68,7 @@ public final class ReplicaProcess {
             platform.startWorkerPool("disk-cpu", 1)
                     .execute(() -> DiskCpuTuner.tuneDisk(dataDirectory, replica::getActivity, () -> !isClosing));
         }
+        replica.setHeapCheck(HeapMonitor::hasFreeBytes);
         HeapMonitor monitor = new HeapMonitor(platform.startEventLoop("heap-monitor", 0), replica::setMemoryLow);
         monitor.loop().execute(monitor::samplePeriodically);
         LOG.info(

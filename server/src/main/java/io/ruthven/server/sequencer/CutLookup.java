@@ -11,13 +11,16 @@ import io.ruthven.server.cut.CutHost;
 import io.ruthven.server.store.StateStore;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.cut.CutSource;
+import io.ruthven.storage.file.CorruptFileException;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 
 /** Gives the cut service its view of the log. */
-record CutLookup(RaftNode raft, Applier applier, ReadBarriers barriers, StateStore store, ChecksumAudit audit)
+record CutLookup(
+        RaftNode raft, Applier applier, ReadBarriers barriers, StateStore store, ChecksumAudit audit, Executor workers)
         implements CutHost {
     @Override
     public boolean isLeader() {
@@ -52,6 +55,18 @@ record CutLookup(RaftNode raft, Applier applier, ReadBarriers barriers, StateSto
 
     private void completeFromCatalog(long position, CompletableFuture<CutInfo> result) {
         CutCatalog catalog = applier.getState().getCuts();
+        Executor executor = catalog.isInMemory(position) ? Runnable::run : workers;
+        executor.execute(() -> {
+            try {
+                completeLookup(catalog, position, result);
+            } catch (CorruptFileException e) {
+                result.completeExceptionally(
+                        new RequestFailedException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage())));
+            }
+        });
+    }
+
+    private static void completeLookup(CutCatalog catalog, long position, CompletableFuture<CutInfo> result) {
         CutInfo cut = catalog.findCut(position);
         if (cut != null) {
             result.complete(cut);

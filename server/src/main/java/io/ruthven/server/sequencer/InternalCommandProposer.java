@@ -50,7 +50,8 @@ final class InternalCommandProposer {
         if (!applier.isReadyToLead() || commonVersion > applier.getState().getVersion()) {
             proposeGenesis(commonVersion);
         } else if (applier.getWatermark().position() - checkpointPosition >= settings.checkpointCommandCount()
-                || log.getBytesAfter(checkpointIndex) >= settings.checkpointLogBytes()) {
+                || log.getBytesAfter(checkpointIndex) >= settings.checkpointLogBytes()
+                || applier.getState().isCheckpointDue()) {
             proposeCommands(new Checkpoint());
         }
     }

@@ -16,10 +16,11 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
-import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.history.HistoryService;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ActionCatalog;
+import io.ruthven.state.catalog.CutCatalog;
+import io.ruthven.state.catalog.CutListing;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.state.catalog.RowScales;
 import java.util.Collection;
@@ -69,8 +70,8 @@ final class QueryService {
     }
 
     private void answerQuery(Query query, Responder responder) {
-        Watermark watermark = applier.getWatermark();
-        Consumer<byte[]> onAnswer = answer -> responder.respond(new Response.Answer(watermark, true, answer));
+        AnswerChannel channel = new AnswerChannel(applier.getWatermark(), responder, workers);
+        Consumer<byte[]> onAnswer = channel::sendLastFragment;
         if (query instanceof Query.Positions positions) {
             Response.Failure undefined =
                     ReferenceQueries.checkDefined(positions, applier.getState().getReferenceData());
@@ -90,12 +91,12 @@ final class QueryService {
             writer.writeList(applier.getState().getSummary().sources(), SourceStatistics::encode);
             onAnswer.accept(writer.toByteArray());
         } else if (query instanceof Query.Table table) {
-            Consumer<ByteWriter> encoder = captureTable(table);
-            workers.execute(() -> {
-                ByteWriter writer = new ByteWriter();
-                encoder.accept(writer);
-                onAnswer.accept(writer.toByteArray());
-            });
+            captureTable(table).accept(channel);
+        } else if (query instanceof Query.Cuts page) {
+            CutCatalog cuts = applier.getState().getCuts();
+            long oldestPosition = applier.getState().getOldestPosition();
+            channel.runOnWorker(() -> onAnswer.accept(
+                    new CutListing(cuts).readPage(page, oldestPosition).toBytes()));
         } else {
             var unused = history.answer(query, applier.getState(), applier.getHistory())
                     .whenComplete((answer, failure) -> {
@@ -147,25 +148,35 @@ final class QueryService {
         return writer.toByteArray();
     }
 
-    /** Returns an encoder of an immutable view of {@code table}. */
-    private Consumer<ByteWriter> captureTable(Query.Table table) {
+    /** Returns a sender of an immutable view of {@code table}. */
+    private Consumer<AnswerChannel> captureTable(Query.Table table) {
         StateMachine state = applier.getState();
+        CutCatalog cuts = state.getCuts();
         ActionCatalog actions = state.getReferenceData().getActions();
         return switch (table) {
-            case CUTS -> createListEncoder(state.getCuts().getRetainedCuts(), CutInfo::encode);
-            case PENDING_AMENDMENTS -> createListEncoder(state.getPendingAmendments(), PendingAmendment::encode);
-            case INSTRUMENTS -> createListEncoder(state.getReferenceData().getInstruments(), Instrument::encode);
-            case ACCOUNTS -> createListEncoder(state.getReferenceData().getAccounts(), Account::encode);
-            case SPLITS -> writer -> writer.writeList(actions.getAllSplits(), BookedAction::encode);
-            case EXPIRIES -> writer -> writer.writeList(actions.getAllExpiries(), BookedAction::encode);
+            case CUTS ->
+                new ListAnswer<>(cuts::countRetainedCuts, () -> cuts.streamRetainedCuts(0), CutInfo::encode)::send;
+            case PENDING_AMENDMENTS -> createListSender(state.getPendingAmendments(), PendingAmendment::encode);
+            case INSTRUMENTS -> createListSender(state.getReferenceData().getInstruments(), Instrument::encode);
+            case ACCOUNTS -> createListSender(state.getReferenceData().getAccounts(), Account::encode);
+            case SPLITS -> createListSender(actions.getAllSplits(), BookedAction::encode);
+            case EXPIRIES -> createListSender(actions.getAllExpiries(), BookedAction::encode);
             case RETIRED_INSTRUMENTS ->
-                createListEncoder(state.getReferenceData().getRetiredIds(), IdBlock::encode);
-            case SUMMARY -> state.getSummary()::encode;
+                createListSender(state.getReferenceData().getRetiredIds(), IdBlock::encode);
+            case SUMMARY -> createValueSender(state.getSummary()::encode);
         };
     }
 
-    private static <T> Consumer<ByteWriter> createListEncoder(
+    private static Consumer<AnswerChannel> createValueSender(Consumer<ByteWriter> encoder) {
+        return channel -> channel.runOnWorker(() -> {
+            ByteWriter writer = new ByteWriter();
+            encoder.accept(writer);
+            channel.sendLastFragment(writer.toByteArray());
+        });
+    }
+
+    private static <T> Consumer<AnswerChannel> createListSender(
             Collection<T> elements, BiConsumer<T, ByteWriter> encoder) {
-        return writer -> writer.writeList(elements, encoder);
+        return new ListAnswer<>(elements::size, elements::stream, encoder)::send;
     }
 }

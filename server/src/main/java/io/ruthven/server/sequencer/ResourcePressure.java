@@ -19,7 +19,7 @@ public enum ResourcePressure {
                 new Failure(
                         ErrorCode.DISK_FULL,
                         "replica " + replicaId
-                                + " has less free disk space than server.disk_reserve_mb; run eod, release cuts or add space");
+                                + " has less free disk space than server.disk_reserve_mb; add space, or run eod and then history delete");
             case MEMORY ->
                 new Failure(
                         ErrorCode.MEMORY_FULL,

@@ -72,6 +72,7 @@ public final class Sequencer {
     private final InternalCommandProposer internalCommands;
     private final ChecksumAudit audit;
     private final CutService cuts;
+    private final MarksRestorer marksRestorer;
     private final QueryService queries;
     private final ControlService control;
     private final List<Subscriber> subscribers = new ArrayList<>();
@@ -118,17 +119,16 @@ public final class Sequencer {
         internalCommands =
                 new InternalCommandProposer(raft, environment.log, applier, settings.sequencer(), platform.getRandom());
         audit = new ChecksumAudit(raft, applier, environment.loop);
+        Executor queryWorkers = platform.startWorkerPool("query", 2);
+        marksRestorer = new MarksRestorer(raft, applier, store, environment.loop);
         cuts = new CutService(
                 environment.replicaId,
                 settings.cuts(),
                 platform,
                 environment.loop,
-                new CutLookup(raft, applier, barriers, store, audit));
-        queries = new QueryService(
-                applier,
-                barriers,
-                platform.startWorkerPool("query", 2),
-                new HistoryService(platform, environment.loop));
+                new CutLookup(raft, applier, barriers, store, audit, queryWorkers));
+        queries = new QueryService(applier, barriers, queryWorkers, new HistoryService(platform, environment.loop));
+
         control = new ControlService(raft, applier, internalCommands, store, peers);
     }
 
@@ -290,7 +290,8 @@ public final class Sequencer {
                     ErrorCode.OVERLOADED,
                     environment.settings.cuts().maxCutsInProgress() + " cuts are in progress, which is the limit");
         }
-        return batch.addsData() ? resources.findRefusal() : null;
+        Failure refusal = batch.addsData() ? resources.findRefusal() : null;
+        return refusal != null ? refusal : marksRestorer.findRefusal(batch.commands);
     }
 
     private void reportCheckpoint(long position, String checksum) {

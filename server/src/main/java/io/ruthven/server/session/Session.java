@@ -38,8 +38,8 @@ final class Session implements ConnectionHandler {
 
     private static final int LOOP_SUBMISSION_BYTES = 3 << 19;
     private static final int MAX_UNSENT_BYTES = 4 << 20;
-    private static final int MAX_REQUEST_BYTES = Request.Submit.MAX_COMMAND_BYTES + 1024;
     private static final int FRAGMENT_BYTES = 1 << 20;
+    private static final int MAX_REQUEST_BYTES = Request.Submit.MAX_COMMAND_BYTES + 1024;
 
     /** What a request counts against the window, beyond its own length. */
     private static final int SMALL_REQUEST_COST = 256;
@@ -51,9 +51,11 @@ final class Session implements ConnectionHandler {
     private final Sequencer sequencer;
     private final Connection connection;
 
+    private final OutputBudget.Output output;
+
     private final int protocolVersion;
 
-    private final Queue<Runnable> fragmentSenders = new ArrayDeque<>();
+    private final Queue<Runnable> fragmentRequests = new ArrayDeque<>();
     private final IdleTimeout idleTimeout;
     private Principal principal;
     private SubmissionQueue submissions;
@@ -70,6 +72,7 @@ final class Session implements ConnectionHandler {
         this.owner = owner;
         this.sequencer = owner.sequencer;
         this.connection = connection;
+        this.output = new OutputBudget.Output(connection, this::close);
         this.principal = principal;
         this.protocolVersion = protocolVersion;
         submissions = createQueue(principal);
@@ -99,15 +102,17 @@ final class Session implements ConnectionHandler {
 
     @Override
     public void onDrained() {
+        owner.outputBudget.recordOutput(output);
         idleTimeout.recordActivity();
-        if (!fragmentSenders.isEmpty()) {
-            fragmentSenders.remove().run();
+        if (!fragmentRequests.isEmpty()) {
+            fragmentRequests.remove().run();
         }
         updateReadInterest();
     }
 
     @Override
     public void onClosed(String reason) {
+        owner.outputBudget.recordOutput(output);
         owner.removeSession(this);
         if (forwarder != null) {
             forwarder.close(reason);
@@ -164,10 +169,7 @@ final class Session implements ConnectionHandler {
         } else if (AccessRules.allowsRequest(principal.role(), request)) {
             routeRequest(
                     request,
-                    (response, onCopied) -> owner.loop.execute(() -> {
-                        completeRequest(requestId, cost, response);
-                        onCopied.run();
-                    }));
+                    (response, onCopied) -> owner.loop.execute(() -> onResponse(requestId, cost, response, onCopied)));
         } else {
             completeRequest(
                     requestId,
@@ -223,39 +225,56 @@ final class Session implements ConnectionHandler {
         return request instanceof Request.Submit ? SMALL_REQUEST_COST : LARGE_REQUEST_COST;
     }
 
-    private void completeRequest(long requestId, int cost, Response response) {
-        if (response instanceof Answer answer && answer.fragment().length > FRAGMENT_BYTES) {
-            sendFragment(requestId, cost, answer, 0);
+    private void onResponse(long requestId, int cost, Response response, Runnable onCopied) {
+        boolean isRefused = (response instanceof Answer || response instanceof Response.Data)
+                && !owner.outputBudget.allowsOutput(output);
+        if (!isRefused && isContinued(response)) {
+            sendResponse(requestId, response);
+            fragmentRequests.add(onCopied);
+            updateReadInterest();
             return;
         }
+        completeRequest(requestId, cost, isRefused ? OutputBudget.REFUSAL : response);
+        if (!isContinued(response)) {
+            onCopied.run();
+        }
+    }
+
+    private static boolean isContinued(Response response) {
+        return response instanceof Answer answer && !answer.isLast();
+    }
+
+    private void completeRequest(long requestId, int cost, Response response) {
         outstandingCost -= cost;
-        sendResponse(requestId, response);
+        if (response instanceof Answer answer && answer.fragment().length > FRAGMENT_BYTES) {
+            sendFragments(requestId, answer);
+        } else {
+            sendResponse(requestId, response);
+        }
         updateReadInterest();
     }
 
-    /** Sends one fragment per drained output, so that a large answer neither stalls the loop nor grows the buffer. */
-    private void sendFragment(long requestId, int cost, Answer answer, int start) {
+    /** Queues all frames of a long answer at once, so that the {@link OutputBudget} counts its bytes. */
+    private void sendFragments(long requestId, Answer answer) {
         byte[] bytes = answer.fragment();
-        int end = Math.min(start + FRAGMENT_BYTES, bytes.length);
-        Answer fragment = new Answer(answer.watermark(), end == bytes.length, Arrays.copyOfRange(bytes, start, end));
-        if (fragment.isLast()) {
-            completeRequest(requestId, cost, fragment);
-        } else {
-            sendResponse(requestId, fragment);
-            fragmentSenders.add(() -> sendFragment(requestId, cost, answer, end));
-            updateReadInterest();
+        for (int start = 0; start < bytes.length; start += FRAGMENT_BYTES) {
+            int end = Math.min(start + FRAGMENT_BYTES, bytes.length);
+            sendResponse(
+                    requestId,
+                    new Answer(answer.watermark(), end == bytes.length, Arrays.copyOfRange(bytes, start, end)));
         }
     }
 
     void sendResponse(long requestId, Response response) {
         isHeartbeatDue = false;
         owner.sendFrame(connection, new Frame(requestId, response).downgradeTo(protocolVersion));
+        owner.outputBudget.recordOutput(output);
     }
 
     private void updateReadInterest() {
         boolean isContended =
                 submissionCost >= CONTENDED_SUBMISSION_BYTES && owner.submissionCost >= LOOP_SUBMISSION_BYTES;
-        boolean isOutputFull = connection.getUnsentBytes() >= MAX_UNSENT_BYTES || !fragmentSenders.isEmpty();
+        boolean isOutputFull = connection.getUnsentBytes() >= MAX_UNSENT_BYTES;
         boolean shouldRead = !isContended && !isOutputFull && outstandingCost < WINDOW_BYTES;
         if (shouldRead != isReading) {
             isReading = shouldRead;

@@ -17,12 +17,16 @@ import java.util.Set;
 /** An event loop with its client connections, and what they share. */
 public final class SessionLoop {
     private static final long HEARTBEAT_INTERVAL_NS = 20_000_000;
+    /** The limit on the unsent bytes of one loop. */
+    private static final long MAX_UNSENT_BYTES =
+            Math.max(16 << 20, Runtime.getRuntime().maxMemory() / 64);
 
     final EventLoop loop;
     final Clock clock;
     final Sequencer sequencer;
     final Outbox toSequencer;
     final SubmissionCodec codec;
+    final OutputBudget outputBudget;
 
     /** What the unanswered submissions of all sessions count against their windows. */
     long submissionCost;
@@ -36,6 +40,7 @@ public final class SessionLoop {
         this.loop = loop;
         this.clock = clock;
         this.sequencer = sequencer;
+        outputBudget = new OutputBudget(MAX_UNSENT_BYTES, clock);
         toSequencer = new Outbox(sequencer.getLoop());
         codec = sequencer.addSubmissionCodec(sequencer.addSessionLoop(loop, this::broadcastNotice));
         loop.execute(() -> loop.addAgent(() -> {

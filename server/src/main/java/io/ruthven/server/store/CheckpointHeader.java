@@ -14,9 +14,18 @@ import java.util.stream.Stream;
  * @param checkpoints the positions of the retained checkpoints in ascending order; the last is {@code position}
  */
 record CheckpointHeader(
-        CheckpointMetadata metadata, long position, List<Long> checkpoints, List<HistorySegment> segments) {
+        CheckpointMetadata metadata,
+        long position,
+        List<Long> checkpoints,
+        List<HistorySegment> segments,
+        long catalogPosition) {
     /** Describes the empty state, which has no file. */
     static final CheckpointHeader EMPTY = new CheckpointHeader(CheckpointMetadata.INITIAL, 0, List.of(), List.of());
+
+    CheckpointHeader(
+            CheckpointMetadata metadata, long position, List<Long> checkpoints, List<HistorySegment> segments) {
+        this(metadata, position, checkpoints, segments, 0);
+    }
 
     String getFileName() {
         return CheckpointFiles.formatName(position);
@@ -25,7 +34,11 @@ record CheckpointHeader(
     /** Returns the files that cannot be recomputed. This checkpoint's own file is the last. */
     List<String> listRequiredFiles() {
         return Stream.concat(
-                        listSegmentFiles(SealedFileNames.HISTORY),
+                        Stream.concat(
+                                listSegmentFiles(SealedFileNames.HISTORY),
+                                catalogPosition == 0
+                                        ? Stream.empty()
+                                        : Stream.of(CatalogFile.formatName(catalogPosition))),
                         checkpoints.stream().map(CheckpointFiles::formatName))
                 .toList();
     }
@@ -42,6 +55,9 @@ record CheckpointHeader(
 
     void encode(ByteWriter writer) {
         metadata.encode(writer);
+        if (catalogPosition > 0) {
+            writer.writeVarLong(-catalogPosition); // Negated, to differ from the position that follows.
+        }
         writer.writeVarLong(position).writeList(checkpoints, (checkpoint, output) -> output.writeVarLong(checkpoint));
         writer.writeList(
                 segments,
@@ -50,11 +66,14 @@ record CheckpointHeader(
     }
 
     static CheckpointHeader decode(ByteReader reader) {
+        CheckpointMetadata metadata = CheckpointMetadata.decode(reader);
+        long first = reader.readVarLong();
         return new CheckpointHeader(
-                CheckpointMetadata.decode(reader),
-                reader.readVarLong(),
+                metadata,
+                first < 0 ? reader.readVarLong() : first,
                 reader.readList(ByteReader::readVarLong),
-                reader.readList(input -> new HistorySegment(input.readVarLong(), input.readVarLong())));
+                reader.readList(input -> new HistorySegment(input.readVarLong(), input.readVarLong())),
+                Math.max(0, -first));
     }
 
     private Stream<String> listSegmentFiles(String subdirectory) {

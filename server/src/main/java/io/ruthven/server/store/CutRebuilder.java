@@ -1,18 +1,22 @@
 package io.ruthven.server.store;
 
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.Platform;
 import io.ruthven.state.ReplayPipeline;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.cut.CutSource;
-import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryDeletedException;
 import io.ruthven.state.history.InMemoryFillHistory;
 import io.ruthven.state.position.PositionSettings;
+import io.ruthven.state.position.PositionSnapshot;
 import io.ruthven.state.position.PositionStore;
 import io.ruthven.storage.file.CorruptFileException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -20,10 +24,12 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Recomputes old cuts, one at a time, from a checkpoint and the history after it. Thread-safe. */
+/** Recomputes old cuts and marks, one at a time, from a checkpoint and the history after it. */
 final class CutRebuilder {
     /** Each reader has one disk read in flight, and a log sync may queue behind all of them. */
     private static final int MAX_READER_COUNT = 3;
@@ -31,6 +37,10 @@ final class CutRebuilder {
     private static final int MAX_SHARD_COUNT = 6;
 
     private static final long POSITIONS_RETENTION_NS = TimeUnit.MINUTES.toNanos(1);
+
+    // The upper ends of the ranges in docs/sizing.md.
+    private static final int TABLE_BYTES_PER_ROW = 62;
+    private static final int CUT_BYTES_PER_ROW = 12;
 
     private final StoreEnvironment environment;
     private final CheckpointFiles checkpointFiles;
@@ -40,15 +50,22 @@ final class CutRebuilder {
     private final Consumer<String> corruptionListener;
 
     /** The first element is in progress. Belongs to the thread of {@link #executor}. */
-    private final Queue<Request> requests = new ArrayDeque<>();
+    private final Queue<Request<?>> requests = new ArrayDeque<>();
 
     /** Kept for the next rebuild, because the page faults of a new table would delay every thread that allocates. */
     private @Nullable PositionStore positions;
 
     private long startedCount;
 
-    private record Request(
-            FillHistory history, long basePosition, long cutPosition, CompletableFuture<CutSource> result) {}
+    private long allocatedRowCount;
+    private volatile LongPredicate hasFreeBytes = byteCount -> true;
+
+    private record Request<T>(
+            long basePosition,
+            long position,
+            CompletableFuture<Long> rowCount,
+            Function<StateMachine, CompletableFuture<T>> replay,
+            CompletableFuture<T> result) {}
 
     CutRebuilder(StoreEnvironment environment, CheckpointFiles checkpointFiles, Consumer<String> corruptionListener) {
         Platform platform = environment.platform();
@@ -68,9 +85,28 @@ final class CutRebuilder {
         this.corruptionListener = corruptionListener;
     }
 
-    /** The checkpoint at {@code basePosition} must be on disk. */
-    CompletableFuture<CutSource> rebuildCut(FillHistory history, long basePosition, long cutPosition) {
-        Request request = new Request(history, basePosition, cutPosition, new CompletableFuture<>());
+    void setHeapCheck(LongPredicate check) {
+        hasFreeBytes = check;
+    }
+
+    /** Called on the sequencer, once the checkpoints of {@code state} are on disk. */
+    CompletableFuture<CutSource> rebuildCut(LoadedState state, long position) {
+        return enqueueRequest(state, position, base -> pipeline.replayToCut(base, state.history(), position));
+    }
+
+    CompletableFuture<List<RestoreMarks>> rebuildMarks(LoadedState state, long position, String name) {
+        return enqueueRequest(state, position, base -> pipeline.replayToMarks(base, state.history(), position, name));
+    }
+
+    private <T> CompletableFuture<T> enqueueRequest(
+            LoadedState state, long position, Function<StateMachine, CompletableFuture<T>> replay) {
+        StateMachine live = state.stateMachine();
+        CutCatalog cuts = live.getCuts();
+        CompletableFuture<Long> rowCount = live.getPositions()
+                .takeSnapshot()
+                .thenApplyAsync(snapshot -> estimateRowCount(snapshot, cuts, position), executor);
+        Request<T> request =
+                new Request<>(live.getBaseCheckpoint(position), position, rowCount, replay, new CompletableFuture<>());
         executor.execute(() -> {
             requests.add(request);
             if (requests.size() == 1) {
@@ -80,11 +116,32 @@ final class CutRebuilder {
         return request.result;
     }
 
-    private void startRebuild(Request request) {
+    private static long estimateRowCount(PositionSnapshot liveRows, CutCatalog cuts, long position) {
+        try (liveRows) {
+            CutInfo cut = cuts.findCut(position);
+            return cut != null && cut.isConfirmed() ? cut.rowCount() : liveRows.getRowCount();
+        }
+    }
+
+    private <T> void startRebuild(Request<T> request) {
         startedCount++;
-        CompletableFuture<CutSource> cut = CompletableFuture.supplyAsync(() -> readBase(request.basePosition), executor)
-                .thenCompose(base -> pipeline.replayToCut(base, request.history, request.cutPosition));
-        var unused = cut.whenComplete((source, failure) -> executor.execute(() -> finishRebuild(cut)));
+        CompletableFuture<T> rebuild = request.rowCount
+                .thenAcceptAsync(rowCount -> reserveHeap(request.position, rowCount), executor)
+                .thenApply(unused -> readBase(request.basePosition))
+                .thenCompose(request.replay);
+        var unused = rebuild.whenComplete((result, failure) -> executor.execute(() -> finishRebuild(request, rebuild)));
+    }
+
+    private void reserveHeap(long position, long rowCount) {
+        long reusedRowCount = positions == null ? 0 : allocatedRowCount;
+        long byteCount = Math.max(0, rowCount - reusedRowCount) * TABLE_BYTES_PER_ROW + rowCount * CUT_BYTES_PER_ROW;
+        if (!hasFreeBytes.test(byteCount)) {
+            throw new RequestFailedException(
+                    ErrorCode.MEMORY_FULL,
+                    "rebuilding position " + position + " needs " + (byteCount >> 20)
+                            + " MiB of free heap; restart a replica with a larger heap");
+        }
+        allocatedRowCount = Math.max(rowCount, reusedRowCount);
     }
 
     private StateMachine readBase(long position) {
@@ -109,27 +166,31 @@ final class CutRebuilder {
         });
     }
 
-    private void finishRebuild(CompletableFuture<CutSource> cut) {
-        Request request = requests.remove();
+    private <T> void finishRebuild(Request<T> request, CompletableFuture<T> rebuild) {
+        requests.remove();
         if (!requests.isEmpty()) {
             startRebuild(requests.element());
         } else {
             scheduleReleaseOfPositions();
         }
         try {
-            request.result.complete(cut.join());
+            request.result.complete(rebuild.join());
         } catch (CompletionException e) {
             Throwable cause = e.getCause();
+            if (cause instanceof RequestFailedException) {
+                request.result.completeExceptionally(cause);
+                return;
+            }
             if (!(cause instanceof CorruptFileException || cause instanceof HistoryDeletedException)) {
                 throw e;
             }
             request.result.completeExceptionally(
-                    describeUnavailableCut(request.cutPosition, String.valueOf(cause.getMessage())));
+                    describeUnavailableCut(request.position, String.valueOf(cause.getMessage())));
         }
     }
 
-    static RequestFailedException describeUnavailableCut(long cutPosition, String cause) {
+    static RequestFailedException describeUnavailableCut(long position, String cause) {
         return new RequestFailedException(
-                ErrorCode.UNAVAILABLE, "cut " + cutPosition + " cannot be rebuilt now: " + cause);
+                ErrorCode.UNAVAILABLE, "position " + position + " cannot be rebuilt now: " + cause);
     }
 }

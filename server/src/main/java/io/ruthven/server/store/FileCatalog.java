@@ -26,8 +26,8 @@ final class FileCatalog {
     /** Holds an empty file, named by the old checkpoint's position, while a newer checkpoint is downloaded. */
     private static final String INSTALLATION = "installation";
 
-    private static final List<String> SUBDIRECTORIES =
-            List.of(SealedFileNames.CHECKPOINTS, SealedFileNames.HISTORY, SealedFileNames.INDEX);
+    private static final List<String> SUBDIRECTORIES = List.of(
+            SealedFileNames.CATALOG, SealedFileNames.CHECKPOINTS, SealedFileNames.HISTORY, SealedFileNames.INDEX);
 
     private final DataDirectory directory;
     private final RandomGenerator random;

@@ -67,6 +67,7 @@ final class StateLoader {
         PositionStore positions = new PositionStore(environment.positionSettings(), environment.shardWorkers());
         StateMachine stateMachine =
                 checkpointFiles.readState(header.position(), history, positions, onHistoryConfigured);
+        new CatalogFiles(environment, historyEnvironment.onCorruptFile()).attachFile(stateMachine.getStoredCatalog());
         String checksum = header.position() == 0
                 ? ""
                 : SealedFile.readInfo(checkpointFiles.directory(), header.getFileName())

@@ -2,6 +2,7 @@ package io.ruthven.server.store;
 
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.history.DiskFillHistory;
+import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.state.StateSnapshot;
@@ -20,6 +21,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's state on disk. Methods and their callbacks run on the sequencer, unless a method states otherwise. */
@@ -102,12 +105,16 @@ public final class StateStore {
         var unusedRelease = written.thenRun(() -> previous.complete(null));
         checkpointsWritten = written;
         int checkpointNumber = checkpointCount.incrementAndGet();
-        var unused = ready.thenRun(() -> checkpointWriter.execute(() -> {
+        CompletableFuture<Void> catalogWritten = ready.thenCompose(ignored -> new CatalogFiles(
+                        environment, recovery::reportCorruption)
+                .writeNewCatalog(snapshot, checkpointWriter, createCheckpointPacer(checkpointNumber), written::isDone));
+        var unused = catalogWritten.thenRun(() -> checkpointWriter.execute(() -> {
             CheckpointHeader header = new CheckpointHeader(
                     metadata,
                     snapshot.getPosition(),
                     snapshot.getRetainedCheckpoints(),
-                    snapshot.getRetainedSegments());
+                    snapshot.getRetainedSegments(),
+                    snapshot.getStoredCatalog().getPosition());
             SealedFileInfo file =
                     checkpointFiles.writeCheckpoint(header, snapshot, createCheckpointPacer(checkpointNumber));
             snapshot.close();
@@ -123,9 +130,24 @@ public final class StateStore {
 
     /** Recomputes a retained cut. The future fails with a retryable error while a file that it needs is repaired. */
     public CompletableFuture<CutSource> rebuildCut(long position) {
+        return rebuildAfterCheckpoints(position, state -> cutRebuilder.rebuildCut(state, position));
+    }
+
+    /** Like {@link #rebuildCut}, for the commands that load the marks version committed at {@code position}. */
+    public CompletableFuture<List<RestoreMarks>> rebuildMarks(long position, String name) {
+        return rebuildAfterCheckpoints(position, state -> cutRebuilder.rebuildMarks(state, position, name));
+    }
+
+    /** Makes a rebuild fail unless {@code hasFreeBytes} accepts the heap that it needs. Thread-safe. */
+    public void setHeapCheck(LongPredicate hasFreeBytes) {
+        cutRebuilder.setHeapCheck(hasFreeBytes);
+    }
+
+    private <T> CompletableFuture<T> rebuildAfterCheckpoints(
+            long position, Function<LoadedState, CompletableFuture<T>> rebuild) {
         LoadedState state = current;
         return checkpointsWritten.thenCompose(ignored -> state != null && state.equals(current)
-                ? cutRebuilder.rebuildCut(state.history(), state.stateMachine().getBaseCheckpoint(position), position)
+                ? rebuild.apply(state)
                 : CompletableFuture.failedFuture(
                         CutRebuilder.describeUnavailableCut(position, "the state is loading")));
     }

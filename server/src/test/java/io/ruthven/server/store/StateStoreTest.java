@@ -4,7 +4,9 @@ import static io.ruthven.server.store.StoreFixture.createAtIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
@@ -15,6 +17,7 @@ import io.ruthven.storage.file.MemoryDirectory;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.io.UncheckedIOException;
+import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -255,6 +258,10 @@ class StateStoreTest {
 
     @Test
     void deletesCheckpointsOfReleasedCuts() {
+        long lastPosition = peer.checkpointChecksums.lastKey();
+        peer.applyCommands(new CloseDates(LocalDate.of(2026, 3, 2), lastPosition, "", true).toBytes());
+        peer.state.stateMachine().beginEntry(1, 2_000_000);
+        peer.applyCommands(new SetRetention(1).toBytes());
         peer.cutChecksums.keySet().forEach(position -> peer.applyCommands(new ReleaseCut(position).toBytes()));
         peer.applyThrough(50);
         assertThat(peer.directory.listFiles(SealedFileNames.CHECKPOINTS)).hasSize(2);

@@ -6,13 +6,13 @@ import io.ruthven.consensus.LogEntry;
 import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Status;
@@ -49,7 +49,7 @@ import java.util.concurrent.Executor;
 
 /** A state store with its log and state machine. In place of consensus, every fixture applies one fixed script. */
 final class StoreFixture implements StoreHost, StateListener {
-    /** After the reference data, each round of the script has fills, a cut at offset 5, and last a checkpoint. */
+    /** After the reference data, each round of the script has fills, a cut at offset 5, and last a pinned checkpoint. */
     static final int ROUND_LENGTH = 10;
 
     private static final int FILLS_PER_ENTRY = 50;
@@ -146,7 +146,8 @@ final class StoreFixture implements StoreHost, StateListener {
                 new PutAccount(new Account(id, "A" + id, "desk")).encode(writer);
             }
         } else if (index % ROUND_LENGTH == 0) {
-            new Checkpoint().encode(writer);
+            new PinEndOfDay(LocalDate.of(2026, 3, 2), "eod-" + index, "", CreateCut.FORMAT_VERSION, true, true)
+                    .encode(writer);
         } else if (index % ROUND_LENGTH == 5) {
             new CreateCut("cut-" + index, "").encode(writer);
         } else {

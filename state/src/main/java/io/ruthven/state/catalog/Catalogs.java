@@ -11,12 +11,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All catalogs at one log position, and the checksum reports that span two of them. */
 public final class Catalogs {
     /** Bounds the reports that await a second one. The oldest is dropped; its replica reports again. */
     private static final int MAX_REPORT_COUNT = 1024;
+
+    /** A checkpoint rewrites the stored catalog once that adds a quarter to it, within these limits on the records added. */
+    private static final int MIN_EVICTION_COUNT = 4;
+
+    private static final int MAX_EVICTION_COUNT = 4096;
 
     private final LogState log;
     private final ClientCatalog clients = new ClientCatalog();
@@ -28,8 +34,18 @@ public final class Catalogs {
     private ClosedDates closedDates = ClosedDates.NONE;
     private PendingAmendments pending = PendingAmendments.EMPTY;
 
+    private StoredCatalog stored = new StoredCatalog();
+
+    // Each checkpoint resets these two, so it does not encode them.
+    private int recentCountAtCheckpoint;
+    private boolean hasReleasedFile;
+
     public Catalogs() {
-        this(new LogState(), new ReferenceCatalog(), new MarksCatalog(), new CutCatalog(), new CheckpointCatalog());
+        this(new LogState());
+    }
+
+    private Catalogs(LogState log) {
+        this(log, new ReferenceCatalog(), new MarksCatalog(log), new CutCatalog(), new CheckpointCatalog());
     }
 
     private Catalogs(
@@ -86,11 +102,71 @@ public final class Catalogs {
     }
 
     public List<Long> getRetainedCheckpoints() {
-        return checkpoints.getRetainedCheckpoints(cuts);
+        return checkpoints.getRetainedCheckpoints();
     }
 
     public List<HistorySegment> getRetainedSegments() {
-        return checkpoints.getRetainedSegments(cuts, closedDates);
+        return checkpoints.getRetainedSegments();
+    }
+
+    /** Returns the retained segments that apply may read. */
+    public List<HistorySegment> getHotSegments() {
+        return log.getVersion() == 1 ? getRetainedSegments() : checkpoints.getOpenSegments(closedDates);
+    }
+
+    public StoredCatalog getStored() {
+        return stored;
+    }
+
+    /** Converts what version 1 recorded. Called once, when the log activates version 2. */
+    public void upgradeToVersion2() {
+        marks.upgradeToVersion2();
+        checkpoints.upgradeToVersion2(log.getTimestampMicros(), cuts);
+    }
+
+    /** Releases a cut, which may already be released. Returns false if no cut was taken at {@code position}. */
+    public boolean releaseCut(long position) {
+        boolean isCut = cuts.releaseCut(position);
+        hasReleasedFile |= isCut && checkpoints.unpinCheckpoint(position);
+        return isCut;
+    }
+
+    public void releaseExpiredCuts() {
+        cuts.releaseExpiredCuts(log.getTimestampMicros());
+        cuts.releaseExpiredStoredCuts(log.getTimestampMicros());
+    }
+
+    /** Releases the unpinned cuts before the base checkpoint of {@code position}. The next checkpoint frees their files. */
+    public void deleteHistory(long position) {
+        cuts.releaseCutsBefore(checkpoints.deleteHistory(position));
+    }
+
+    /** Adds a checkpoint at the current position, applies the retention period, and bounds the records in memory. */
+    public void addCheckpoint(int maxEpochDay) {
+        releaseExpiredCuts();
+        if (log.getVersion() == 1) {
+            checkpoints.addVersion1Checkpoint(log.getPosition(), maxEpochDay, cuts, closedDates);
+            return;
+        }
+        deleteHistory(findExpiredPosition());
+        checkpoints.addCheckpoint(log, maxEpochDay, cuts, closedDates);
+        int evictableCount = cuts.estimateEvictableCount() + marks.getRecentCount();
+        if (evictableCount >= Math.min(MAX_EVICTION_COUNT, MIN_EVICTION_COUNT + stored.getRecordCount() / 4)) {
+            setStored(stored.withEntries(
+                    log.getPosition(),
+                    evictableCount,
+                    Stream.concat(cuts.evictEntries(closedDates), marks.evictEntries())));
+        }
+        recentCountAtCheckpoint = getRecentCount();
+        hasReleasedFile = false;
+    }
+
+    /** Returns whether a checkpoint would free files or much memory, however few commands precede it. */
+    public boolean isCheckpointDue() {
+        return log.getVersion() > 1
+                && (hasReleasedFile
+                        || findExpiredPosition() > 0
+                        || getRecentCount() - recentCountAtCheckpoint >= 2 * MAX_EVICTION_COUNT);
     }
 
     /** Returns the confirmed checksum, an empty string while unconfirmed, or null if the subject is not retained. */
@@ -128,11 +204,13 @@ public final class Catalogs {
     }
 
     public Catalogs copy() {
-        Catalogs copy = new Catalogs(log.copy(), reference.copy(), marks.copy(), cuts.copy(), checkpoints.copy());
+        LogState logCopy = log.copy();
+        Catalogs copy = new Catalogs(logCopy, reference.copy(), marks.copy(logCopy), cuts.copy(), checkpoints.copy());
         copy.reports.addAll(reports);
         copy.closedDates = closedDates;
         copy.pending = pending;
         clients.copyTo(copy.clients);
+        copy.stored = stored;
         return copy;
     }
 
@@ -140,8 +218,11 @@ public final class Catalogs {
         log.encode(writer);
         reference.encode(writer, log.getVersion());
         marks.encode(writer);
-        cuts.encode(writer);
-        checkpoints.encode(writer);
+        cuts.encode(writer, log.getVersion());
+        checkpoints.encode(writer, log.getVersion());
+        if (log.getVersion() > 1) {
+            stored.encode(writer);
+        }
         writer.writeList(reports, ChecksumReport::encodeBody);
         if (log.getVersion() >= ClientCatalog.MIN_VERSION) {
             clients.encode(writer);
@@ -155,9 +236,12 @@ public final class Catalogs {
         Catalogs catalogs = new Catalogs(
                 log,
                 ReferenceCatalog.decode(reader, log.getVersion()),
-                MarksCatalog.decode(reader),
-                CutCatalog.decode(reader),
-                CheckpointCatalog.decode(reader));
+                MarksCatalog.decode(reader, log),
+                CutCatalog.decode(reader, log.getVersion()),
+                CheckpointCatalog.decode(reader, log.getVersion()));
+        if (log.getVersion() > 1) {
+            catalogs.setStored(StoredCatalog.decode(reader));
+        }
         catalogs.reports.addAll(
                 reader.readList(input -> (ChecksumReport) CommandType.CHECKSUM_REPORT.decodeBody(input)));
         if (catalogs.log.getVersion() >= ClientCatalog.MIN_VERSION) {
@@ -165,6 +249,28 @@ public final class Catalogs {
         }
         catalogs.closedDates = ClosedDates.decode(reader);
         catalogs.pending = PendingAmendments.decode(reader);
+        catalogs.recentCountAtCheckpoint = catalogs.getRecentCount();
+        if (log.getVersion() == 1) {
+            catalogs.checkpoints.selectVersion1Files(catalogs.cuts, catalogs.closedDates);
+        }
         return catalogs;
+    }
+
+    private long findExpiredPosition() {
+        return cuts.getRetentionSeconds() == 0
+                ? 0
+                : checkpoints.findExpiredPosition(
+                        closedDates.archivedPosition(),
+                        timeMicros -> cuts.isExpired(timeMicros, log.getTimestampMicros()));
+    }
+
+    private int getRecentCount() {
+        return cuts.getRecentCount() + marks.getRecentCount();
+    }
+
+    private void setStored(StoredCatalog catalog) {
+        stored = catalog;
+        cuts.setStored(catalog);
+        marks.setStored(catalog);
     }
 }

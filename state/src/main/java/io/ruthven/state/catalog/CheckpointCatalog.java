@@ -4,19 +4,25 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.state.collection.PersistentMap;
 import io.ruthven.state.history.HistorySegment;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which checkpoints and history segments must be retained. A cut is rebuilt from the newest checkpoint at or
- * below it and the segment that follows that checkpoint. Position 0 is the empty state, which has no file.
+ * Decides which checkpoints and history segments are retained. The state at a position is rebuilt from the newest
+ * retained checkpoint at or below it and the segments after that. Position 0 is the empty state, which has no file.
+ *
+ * <p>Version 2 retains every segment, and enough checkpoints to bound a replay, until {@link #deleteHistory}. Version 1
+ * retains only what an open date or a retained cut needs.
  */
 public final class CheckpointCatalog {
+    /** The first checkpoint in each range of this many positions is retained. */
+    private static final long RETAINED_CHECKPOINT_INTERVAL = 4_000_000;
+
     /**
      * A checkpoint and the segment that it ends.
      *
@@ -24,6 +30,14 @@ public final class CheckpointCatalog {
      * @param checksum empty until confirmed
      */
     private record Entry(long startPosition, long position, int maxEpochDay, String checksum) {
+        HistorySegment toSegment() {
+            return new HistorySegment(startPosition, position);
+        }
+
+        boolean isArchived(ClosedDates closedDates) {
+            return closedDates.isClosed(maxEpochDay) && position <= closedDates.archivedPosition();
+        }
+
         void encode(ByteWriter writer) {
             writer.writeVarLong(startPosition)
                     .writeVarLong(position)
@@ -37,53 +51,64 @@ public final class CheckpointCatalog {
         }
     }
 
+    /** A checkpoint is pinned while the end-of-day cut at its position is retained. */
+    private record RetainedCheckpoint(long position, long timestampMicros, boolean isPinned) {
+        void encode(ByteWriter writer) {
+            writer.writeVarLong(position).writeLong(timestampMicros).writeBoolean(isPinned);
+        }
+
+        static RetainedCheckpoint decode(ByteReader reader) {
+            return new RetainedCheckpoint(reader.readVarLong(), reader.readLong(), reader.readBoolean());
+        }
+    }
+
+    /** The newest two, for late checksum reports, and those not yet archived. Version 1 has one for each retained file. */
     private PersistentMap<Long, Entry> entries = new PersistentMap<>();
 
-    /** Adds a checkpoint and forgets those that nothing needs. The previous one stays, for late checksum reports. */
-    public void addCheckpoint(long position, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates) {
-        long previousPosition = getBaseCheckpoint(position);
-        Set<Long> retainedPositions = new HashSet<>(getRetainedCheckpoints(cuts));
-        for (Entry entry : entries.values()) {
-            if (!retainedPositions.contains(entry.position()) && !isSegmentRetained(entry, cuts, closedDates)) {
-                entries = entries.remove(entry.position());
-            }
-        }
-        putEntry(new Entry(previousPosition, position, maxEpochDay, ""));
+    private PersistentMap<Long, RetainedCheckpoint> checkpoints = new PersistentMap<>();
+    private PersistentMap<Long, HistorySegment> segments = new PersistentMap<>();
+
+    /** A segment that ends at or below this position is deleted once it is archived. */
+    private long deletionPosition;
+
+    private long oldestPosition;
+
+    /** Returns the position of the checkpoint from which the state at {@code position} is rebuilt. */
+    public long getBaseCheckpoint(long position) {
+        RetainedCheckpoint checkpoint = checkpoints.getFloor(position);
+        return checkpoint == null ? 0 : checkpoint.position();
     }
 
-    /** Returns the position of the checkpoint from which the retained cut at {@code cutPosition} is rebuilt. */
-    public long getBaseCheckpoint(long cutPosition) {
-        Entry entry = entries.getFloor(cutPosition);
-        return entry == null ? 0 : entry.position();
+    /** Returns the position from which every state can be rebuilt, and after which the history has no gap. */
+    public long getOldestPosition() {
+        return oldestPosition;
     }
 
-    /** Returns the base checkpoints of the retained cuts and the newest checkpoint, in ascending order. */
-    public List<Long> getRetainedCheckpoints(CutCatalog cuts) {
-        List<Long> positions = entries.values().stream().map(Entry::position).toList();
-        return IntStream.range(0, positions.size())
-                .filter(index -> index == positions.size() - 1
-                        || cuts.hasCutBetween(positions.get(index), positions.get(index + 1)))
-                .mapToObj(positions::get)
-                .toList();
+    /** Returns the positions in ascending order. The last is that of the newest checkpoint. */
+    public List<Long> getRetainedCheckpoints() {
+        return checkpoints.values().stream().map(RetainedCheckpoint::position).toList();
     }
 
-    public List<HistorySegment> getRetainedSegments(CutCatalog cuts, ClosedDates closedDates) {
+    public List<HistorySegment> getRetainedSegments() {
+        return List.copyOf(segments.values());
+    }
+
+    /** Returns the segments that may have bookings of open dates. */
+    List<HistorySegment> getOpenSegments(ClosedDates closedDates) {
         return entries.values().stream()
-                .filter(entry -> isSegmentRetained(entry, cuts, closedDates))
-                .map(entry -> new HistorySegment(entry.startPosition(), entry.position()))
+                .filter(entry -> !closedDates.isClosed(entry.maxEpochDay()) && segments.get(entry.position()) != null)
+                .map(Entry::toSegment)
                 .toList();
     }
 
     /** Returns the segments with bookings of open dates, and then the unsealed one up to {@code lastPosition}. */
     public List<HistorySegment> getOpenSegments(ClosedDates closedDates, long lastPosition) {
-        Stream<HistorySegment> sealed = entries.values().stream()
-                .filter(entry -> !closedDates.isClosed(entry.maxEpochDay()))
-                .map(entry -> new HistorySegment(entry.startPosition(), entry.position()));
+        Stream<HistorySegment> sealed = getOpenSegments(closedDates).stream();
         return Stream.concat(sealed, Stream.of(new HistorySegment(getBaseCheckpoint(lastPosition), lastPosition)))
                 .toList();
     }
 
-    /** Returns the confirmed checksum, an empty string while unconfirmed, or null for an unknown checkpoint. */
+    /** Returns the confirmed checksum, an empty string while unconfirmed, or null for an unknown or old checkpoint. */
     public @Nullable String findChecksum(long position) {
         Entry entry = entries.get(position);
         return entry == null ? null : entry.checksum();
@@ -94,29 +119,173 @@ public final class CheckpointCatalog {
         putEntry(new Entry(entry.startPosition(), position, entry.maxEpochDay(), checksum));
     }
 
+    void addCheckpoint(LogState log, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates) {
+        long previousPosition = getBaseCheckpoint(log.getPosition());
+        if (isRedundant(previousPosition)) {
+            checkpoints = checkpoints.remove(previousPosition);
+        }
+        for (Entry entry : entries.values()) {
+            if (entry.isArchived(closedDates) && entry.position() < previousPosition) {
+                entries = entries.remove(entry.position());
+            }
+        }
+        Entry added = new Entry(previousPosition, log.getPosition(), maxEpochDay, "");
+        putEntry(added);
+        putSegment(added.toSegment());
+        retainCheckpoint(added.position(), log.getTimestampMicros(), cuts);
+        removeDeletedFiles(closedDates);
+    }
+
+    void addVersion1Checkpoint(long position, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates) {
+        selectVersion1Files(cuts, closedDates);
+        for (Entry entry : entries.values()) {
+            if (checkpoints.get(entry.position()) == null && segments.get(entry.position()) == null) {
+                entries = entries.remove(entry.position());
+            }
+        }
+        putEntry(new Entry(getBaseCheckpoint(position), position, maxEpochDay, ""));
+        selectVersion1Files(cuts, closedDates);
+    }
+
+    /** Derives the retained files, which a version 1 checkpoint does not encode. */
+    void selectVersion1Files(CutCatalog cuts, ClosedDates closedDates) {
+        checkpoints = new PersistentMap<>();
+        segments = new PersistentMap<>();
+        oldestPosition = 0;
+        long nextPosition = Long.MAX_VALUE;
+        long firstCompletePosition = Long.MAX_VALUE;
+        List<Entry> descending = new ArrayList<>(entries.values());
+        Collections.reverse(descending);
+        for (Entry entry : descending) {
+            boolean isNewest = nextPosition == Long.MAX_VALUE;
+            boolean precedesNoGap = isNewest || entry.position() == firstCompletePosition;
+            if (isNewest || cuts.hasCutBetween(entry.position(), nextPosition)) {
+                retainCheckpoint(entry.position(), 0, cuts);
+                oldestPosition = precedesNoGap ? entry.position() : oldestPosition;
+            }
+            if (!entry.isArchived(closedDates) || cuts.hasCutBetween(entry.startPosition() + 1, entry.position())) {
+                putSegment(entry.toSegment());
+                firstCompletePosition = precedesNoGap ? entry.startPosition() : firstCompletePosition;
+            }
+            nextPosition = entry.position();
+        }
+        oldestPosition = firstCompletePosition == 0 ? 0 : oldestPosition;
+    }
+
+    /** Version 1 did not record the times of checkpoints, so their retention periods start at {@code nowMicros}. */
+    void upgradeToVersion2(long nowMicros, CutCatalog cuts) {
+        checkpoints.values().forEach(checkpoint -> retainCheckpoint(checkpoint.position(), nowMicros, cuts));
+    }
+
+    /** Returns the newest checkpoint up to {@code maxPosition} whose time is expired and whose history is not deleted, or 0. */
+    long findExpiredPosition(long maxPosition, LongPredicate isExpired) {
+        long expiredPosition = 0;
+        long lowPosition = deletionPosition + 1;
+        long highPosition = maxPosition;
+        while (lowPosition <= highPosition) {
+            long middlePosition = (lowPosition + highPosition) >>> 1;
+            RetainedCheckpoint checkpoint = checkpoints.getFloor(middlePosition);
+            if (checkpoint == null || checkpoint.position() < lowPosition) {
+                lowPosition = middlePosition + 1;
+            } else if (isExpired.test(checkpoint.timestampMicros())) {
+                expiredPosition = checkpoint.position();
+                lowPosition = middlePosition + 1;
+            } else {
+                highPosition = checkpoint.position() - 1;
+            }
+        }
+        return expiredPosition;
+    }
+
+    /** Lets the next checkpoint delete what only positions before the base checkpoint of {@code position} need. Returns that base. */
+    long deleteHistory(long position) {
+        deletionPosition = Math.max(deletionPosition, getBaseCheckpoint(position));
+        oldestPosition = Math.max(oldestPosition, deletionPosition);
+        return deletionPosition;
+    }
+
+    /** Records the release of the cut at {@code position}. Returns whether the next checkpoint then frees a file. */
+    boolean unpinCheckpoint(long position) {
+        RetainedCheckpoint checkpoint = checkpoints.get(position);
+        if (checkpoint != null) {
+            putCheckpoint(new RetainedCheckpoint(position, checkpoint.timestampMicros(), false));
+        }
+        return checkpoint != null && position < deletionPosition;
+    }
+
     CheckpointCatalog copy() {
         CheckpointCatalog copy = new CheckpointCatalog();
         copy.entries = entries;
+        copy.checkpoints = checkpoints;
+        copy.segments = segments;
+        copy.deletionPosition = deletionPosition;
+        copy.oldestPosition = oldestPosition;
         return copy;
     }
 
-    void encode(ByteWriter writer) {
+    void encode(ByteWriter writer, int version) {
         writer.writeList(entries.values(), Entry::encode);
+        if (version > 1) {
+            writer.writeVarLong(deletionPosition).writeVarLong(oldestPosition);
+            writer.writeList(checkpoints.values(), RetainedCheckpoint::encode);
+            writer.writeList(
+                    segments.values(),
+                    (segment, output) ->
+                            output.writeVarLong(segment.startPosition()).writeVarLong(segment.endPosition()));
+        }
     }
 
-    static CheckpointCatalog decode(ByteReader reader) {
+    static CheckpointCatalog decode(ByteReader reader, int version) {
         CheckpointCatalog catalog = new CheckpointCatalog();
         reader.readList(Entry::decode).forEach(catalog::putEntry);
+        if (version > 1) {
+            catalog.deletionPosition = reader.readVarLong();
+            catalog.oldestPosition = reader.readVarLong();
+            reader.readList(RetainedCheckpoint::decode).forEach(catalog::putCheckpoint);
+            reader.readList(input -> new HistorySegment(input.readVarLong(), input.readVarLong()))
+                    .forEach(catalog::putSegment);
+        }
         return catalog;
+    }
+
+    private boolean isRedundant(long position) {
+        RetainedCheckpoint checkpoint = checkpoints.get(position);
+        return checkpoint != null
+                && !checkpoint.isPinned()
+                && position != oldestPosition
+                && position / RETAINED_CHECKPOINT_INTERVAL
+                        == getBaseCheckpoint(position - 1) / RETAINED_CHECKPOINT_INTERVAL;
+    }
+
+    private void removeDeletedFiles(ClosedDates closedDates) {
+        checkpoints.values().stream()
+                .takeWhile(checkpoint -> checkpoint.position() < deletionPosition)
+                .filter(checkpoint -> !checkpoint.isPinned())
+                .forEach(checkpoint -> checkpoints = checkpoints.remove(checkpoint.position()));
+        for (HistorySegment segment : segments.values()) {
+            if (segment.endPosition() > deletionPosition) {
+                return;
+            }
+            Entry entry = entries.get(segment.endPosition());
+            if (entry == null || entry.isArchived(closedDates)) {
+                segments = segments.remove(segment.endPosition());
+            }
+        }
+    }
+
+    private void retainCheckpoint(long position, long timestampMicros, CutCatalog cuts) {
+        putCheckpoint(new RetainedCheckpoint(position, timestampMicros, cuts.hasCutBetween(position, position + 1)));
+    }
+
+    private void putCheckpoint(RetainedCheckpoint checkpoint) {
+        checkpoints = checkpoints.put(checkpoint.position(), checkpoint);
+    }
+
+    private void putSegment(HistorySegment segment) {
+        segments = segments.put(segment.endPosition(), segment);
     }
 
     private void putEntry(Entry entry) {
         entries = entries.put(entry.position(), entry);
-    }
-
-    private static boolean isSegmentRetained(Entry entry, CutCatalog cuts, ClosedDates closedDates) {
-        return entry.maxEpochDay() >= closedDates.firstOpenEpochDay()
-                || entry.position() > closedDates.archivedPosition()
-                || cuts.hasCutBetween(entry.startPosition() + 1, entry.position());
     }
 }

@@ -7,31 +7,105 @@ import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.state.collection.PersistentMap;
 import java.time.LocalDate;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Every cut ever taken. A released cut stays listed, so that its request ID and position keep their answers. */
+/**
+ * Every cut ever taken. A released cut stays listed, so that its request ID and position keep their answers. Recent cuts
+ * are in memory; a lookup of any other reads the {@link StoredCatalog}.
+ */
 public final class CutCatalog {
     private static final long MICROS_PER_SECOND = 1_000_000;
 
-    private PersistentMap<Long, CutInfo> cuts = new PersistentMap<>();
+    /** Downloads and checksum reports of the newest cuts need no disk read. */
+    private static final int MIN_RECENT_CUT_COUNT = 4;
+
+    private static final int RECENT_CLOSED_DATE_COUNT = 16;
+
+    private record Entry(CutInfo cut, boolean isReleased) {
+        long getPosition() {
+            return cut.position();
+        }
+
+        void encode(ByteWriter writer) {
+            cut.encode(writer);
+            writer.writeBoolean(isReleased);
+        }
+
+        static Entry decode(ByteReader reader) {
+            return new Entry(CutInfo.decode(reader), reader.readBoolean());
+        }
+
+        CatalogEntry toCatalogEntry() {
+            ByteWriter value = new ByteWriter();
+            encode(value);
+            return new CatalogEntry(KeySpace.CUT.createKey(getPosition()), value.toByteArray());
+        }
+    }
+
+    private PersistentMap<Long, Entry> recentEntries = new PersistentMap<>();
     private PersistentMap<Long, CutInfo> retainedCuts = new PersistentMap<>();
     private PersistentMap<Long, CutInfo> unconfirmedCuts = new PersistentMap<>();
     private PersistentMap<String, CutInfo> cutsByRequestId = new PersistentMap<>();
     private PersistentMap<LocalDate, CutInfo> latestRevisions = new PersistentMap<>();
+
+    /** Stored cuts that have been released since; these entries override the stored ones. */
+    private PersistentMap<Long, Entry> overrides = new PersistentMap<>();
+
+    private StoredCatalog stored = new StoredCatalog();
+
+    /** Every unpinned cut before this position is released, whatever its stored entry says. */
+    private long releasedEndPosition;
+
     private long retentionSeconds;
 
     /** Returns the retained cut at {@code position}, or null if there is none. */
     public @Nullable CutInfo findCut(long position) {
-        return retainedCuts.get(position);
+        return findEntry(position)
+                .filter(entry -> !entry.isReleased())
+                .map(Entry::cut)
+                .orElse(null);
     }
 
     public boolean isReleased(long position) {
-        return cuts.get(position) != null && retainedCuts.get(position) == null;
+        return findEntry(position).filter(Entry::isReleased).isPresent();
     }
 
-    /** Returns an immutable view in position order. */
-    public Collection<CutInfo> getRetainedCuts() {
-        return retainedCuts.values();
+    /** Returns whether a lookup of {@code position} needs no disk read. */
+    public boolean isInMemory(long position) {
+        return position > stored.getPosition() || recentEntries.get(position) != null;
+    }
+
+    /** Returns the retained cuts from {@code firstPosition} in position order. Reads the disk, lazily. */
+    public Stream<CutInfo> streamRetainedCuts(long firstPosition) {
+        return StreamSupport.stream(
+                        Spliterators.spliteratorUnknownSize(scanEntries(firstPosition), Spliterator.ORDERED), false)
+                .filter(entry -> !entry.isReleased())
+                .map(Entry::cut);
+    }
+
+    /** Scans the stored cuts only if they, or the range of released ones, have changed since the last call. */
+    public long countRetainedCuts() {
+        long storedCount = stored.getRetainedCutCount(
+                releasedEndPosition,
+                () -> streamStoredEntries(0)
+                        .filter(entry -> !entry.isReleased())
+                        .count());
+        return storedCount
+                + retainedCuts.size()
+                - overrides.values().stream()
+                        .filter(entry -> !isInReleasedRange(entry.cut()))
+                        .count();
     }
 
     /** Returns an immutable view of the retained cuts without a confirmed checksum, in position order. */
@@ -40,20 +114,23 @@ public final class CutCatalog {
     }
 
     public @Nullable CutInfo findCutByRequestId(String requestId) {
-        return cutsByRequestId.get(requestId);
+        CutInfo recent = cutsByRequestId.get(requestId);
+        return recent != null ? recent : findStoredCut(KeySpace.REQUEST.createKey(requestId));
     }
 
     /** Returns the latest revision of the pinned cut of {@code tradeDate}. */
     public @Nullable CutInfo findEndOfDay(LocalDate tradeDate) {
-        return latestRevisions.get(tradeDate);
+        CutInfo recent = latestRevisions.get(tradeDate);
+        return recent != null ? recent : findStoredCut(KeySpace.END_OF_DAY.createKey(tradeDate.toEpochDay()));
     }
 
-    /** Returns the position of the pinned cut of the last date before {@code tradeDate}, or 0 if there is none. */
+    /** Returns the position of the pinned cut of the last date before the open {@code tradeDate}, or 0 if there is none. */
     public long getEndOfDayPositionBefore(LocalDate tradeDate) {
         CutInfo cut = latestRevisions.getFloor(tradeDate.minusDays(1));
         return cut == null ? 0 : cut.position();
     }
 
+    /** Returns, in date order, the latest revisions of the open dates and of at least the last 16 closed ones. */
     public Collection<CutInfo> getEndOfDayCuts() {
         return latestRevisions.values();
     }
@@ -66,75 +143,227 @@ public final class CutCatalog {
         this.retentionSeconds = retentionSeconds;
     }
 
-    /** Adds a retained cut, or replaces the one at the same position. */
+    /** Adds a retained cut, or replaces the recent one at the same position. */
     public void putCut(CutInfo cut) {
-        cuts = cuts.put(cut.position(), cut);
-        retainedCuts = retainedCuts.put(cut.position(), cut);
-        unconfirmedCuts =
-                cut.isConfirmed() ? unconfirmedCuts.remove(cut.position()) : unconfirmedCuts.put(cut.position(), cut);
-        cutsByRequestId = cutsByRequestId.put(cut.requestId(), cut);
-        EndOfDay endOfDay = cut.endOfDay();
-        if (endOfDay != null) {
-            CutInfo latest = findEndOfDay(endOfDay.tradeDate());
-            if (latest == null || latest.position() <= cut.position()) {
-                latestRevisions = latestRevisions.put(endOfDay.tradeDate(), cut);
-            }
-        }
+        putEntry(new Entry(cut, false));
     }
 
     /** Releases a cut, which may already be released. Returns false if no cut was taken at {@code position}. */
-    public boolean releaseCut(long position) {
-        retainedCuts = retainedCuts.remove(position);
-        unconfirmedCuts = unconfirmedCuts.remove(position);
-        return cuts.get(position) != null;
+    boolean releaseCut(long position) {
+        Entry entry = findEntry(position).orElse(null);
+        if (entry == null) {
+            return false;
+        }
+        if (recentEntries.get(position) != null) {
+            putEntry(new Entry(entry.cut(), true));
+        } else if (!entry.isReleased()) {
+            overrides = overrides.put(position, new Entry(entry.cut(), true));
+        }
+        return true;
     }
 
-    /** Releases the unpinned cuts that are older than the retention period at log time {@code nowMicros}. */
+    /** Releases the recent unpinned cuts that are older than the retention period at log time {@code nowMicros}. */
     public void releaseExpiredCuts(long nowMicros) {
-        for (CutInfo cut : retainedCuts.values()) {
-            if (retentionSeconds == 0 || (nowMicros - cut.timestampMicros()) / MICROS_PER_SECOND < retentionSeconds) {
-                return;
-            }
-            if (cut.endOfDay() == null) {
-                releaseCut(cut.position());
+        // After a reset of log time, cuts with future times precede cuts that can expire.
+        releaseUnpinnedCuts(retainedCuts.values().stream()
+                .filter(cut -> cut.timestampMicros() <= nowMicros)
+                .takeWhile(cut -> isExpired(cut.timestampMicros(), nowMicros)));
+    }
+
+    /** Does {@link #releaseExpiredCuts} for the stored cuts. A binary search bounds the reads, however many expire. */
+    void releaseExpiredStoredCuts(long nowMicros) {
+        long highPosition = stored.getPosition();
+        while (retentionSeconds > 0 && releasedEndPosition <= highPosition) {
+            long middlePosition = (releasedEndPosition + highPosition) >>> 1;
+            Entry entry = streamStoredEntries(middlePosition).findFirst().orElse(null);
+            if (entry != null && isExpired(entry.cut().timestampMicros(), nowMicros)) {
+                releaseCutsBefore(entry.getPosition() + 1);
+            } else {
+                highPosition = middlePosition - 1;
             }
         }
     }
 
-    /** Returns whether a retained cut lies from {@code first}, inclusive, to {@code end}, exclusive. */
+    /** Releases the unpinned cuts before {@code position}. */
+    void releaseCutsBefore(long position) {
+        releasedEndPosition = Math.max(releasedEndPosition, position);
+        releaseUnpinnedCuts(retainedCuts.values().stream().takeWhile(cut -> cut.position() < position));
+    }
+
+    boolean isExpired(long timestampMicros, long nowMicros) {
+        return retentionSeconds > 0 && (nowMicros - timestampMicros) / MICROS_PER_SECOND >= retentionSeconds;
+    }
+
+    /** Returns whether a recent retained cut lies from {@code first}, inclusive, to {@code end}, exclusive. */
     boolean hasCutBetween(long first, long end) {
         CutInfo cut = retainedCuts.getFloor(end - 1);
         return cut != null && cut.position() >= first;
     }
 
+    long getNewestPosition() {
+        Entry newest = recentEntries.getFloor(Long.MAX_VALUE);
+        return newest == null ? 0 : newest.getPosition();
+    }
+
+    int getRecentCount() {
+        return recentEntries.size() + overrides.size();
+    }
+
+    /** Returns about how many records {@link #evictEntries} would remove. */
+    int estimateEvictableCount() {
+        return Math.max(0, getRecentCount() - MIN_RECENT_CUT_COUNT - latestRevisions.size() - unconfirmedCuts.size());
+    }
+
+    /** Removes the cuts that need not stay in memory, and returns their entries for the next {@link #setStored}. */
+    Stream<CatalogEntry> evictEntries(ClosedDates closedDates) {
+        CutCatalog previous = copy();
+        Predicate<CutInfo> isRecent = selectRecentCuts(closedDates);
+        assignMaps(new CutCatalog());
+        previous.recentEntries.values().stream()
+                .filter(entry -> isRecent.test(entry.cut()))
+                .forEach(this::putEntry);
+        return Stream.concat(
+                previous.overrides.values().stream().map(Entry::toCatalogEntry),
+                previous.recentEntries.values().stream()
+                        .filter(entry -> !isRecent.test(entry.cut()))
+                        .mapMulti(previous::emitCatalogEntries));
+    }
+
+    void setStored(StoredCatalog stored) {
+        this.stored = stored;
+    }
+
     public CutCatalog copy() {
         CutCatalog copy = new CutCatalog();
-        copy.cuts = cuts;
-        copy.retainedCuts = retainedCuts;
-        copy.unconfirmedCuts = unconfirmedCuts;
-        copy.cutsByRequestId = cutsByRequestId;
-        copy.latestRevisions = latestRevisions;
+        copy.assignMaps(this);
+        copy.stored = stored;
+        copy.releasedEndPosition = releasedEndPosition;
         copy.retentionSeconds = retentionSeconds;
         return copy;
     }
 
-    void encode(ByteWriter writer) {
-        writer.writeVarLong(retentionSeconds).writeList(cuts.values(), (cut, output) -> {
-            cut.encode(output);
-            output.writeBoolean(isReleased(cut.position()));
-        });
+    void encode(ByteWriter writer, int version) {
+        writer.writeVarLong(retentionSeconds).writeList(recentEntries.values(), Entry::encode);
+        if (version > 1) {
+            writer.writeVarLong(releasedEndPosition).writeList(overrides.values(), Entry::encode);
+        }
     }
 
-    static CutCatalog decode(ByteReader reader) {
+    static CutCatalog decode(ByteReader reader, int version) {
         CutCatalog catalog = new CutCatalog();
         catalog.retentionSeconds = reader.readVarLong();
-        for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
-            CutInfo cut = CutInfo.decode(reader);
-            catalog.putCut(cut);
-            if (reader.readBoolean()) {
-                catalog.releaseCut(cut.position());
+        reader.readList(Entry::decode).forEach(catalog::putEntry);
+        if (version > 1) {
+            catalog.releasedEndPosition = reader.readVarLong();
+            for (Entry entry : reader.readList(Entry::decode)) {
+                catalog.overrides = catalog.overrides.put(entry.getPosition(), entry);
             }
         }
         return catalog;
+    }
+
+    private void assignMaps(CutCatalog source) {
+        recentEntries = source.recentEntries;
+        retainedCuts = source.retainedCuts;
+        unconfirmedCuts = source.unconfirmedCuts;
+        cutsByRequestId = source.cutsByRequestId;
+        latestRevisions = source.latestRevisions;
+        overrides = source.overrides;
+    }
+
+    private void putEntry(Entry entry) {
+        CutInfo cut = entry.cut();
+        long position = cut.position();
+        recentEntries = recentEntries.put(position, entry);
+        retainedCuts = entry.isReleased() ? retainedCuts.remove(position) : retainedCuts.put(position, cut);
+        unconfirmedCuts = entry.isReleased() || cut.isConfirmed()
+                ? unconfirmedCuts.remove(position)
+                : unconfirmedCuts.put(position, cut);
+        cutsByRequestId = cutsByRequestId.put(cut.requestId(), cut);
+        EndOfDay endOfDay = cut.endOfDay();
+        if (endOfDay != null && isLatestRevision(position, endOfDay)) {
+            latestRevisions = latestRevisions.put(endOfDay.tradeDate(), cut);
+        }
+    }
+
+    private boolean isLatestRevision(long position, EndOfDay endOfDay) {
+        CutInfo latest = latestRevisions.get(endOfDay.tradeDate());
+        return latest == null || latest.position() <= position;
+    }
+
+    private void releaseUnpinnedCuts(Stream<CutInfo> cuts) {
+        cuts.filter(cut -> cut.endOfDay() == null).forEach(cut -> putEntry(new Entry(cut, true)));
+    }
+
+    private Optional<Entry> findEntry(long position) {
+        if (isInMemory(position)) {
+            return Optional.ofNullable(recentEntries.get(position));
+        }
+        return Optional.ofNullable(overrides.get(position))
+                .or(() -> stored.findValue(KeySpace.CUT.createKey(position)).map(this::decodeStoredEntry));
+    }
+
+    private @Nullable CutInfo findStoredCut(byte[] indexKey) {
+        return stored.findValue(indexKey)
+                .flatMap(value -> findEntry(value.readVarLong()))
+                .map(Entry::cut)
+                .orElse(null);
+    }
+
+    private Iterator<Entry> scanEntries(long firstPosition) {
+        Comparator<Entry> order = Comparator.comparingLong(Entry::getPosition);
+        Stream<Entry> inMemory = Stream.concat(overrides.values().stream(), recentEntries.values().stream())
+                .filter(entry -> entry.getPosition() >= firstPosition)
+                .sorted(order);
+        return new MergingIterator<>(
+                inMemory.iterator(), streamStoredEntries(firstPosition).iterator(), order);
+    }
+
+    private Stream<Entry> streamStoredEntries(long firstPosition) {
+        return stored.streamValues(KeySpace.CUT.createKey(firstPosition)).map(this::decodeStoredEntry);
+    }
+
+    private Entry decodeStoredEntry(ByteReader value) {
+        Entry entry = Entry.decode(value);
+        return isInReleasedRange(entry.cut()) ? new Entry(entry.cut(), true) : entry;
+    }
+
+    private boolean isInReleasedRange(CutInfo cut) {
+        return cut.position() < releasedEndPosition && cut.endOfDay() == null;
+    }
+
+    /** Selects the newest and the unconfirmed cuts, and all revisions from one date on, so no date is partly stored. */
+    private Predicate<CutInfo> selectRecentCuts(ClosedDates closedDates) {
+        List<CutInfo> cuts = recentEntries.values().stream().map(Entry::cut).toList();
+        long firstPosition = cuts.size() < MIN_RECENT_CUT_COUNT
+                ? 0
+                : cuts.get(cuts.size() - MIN_RECENT_CUT_COUNT).position();
+        Predicate<CutInfo> isInUse =
+                cut -> cut.position() >= firstPosition || unconfirmedCuts.get(cut.position()) != null;
+        Stream<LocalDate> lastClosedDates = streamTradeDates(latestRevisions.values().stream())
+                .filter(date -> closedDates.isClosed((int) date.toEpochDay()))
+                .sorted(Comparator.reverseOrder())
+                .limit(RECENT_CLOSED_DATE_COUNT);
+        long firstEpochDay = Stream.concat(
+                        lastClosedDates, streamTradeDates(cuts.stream().filter(isInUse)))
+                .mapToLong(LocalDate::toEpochDay)
+                .reduce(closedDates.firstOpenEpochDay(), Math::min);
+        return isInUse.or(
+                cut -> cut.endOfDay() != null && cut.endOfDay().tradeDate().toEpochDay() >= firstEpochDay);
+    }
+
+    private static Stream<LocalDate> streamTradeDates(Stream<CutInfo> cuts) {
+        return cuts.map(CutInfo::endOfDay).filter(Objects::nonNull).map(EndOfDay::tradeDate);
+    }
+
+    private void emitCatalogEntries(Entry entry, Consumer<CatalogEntry> sink) {
+        byte[] position = new ByteWriter().writeVarLong(entry.getPosition()).toByteArray();
+        sink.accept(entry.toCatalogEntry());
+        sink.accept(new CatalogEntry(KeySpace.REQUEST.createKey(entry.cut().requestId()), position));
+        EndOfDay endOfDay = entry.cut().endOfDay();
+        if (endOfDay != null && isLatestRevision(entry.getPosition(), endOfDay)) {
+            sink.accept(new CatalogEntry(
+                    KeySpace.END_OF_DAY.createKey(endOfDay.tradeDate().toEpochDay()), position));
+        }
     }
 }

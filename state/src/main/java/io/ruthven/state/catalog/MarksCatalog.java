@@ -3,177 +3,347 @@ package io.ruthven.state.catalog;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.CommitDatedMarks;
 import io.ruthven.protocol.command.CommitMarks;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.state.collection.PersistentMap;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Committed marks versions, and the chunks of versions that are still being loaded. */
+/**
+ * The name of every marks version, and the contents of the live one and of those used recently. The other contents are
+ * only in the history, from which {@link RestoreMarks} commands load them again.
+ */
 public final class MarksCatalog {
-    /** Beyond this count the least recently used upload is dropped, so abandoned uploads cannot accumulate. */
-    private static final int MAX_UPLOAD_COUNT = 16;
+    /** Beyond this count the least recently used version is unloaded. Version 1 has no limit. */
+    private static final int MAX_LOADED_COUNT = 16;
 
-    /** The commit outlives the contents, so that a name never denotes two sets of marks. */
-    private record Version(
-            CommitMarks commit, long position, @Nullable MarksVersion contents) {
-        void encode(ByteWriter writer) {
-            commit.encodeBody(writer);
-            writer.writeVarLong(position).writeBoolean(contents != null);
-            if (contents != null) {
-                contents.encode(writer);
-            }
-        }
-
-        static Version decode(ByteReader reader) {
-            return new Version(
-                    (CommitMarks) CommandType.COMMIT_MARKS.decodeBody(reader),
-                    reader.readVarLong(),
-                    reader.readBoolean() ? MarksVersion.decode(reader) : null);
+    private record LoadedVersion(MarkSet contents, long lastUsePosition) {
+        String getName() {
+            return contents.getLoadedMarks().name();
         }
     }
 
-    private record StagedChunk(int index, MarksVersion.Chunk chunk) {}
-
-    private record Upload(String key, long lastPosition, PersistentMap<Integer, StagedChunk> chunks) {
-        void encode(ByteWriter writer) {
-            writer.writeString(key).writeVarLong(lastPosition);
-            writer.writeList(
-                    chunks.values(), (staged, output) -> staged.chunk().encode(output.writeInt(staged.index())));
-        }
-
-        static Upload decode(ByteReader reader) {
-            Upload upload = new Upload(reader.readString(), reader.readVarLong(), new PersistentMap<>());
-            for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
-                upload = upload.withChunk(reader.readInt(), MarksVersion.Chunk.decode(reader), upload.lastPosition());
-            }
-            return upload;
-        }
-
-        Upload withChunk(int index, MarksVersion.Chunk chunk, long position) {
-            return new Upload(key, position, chunks.put(index, new StagedChunk(index, chunk)));
+    /** The version that a cut gets by default. */
+    private record LiveVersion(String name, long asOfMicros, long loadMicros) {
+        /**
+         * A time in the future cannot freeze the live marks: they also yield to marks observed since they were loaded,
+         * and to any marks once log time has been reset to before their load.
+         */
+        boolean isSupersededBy(LiveVersion other) {
+            return other.asOfMicros >= asOfMicros
+                    || (other.asOfMicros >= loadMicros && other.asOfMicros <= other.loadMicros)
+                    || other.loadMicros < loadMicros;
         }
     }
 
-    private PersistentMap<String, Version> versions = new PersistentMap<>();
-    private PersistentMap<String, Upload> uploads = new PersistentMap<>();
-    private String latestName = "";
+    private final LogState log;
+    private PersistentMap<String, MarksCommit> recentCommits = new PersistentMap<>();
+    private PersistentMap<String, LoadedVersion> loadedVersions = new PersistentMap<>();
 
-    /** Returns the version with this name, or the latest one for an empty name. */
-    public @Nullable MarksVersion findVersion(String name) {
-        Version version = versions.get(name.isEmpty() ? latestName : name);
-        return version == null ? null : version.contents();
+    /** A version 1 checkpoint holds each whole command. Empty from version 2 on. */
+    private PersistentMap<String, CommitMarks> version1Commands = new PersistentMap<>();
+
+    private PersistentMap<Integer, RestoreMarks> restoredFragments = new PersistentMap<>();
+    private MarksUploads uploads = MarksUploads.EMPTY;
+    private LiveVersion live = new LiveVersion("", Long.MIN_VALUE, 0);
+    private StoredCatalog stored = new StoredCatalog();
+
+    MarksCatalog(LogState log) {
+        this.log = log;
     }
 
-    /** Returns the names of the loaded versions, the latest last. */
+    /** Returns {@code name}, or for an empty name that of the live version, which is empty if there is none. */
+    public String resolveName(String name) {
+        return name.isEmpty() ? live.name() : name;
+    }
+
+    public boolean isLoaded(String name) {
+        return loadedVersions.get(name) != null;
+    }
+
+    /** Returns the position of the command that committed the version, or 0 if there is none. May read the disk. */
+    public long findCommitPosition(String name) {
+        MarksCommit commit = findCommit(name);
+        return commit == null ? 0 : commit.position();
+    }
+
+    /** Returns the marks of a cut at the current position, or null if no version with this name is loaded. */
+    public @Nullable MarksVersion findCutMarks(String name, ReferenceCatalog reference) {
+        LoadedVersion version = loadedVersions.get(name);
+        if (version == null) {
+            return null;
+        }
+        return log.getVersion() == 1
+                ? version.contents().getLoadedMarks()
+                : version.contents().convertUnits(reference);
+    }
+
+    /** Returns the names of the loaded versions in order of use, except that the live one is last. */
     public List<String> getVersionNames() {
-        return versions.values().stream()
-                .filter(version -> version.contents() != null)
-                .sorted(Comparator.comparingLong(Version::position))
-                .map(version -> version.commit().version())
+        return loadedVersions.values().stream()
+                .sorted(Comparator.comparingLong(
+                        version -> isLive(version) ? Long.MAX_VALUE : version.lastUsePosition()))
+                .map(LoadedVersion::getName)
                 .toList();
     }
 
-    public Result stageChunk(MarksChunk chunk, ReferenceCatalog reference, long position) {
-        Version existing = versions.get(chunk.version());
-        if (existing != null && !existing.commit().checksum().equals(chunk.checksum())) {
+    /** Returns the result of {@code chunk} if it must not be applied, or null. */
+    public @Nullable Result checkChunk(MarksChunk chunk, ReferenceCatalog reference) {
+        MarksCommit existing = findCommit(chunk.version());
+        if (existing != null && !existing.matchesChunk(chunk)) {
             return Result.ofConflict(existing.position());
         }
-        if (existing != null && existing.contents() != null) {
+        if (existing != null && !isReloadable(existing)) {
             return Result.ofDuplicate(existing.position());
         }
-        if (chunk.marks().stream().anyMatch(mark -> !reference.hasInstrument(mark.instrumentId()))) {
-            return Result.ofRejected(Reason.UNKNOWN_INSTRUMENT);
-        }
-        String key = formatUploadKey(chunk.version(), chunk.checksum());
-        uploads = uploads.put(
-                key, getUpload(key).withChunk(chunk.chunkIndex(), MarksVersion.Chunk.of(chunk.marks()), position));
-        if (uploads.size() > MAX_UPLOAD_COUNT) {
-            Upload oldest = Collections.min(uploads.values(), Comparator.comparingLong(Upload::lastPosition));
-            uploads = uploads.remove(oldest.key());
-        }
-        return Result.ofApplied(position);
+        return chunk.marks().stream().allMatch(mark -> reference.hasInstrument(mark.instrumentId()))
+                ? null
+                : Result.ofRejected(Reason.UNKNOWN_INSTRUMENT);
     }
 
-    public Result commitVersion(CommitMarks commit, long position) {
-        Version existing = versions.get(commit.version());
-        if (existing != null && !existing.commit().equals(commit)) {
+    public void stageChunk(MarksChunk chunk) {
+        uploads = uploads.withChunk(chunk, log.getPosition());
+    }
+
+    /** Returns the result of {@code command} if it must not be applied, or null. */
+    public @Nullable Result checkCommit(CommitDatedMarks command, long oldestPosition) {
+        CommitMarks commit = command.commit();
+        MarksCommit existing = findCommit(commit.version());
+        if (existing != null && !existing.matchesCommand(command)) {
             return Result.ofConflict(existing.position());
         }
-        if (existing != null && existing.contents() != null) {
-            return Result.ofDuplicate(existing.position());
+        if (existing != null && !isReloadable(existing)) {
+            return isLoaded(existing.name()) || existing.position() > oldestPosition
+                    ? Result.ofDuplicate(existing.position())
+                    : Result.ofRejected(Reason.MARKS_DELETED);
         }
-        Upload upload = getUpload(formatUploadKey(commit.version(), commit.checksum()));
-        List<MarksVersion.Chunk> chunks =
-                upload.chunks().values().stream().map(StagedChunk::chunk).toList();
-        MarksVersion contents = MarksVersion.ofChunks(commit.version(), chunks, commit.exchangeRates());
-        if (!contents.checksum().equals(commit.checksum())
-                || contents.getMarkCount() != commit.markCount()
-                || !areAscending(chunks)) {
-            return Result.ofRejected(Reason.MARKS_INCOMPLETE);
+        LoadedVersion base = loadedVersions.get(command.baseVersion());
+        if (base == null && !command.baseVersion().isEmpty()) {
+            return Result.ofRejected(explainAbsence(command.baseVersion(), oldestPosition));
         }
-        uploads = uploads.remove(upload.key());
-        putVersion(new Version(commit, position, contents));
-        latestName = commit.version();
-        return Result.ofApplied(position);
+        if (base != null
+                && base.contents().mergeRates(commit.exchangeRates()).size() > CommitMarks.MAX_EXCHANGE_RATE_COUNT) {
+            return Result.ofRejected(Reason.TOO_MANY_EXCHANGE_RATES);
+        }
+        return uploads.assembleVersion(commit) == null ? Result.ofRejected(Reason.MARKS_INCOMPLETE) : null;
     }
 
-    /** Frees the versions committed before {@code position}, except the latest. Each can be loaded again. */
+    /** Returns why a command cannot use the version {@code name}, which is not loaded. */
+    public Reason explainAbsence(String name, long oldestPosition) {
+        long position = findCommitPosition(name);
+        return log.getVersion() > 1 && position > 0 && position <= oldestPosition
+                ? Reason.MARKS_DELETED
+                : Reason.UNKNOWN_MARKS_VERSION;
+    }
+
+    public void commitVersion(CommitDatedMarks command, ReferenceCatalog reference) {
+        CommitMarks commit = command.commit();
+        MarkSet changes = MarkSet.of(
+                Objects.requireNonNull(uploads.assembleVersion(commit)),
+                MarkOrigin.of(command.asOf(), log.getPosition()));
+        uploads = uploads.withoutUpload(commit);
+        long nowMicros = log.getTimestampMicros();
+        long asOfMicros = putCommit(command, log.getPosition()).asOfMicros();
+        LiveVersion candidate = new LiveVersion(
+                commit.version(), asOfMicros == MarksCommit.UNDATED ? nowMicros : asOfMicros, nowMicros);
+        if (live.isSupersededBy(candidate)) {
+            live = candidate;
+        }
+        LoadedVersion base = loadedVersions.get(command.baseVersion());
+        recordUse(command.baseVersion());
+        loadVersion(base == null ? changes : base.contents().withChanges(changes, reference), log.getPosition());
+    }
+
+    /** Defers the unloading of a version. */
+    public void recordUse(String name) {
+        LoadedVersion version = loadedVersions.get(name);
+        if (version != null && log.getVersion() > 1) {
+            loadVersion(version.contents(), log.getPosition());
+        }
+    }
+
+    /** Returns the commands that load a version of this state into a later state. */
+    public List<RestoreMarks> createRestoreCommands(String name) {
+        MarkSet contents = Objects.requireNonNull(loadedVersions.get(name)).contents();
+        return RestoreMarks.splitContents(
+                name, contents.encode(new ByteWriter()).toByteArray());
+    }
+
+    /** Returns the result of {@code fragment} if it does not continue the preceding ones, or null. */
+    public @Nullable Result checkFragment(RestoreMarks fragment) {
+        RestoreMarks first = restoredFragments.get(0);
+        boolean isNext = first != null
+                && first.version().equals(fragment.version())
+                && fragment.fragmentIndex() == restoredFragments.size();
+        return isNext || fragment.fragmentIndex() == 0 ? null : Result.ofRejected(Reason.MARKS_INCOMPLETE);
+    }
+
+    public void restoreFragment(RestoreMarks fragment) {
+        if (fragment.fragmentIndex() == 0) {
+            restoredFragments = new PersistentMap<>();
+        }
+        restoredFragments = restoredFragments.put(fragment.fragmentIndex(), fragment);
+        if (fragment.isLast()) {
+            ByteWriter contents = new ByteWriter();
+            restoredFragments.values().forEach(part -> contents.writeImmutable(part.fragment()));
+            restoredFragments = new PersistentMap<>();
+            loadVersion(MarkSet.decode(new ByteReader(contents.toByteArray())), log.getPosition());
+        }
+    }
+
+    /** Frees the versions last used before {@code position}, except the live one, and from version 2 on such uploads. */
     public void unloadVersionsBefore(long position) {
-        for (Version version : versions.values()) {
-            if (version.contents() != null
-                    && version.position() < position
-                    && !version.commit().version().equals(latestName)) {
-                putVersion(new Version(version.commit(), version.position(), null));
+        for (LoadedVersion version : loadedVersions.values()) {
+            if (version.lastUsePosition() < position && !isLive(version)) {
+                loadedVersions = loadedVersions.remove(version.getName());
             }
         }
+        if (log.getVersion() > 1) {
+            uploads = uploads.withoutUploadsBefore(position);
+        }
     }
 
-    MarksCatalog copy() {
-        MarksCatalog copy = new MarksCatalog();
-        copy.versions = versions;
+    /** Version 1 did not record when marks were loaded, so the live version counts as loaded now. */
+    void upgradeToVersion2() {
+        long nowMicros = log.getTimestampMicros();
+        live = new LiveVersion(live.name(), live.name().isEmpty() ? Long.MIN_VALUE : nowMicros, nowMicros);
+        version1Commands = new PersistentMap<>();
+        unloadExcessVersions();
+    }
+
+    int getRecentCount() {
+        return recentCommits.size();
+    }
+
+    /** Removes the recent names from memory, and returns their entries for the next {@link #setStored}. */
+    Stream<CatalogEntry> evictEntries() {
+        Collection<MarksCommit> evicted = recentCommits.values();
+        recentCommits = new PersistentMap<>();
+        return evicted.stream().map(MarksCommit::toCatalogEntry);
+    }
+
+    void setStored(StoredCatalog stored) {
+        this.stored = stored;
+    }
+
+    MarksCatalog copy(LogState logCopy) {
+        MarksCatalog copy = new MarksCatalog(logCopy);
+        copy.recentCommits = recentCommits;
+        copy.loadedVersions = loadedVersions;
+        copy.version1Commands = version1Commands;
+        copy.restoredFragments = restoredFragments;
         copy.uploads = uploads;
-        copy.latestName = latestName;
+        copy.live = live;
+        copy.stored = stored;
         return copy;
     }
 
     void encode(ByteWriter writer) {
-        writer.writeString(latestName).writeList(versions.values(), Version::encode);
-        writer.writeList(uploads.values(), Upload::encode);
+        writer.writeString(live.name());
+        if (log.getVersion() == 1) {
+            writer.writeList(recentCommits.values(), this::encodeVersion1Entry);
+        } else {
+            writer.writeLong(live.asOfMicros()).writeLong(live.loadMicros());
+            writer.writeList(
+                    recentCommits.values(), (commit, output) -> commit.encodeValue(output.writeString(commit.name())));
+            writer.writeList(
+                    loadedVersions.values(),
+                    (version, output) -> version.contents().encode(output).writeVarLong(version.lastUsePosition()));
+            writer.writeList(restoredFragments.values(), RestoreMarks::encodeBody);
+        }
+        uploads.encode(writer);
     }
 
-    static MarksCatalog decode(ByteReader reader) {
-        MarksCatalog catalog = new MarksCatalog();
-        catalog.latestName = reader.readString();
-        reader.readList(Version::decode).forEach(catalog::putVersion);
-        for (Upload upload : reader.readList(Upload::decode)) {
-            catalog.uploads = catalog.uploads.put(upload.key(), upload);
+    static MarksCatalog decode(ByteReader reader, LogState log) {
+        MarksCatalog catalog = new MarksCatalog(log);
+        if (log.getVersion() == 1) {
+            catalog.live = new LiveVersion(reader.readString(), Long.MIN_VALUE, 0);
+            readEach(reader, () -> catalog.decodeVersion1Entry(reader));
+        } else {
+            catalog.live = new LiveVersion(reader.readString(), reader.readLong(), reader.readLong());
+            readEach(reader, () -> catalog.putCommit(MarksCommit.decodeValue(reader.readString(), reader)));
+            readEach(reader, () -> catalog.loadVersion(MarkSet.decode(reader), reader.readVarLong()));
+            readEach(
+                    reader, () -> catalog.restoreFragment((RestoreMarks) CommandType.RESTORE_MARKS.decodeBody(reader)));
         }
+        catalog.uploads = MarksUploads.decode(reader);
         return catalog;
     }
 
-    private void putVersion(Version version) {
-        versions = versions.put(version.commit().version(), version);
+    private static void readEach(ByteReader reader, Runnable elementReader) {
+        for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
+            elementReader.run();
+        }
     }
 
-    private Upload getUpload(String key) {
-        Upload upload = uploads.get(key);
-        return upload == null ? new Upload(key, 0, new PersistentMap<>()) : upload;
+    private void encodeVersion1Entry(MarksCommit commit, ByteWriter writer) {
+        LoadedVersion version = loadedVersions.get(commit.name());
+        Objects.requireNonNull(version1Commands.get(commit.name())).encodeBody(writer);
+        writer.writeVarLong(commit.position()).writeBoolean(version != null);
+        if (version != null) {
+            version.contents().getLoadedMarks().encode(writer);
+        }
     }
 
-    private static String formatUploadKey(String version, String checksum) {
-        return checksum + "/" + version;
+    private void decodeVersion1Entry(ByteReader reader) {
+        CommitMarks commit = (CommitMarks) CommandType.COMMIT_MARKS.decodeBody(reader);
+        long position = reader.readVarLong();
+        putCommit(new CommitDatedMarks(commit, "", null), position);
+        if (reader.readBoolean()) {
+            loadVersion(MarkSet.of(MarksVersion.decode(reader), MarkOrigin.of(null, position)), position);
+        }
     }
 
-    private static boolean areAscending(List<MarksVersion.Chunk> chunks) {
-        return IntStream.range(1, chunks.size())
-                .allMatch(index -> chunks.get(index - 1).lastInstrumentId()
-                        < chunks.get(index).firstInstrumentId());
+    private MarksCommit putCommit(CommitDatedMarks command, long position) {
+        if (log.getVersion() == 1) {
+            version1Commands = version1Commands.put(command.commit().version(), command.commit());
+        }
+        MarksCommit commit = MarksCommit.of(command, position);
+        putCommit(commit);
+        return commit;
+    }
+
+    private void putCommit(MarksCommit commit) {
+        recentCommits = recentCommits.put(commit.name(), commit);
+    }
+
+    private @Nullable MarksCommit findCommit(String name) {
+        MarksCommit recent = recentCommits.get(name);
+        return recent != null
+                ? recent
+                : stored.findValue(KeySpace.MARKS.createKey(name))
+                        .map(value -> MarksCommit.decodeValue(name, value))
+                        .orElse(null);
+    }
+
+    /** In version 1 a client loads an unloaded version again, which makes it the live one. */
+    private boolean isReloadable(MarksCommit commit) {
+        return log.getVersion() == 1 && !isLoaded(commit.name());
+    }
+
+    private boolean isLive(LoadedVersion version) {
+        return version.getName().equals(live.name());
+    }
+
+    private void loadVersion(MarkSet contents, long usePosition) {
+        LoadedVersion version = new LoadedVersion(contents, usePosition);
+        loadedVersions = loadedVersions.put(version.getName(), version);
+        unloadExcessVersions();
+    }
+
+    private void unloadExcessVersions() {
+        int excessCount = loadedVersions.size() - MAX_LOADED_COUNT;
+        if (log.getVersion() > 1 && excessCount > 0) {
+            getVersionNames().subList(0, excessCount).forEach(name -> loadedVersions = loadedVersions.remove(name));
+        }
     }
 }

@@ -4,6 +4,7 @@ import io.ruthven.storage.file.DataDirectory;
 
 /** The layout of a data directory. A file is named by a zero-padded number, so names sort numerically. */
 public final class SealedFileNames {
+    public static final String CATALOG = "catalog";
     public static final String CHECKPOINTS = "checkpoints";
     public static final String HISTORY = "history";
     public static final String INDEX = "index";

@@ -1,0 +1,96 @@
+package io.ruthven.cli.cut;
+
+import io.ruthven.cli.framework.ClientCommand;
+import io.ruthven.cli.framework.CommandFailedException;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.client.CutLister;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.command.CutPage;
+import io.ruthven.protocol.command.DeleteHistory;
+import io.ruthven.protocol.command.Result;
+import java.time.LocalDate;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code ruthven history}. */
+@Command(
+        name = "history",
+        description = "Show or delete the retained history.",
+        subcommands = {HistoryCommand.Show.class, HistoryCommand.Delete.class})
+public final class HistoryCommand {
+    private static JsonObject describeHistory(RuthvenClient client) {
+        CutPage page = new CutLister(client).readPage(0, 0, false);
+        return new JsonObject()
+                .put("oldest_position", page.oldestPosition())
+                .put("retained_cut_count", page.retainedCount());
+    }
+
+    @Command(name = "show", description = "Show the position after which the history is complete.")
+    static final class Show extends ClientCommand {
+        @Override
+        protected ExitStatus runWithClient(RuthvenClient client) {
+            printResult(describeHistory(client));
+            return ExitStatus.SUCCESS;
+        }
+    }
+
+    @Command(
+            name = "delete",
+            description =
+                    "Delete old history of closed dates from every replica. End-of-day cuts stay. This cannot be undone.")
+    static final class Delete extends ClientCommand {
+        static final class Limit {
+            @Option(
+                    names = "--through-date",
+                    paramLabel = "DATE",
+                    description = "Delete up to the end-of-day cut of this trade date.")
+            @Nullable
+            LocalDate tradeDate;
+
+            @Option(
+                    names = "--through-position",
+                    paramLabel = "N",
+                    description = "Delete up to the newest retained checkpoint at or below N.")
+            long position;
+        }
+
+        @ArgGroup(multiplicity = "1")
+        private Limit limit = new Limit();
+
+        @Option(names = "--release-cuts", description = "Also release the intraday cuts that need that history.")
+        private boolean releasesCuts;
+
+        @Override
+        protected ExitStatus runWithClient(RuthvenClient client) {
+            CutLister cuts = new CutLister(client);
+            long position = limit.tradeDate == null ? limit.position : findEndOfDayPosition(cuts, limit.tradeDate);
+            if (!releasesCuts) {
+                requireNoIntradayCut(cuts, position);
+            }
+            Result result = client.submit(new DeleteHistory(position)).join();
+            return printCommandResult(describeHistory(client), result);
+        }
+
+        private static long findEndOfDayPosition(CutLister cuts, LocalDate tradeDate) {
+            return cuts.findEndOfDay(tradeDate)
+                    .orElseThrow(() -> new CommandFailedException(
+                            "trade date " + tradeDate + " has no retained end-of-day cut; use --through-position"))
+                    .position();
+        }
+
+        private static void requireNoIntradayCut(CutLister cuts, long position) {
+            cuts.streamCuts(0, false)
+                    .takeWhile(cut -> cut.position() < position)
+                    .filter(cut -> cut.endOfDay() == null)
+                    .findFirst()
+                    .ifPresent(cut -> {
+                        throw new CommandFailedException(
+                                "the retained cut " + cut.position() + " needs the history before position " + position
+                                        + "; add --release-cuts to release it and any others");
+                    });
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package io.ruthven.client;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.CutPage;
+import io.ruthven.protocol.wire.Query;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Lists the retained cuts page by page, so that memory does not grow with their number. Every method blocks. */
+public record CutLister(RuthvenClient client) {
+    public CutPage readPage(long fromPosition, int maxCount, boolean isDescending) {
+        return CutPage.decode(new ByteReader(client.query(new Query.Cuts(fromPosition, maxCount, isDescending))
+                .join()
+                .value()));
+    }
+
+    /** Returns the cuts from {@code fromPosition} upwards, or downwards, and reads each page when the stream reaches it. */
+    public Stream<CutInfo> streamCuts(long fromPosition, boolean isDescending) {
+        return Stream.iterate(
+                        readPage(fromPosition, CutPage.MAX_CUT_COUNT, isDescending)
+                                .cuts(),
+                        cuts -> !cuts.isEmpty(),
+                        cuts -> cuts.size() < CutPage.MAX_CUT_COUNT
+                                ? List.of()
+                                : readPage(
+                                                cuts.get(cuts.size() - 1).position() + (isDescending ? -1 : 1),
+                                                CutPage.MAX_CUT_COUNT,
+                                                isDescending)
+                                        .cuts())
+                .flatMap(List::stream);
+    }
+
+    /** Returns the newest retained end-of-day cut of {@code tradeDate}. */
+    public Optional<CutInfo> findEndOfDay(LocalDate tradeDate) {
+        return streamCuts(Long.MAX_VALUE, true)
+                .filter(cut ->
+                        cut.endOfDay() != null && cut.endOfDay().tradeDate().equals(tradeDate))
+                .findFirst();
+    }
+}

@@ -1,0 +1,31 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Responder;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.storage.file.CorruptFileException;
+import java.util.concurrent.Executor;
+
+/** The way from the query workers to the client that awaits the answer at {@code watermark}. */
+record AnswerChannel(Watermark watermark, Responder responder, Executor workers) {
+    /** A catalog file may be damaged, or superseded and deleted during a long answer. The client then asks again. */
+    void runOnWorker(Runnable task) {
+        workers.execute(() -> {
+            try {
+                task.run();
+            } catch (CorruptFileException e) {
+                responder.fail(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()));
+            }
+        });
+    }
+
+    /** Runs {@code onSent} on a worker once the connection has taken the fragment, and never if it does not. */
+    void sendFragment(byte[] fragment, Runnable onSent) {
+        responder.respond(new Response.Answer(watermark, false, fragment), () -> runOnWorker(onSent));
+    }
+
+    void sendLastFragment(byte[] fragment) {
+        responder.respond(new Response.Answer(watermark, true, fragment));
+    }
+}

@@ -1,0 +1,10 @@
+package io.ruthven.state.catalog;
+
+import java.util.Iterator;
+
+/** An immutable table with distinct keys. Thread-safe. */
+@FunctionalInterface
+public interface CatalogTable {
+    /** Returns the entries from {@code firstKey} on, in key order. This call and the iterator may block for the disk. */
+    Iterator<CatalogEntry> scanFrom(byte[] firstKey);
+}

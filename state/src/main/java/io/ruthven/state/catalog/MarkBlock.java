@@ -1,0 +1,99 @@
+package io.ruthven.state.catalog;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.InvalidCommandException;
+import io.ruthven.protocol.command.Mark;
+import io.ruthven.protocol.command.MarksVersion;
+import io.ruthven.protocol.command.Split;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Consecutive marks with their origins. Versions share the blocks in which they do not differ. */
+final class MarkBlock {
+    record Entry(Mark mark, MarkOrigin origin) {}
+
+    /** The result of {@link #convertUnits}, valid while the reference data has these two objects. */
+    private record Conversion(ActionCatalog actions, Object retiredIds, Optional<MarksVersion.Chunk> chunk) {}
+
+    private final MarksVersion.Chunk chunk;
+
+    /** One for each mark, or one for all. */
+    private final List<MarkOrigin> origins;
+
+    private @Nullable Conversion conversion;
+
+    MarkBlock(MarksVersion.Chunk chunk, List<MarkOrigin> origins) {
+        this.chunk = chunk;
+        this.origins = origins;
+    }
+
+    static MarkBlock of(List<Entry> entries) {
+        return new MarkBlock(
+                MarksVersion.Chunk.of(entries.stream().map(Entry::mark).toList()),
+                entries.stream().map(Entry::origin).toList());
+    }
+
+    MarksVersion.Chunk getChunk() {
+        return chunk;
+    }
+
+    List<Entry> decodeEntries() {
+        List<Mark> marks = chunk.decodeMarks();
+        return IntStream.range(0, marks.size())
+                .mapToObj(index -> new Entry(marks.get(index), origins.get(index % origins.size())))
+                .toList();
+    }
+
+    /** Does {@link MarkSet#convertUnits} for this block. The result is empty if no mark remains. */
+    Optional<MarksVersion.Chunk> convertUnits(ReferenceCatalog reference) {
+        Object retiredIds = reference.getRetiredIds();
+        if (conversion == null
+                || conversion.actions() != reference.getActions()
+                || conversion.retiredIds() != retiredIds) {
+            List<Mark> marks = decodeEntries().stream()
+                    .filter(entry -> !reference.isRetired(entry.mark().instrumentId()))
+                    .flatMap(entry -> convertMark(entry, reference.getActions()).stream())
+                    .toList();
+            conversion = new Conversion(
+                    reference.getActions(),
+                    retiredIds,
+                    marks.isEmpty() ? Optional.empty() : Optional.of(MarksVersion.Chunk.of(marks)));
+        }
+        return conversion.chunk();
+    }
+
+    void encode(ByteWriter writer) {
+        chunk.encode(writer);
+        writer.writeList(origins, MarkOrigin::encode);
+    }
+
+    static MarkBlock decode(ByteReader reader) {
+        return new MarkBlock(MarksVersion.Chunk.decode(reader), reader.readList(MarkOrigin::decode));
+    }
+
+    private static Optional<Mark> convertMark(Entry entry, ActionCatalog actions) {
+        Mark mark = entry.mark();
+        BigDecimal oldUnits = BigDecimal.ONE;
+        BigDecimal newUnits = BigDecimal.ONE;
+        for (BookedAction<Split> split : actions.getSplits(mark.instrumentId())) {
+            if (entry.origin().precedesSplit(split)) {
+                oldUnits = oldUnits.multiply(BigDecimal.valueOf(split.action().denominator()));
+                newUnits = newUnits.multiply(BigDecimal.valueOf(split.action().numerator()));
+            }
+        }
+        if (oldUnits.compareTo(newUnits) == 0) {
+            return Optional.of(mark);
+        }
+        try {
+            return Optional.of(new Mark(
+                    mark.instrumentId(), mark.price().multiply(oldUnits).divide(newUnits)));
+        } catch (ArithmeticException | InvalidCommandException e) {
+            return Optional.empty(); // The quotient does not terminate, or has too many digits for a mark.
+        }
+    }
+}
