@@ -118,7 +118,7 @@ public final class ApplyBenchmark {
             applyCommand(Fill.of(createFill().id(), id, instrumentId, BigDecimal.valueOf(id), BigDecimal.ONE));
         }
         for (int round = 0; round < 6; round++) {
-            FillId id = FillId.ofBackOffice(LocalDate.ofEpochDay(EPOCH_DAY), "split-" + round);
+            FillId id = FillId.ofBackOffice(LocalDate.ofEpochDay(EPOCH_DAY + 1 + round), "split-" + round);
             Split split = new Split(id, instrumentId, 2, 1, "2 for 1");
             machine.getPositions().takeSnapshot().join().close();
             long startNs = System.nanoTime();

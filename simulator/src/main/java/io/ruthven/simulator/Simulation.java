@@ -7,6 +7,7 @@ import io.ruthven.simulator.fault.FaultInjector;
 import io.ruthven.simulator.platform.Scheduler;
 import io.ruthven.simulator.trace.Trace;
 import io.ruthven.simulator.workload.Workload;
+import io.ruthven.state.StateMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -27,13 +28,34 @@ public final class Simulation {
 
     /** Throws {@link AssertionError} at the first violation. */
     public Trace run() {
+        return runPhases(List.of(() -> {}));
+    }
+
+    /** Starts at state machine version 1, and upgrades the voters between two phases of faults. */
+    public Trace runWithUpgrade() {
+        cluster.getReplicas().forEach(replica -> replica.restartWithVersion(1));
+        return runPhases(List.of(() -> {}, this::upgradeReplicas));
+    }
+
+    /** The version is activated after the last restart, so the faults of the next phase can interrupt that. */
+    private void upgradeReplicas() {
+        for (SimulatedReplica replica : cluster.getReplicas()) {
+            cluster.awaitHealthyReplicas();
+            replica.restartWithVersion(StateMachine.VERSION);
+        }
+    }
+
+    private Trace runPhases(List<Runnable> phaseSetups) {
         cluster.bootstrap();
         Workload workload = new Workload(cluster);
-        FaultInjector faults = new FaultInjector(cluster, workload);
         workload.start(Duration.ofMillis(cluster.getRandom().nextInt(5, 20)));
-        faults.start();
-        cluster.runFor(FAULT_PHASE);
-        faults.stop();
+        for (Runnable setup : phaseSetups) {
+            setup.run();
+            FaultInjector faults = new FaultInjector(cluster, workload);
+            faults.start();
+            cluster.runFor(FAULT_PHASE);
+            faults.stop();
+        }
         workload.stop();
         if (cluster.getRandom().nextBoolean()) {
             // The audit then sees only what is durable.

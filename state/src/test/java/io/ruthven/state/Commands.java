@@ -37,7 +37,11 @@ final class Commands {
     }
 
     static FillId createBackOfficeId(String text) {
-        return FillId.ofBackOffice(DATE, text);
+        return createBackOfficeId(0, text);
+    }
+
+    static FillId createBackOfficeId(int dayOffset, String text) {
+        return FillId.ofBackOffice(DATE.plusDays(dayOffset), text);
     }
 
     static Fill createFill(String text, String quantity, String price) {

@@ -6,7 +6,9 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutAccount;
@@ -93,12 +95,16 @@ final class StateFixture implements StateListener {
     }
 
     List<Result> applyBytes(byte[] bytes) {
+        return applyBytes(bytes, PRINCIPAL);
+    }
+
+    List<Result> applyBytes(byte[] bytes, String principal) {
         List<Result> results = new ArrayList<>();
         machine.apply(
                 bytes,
                 0,
                 bytes.length,
-                PRINCIPAL,
+                principal,
                 (status, position, reason) -> results.add(new Result(status, position, reason)));
         return results;
     }
@@ -162,6 +168,25 @@ final class StateFixture implements StateListener {
 
     List<RowChange> getNonZeroRows() {
         return getRows().stream().filter(ReferenceModel::isNonZero).toList();
+    }
+
+    /** Returns the non-zero rows as of a trade date, from the history. */
+    List<RowChange> getRowsOfDate(int dayOffset) {
+        return ReferenceModel.sumByRow(getEntries(1).stream()
+                .filter(entry ->
+                        !entry.changes().isEmpty() && !entry.getTradeDate().isAfter(Commands.DATE.plusDays(dayOffset)))
+                .flatMap(entry -> entry.changes().stream()));
+    }
+
+    void closeDatesBefore(int dayOffset) {
+        long position = requireApplied(Commands.createPin(dayOffset, "eod-" + dayOffset, false, true));
+        requireApplied(new CloseDates(Commands.DATE.plusDays(dayOffset), position, "checksum", true));
+    }
+
+    void assertCutIsRebuiltExactly() {
+        long position = requireApplied(new CreateCut("cut-" + machine.getPosition(), ""));
+        assertThat(rebuildCut(position).getChecksum())
+                .isEqualTo(cuts.get(position).getChecksum());
     }
 
     List<HistoryEntry> getEntries(long firstPosition) {

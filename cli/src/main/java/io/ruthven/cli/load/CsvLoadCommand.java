@@ -127,7 +127,7 @@ abstract class CsvLoadCommand extends BaseCommand {
             if (results != null) {
                 results.commit();
             }
-            report.printSummary(clients.get(0).describeConnectionFailures());
+            report.printSummary(clients.get(0));
             printResult(report.toJson());
             return ExitStatus.fromSuccess(report.getFailedRowCount() == 0);
         }

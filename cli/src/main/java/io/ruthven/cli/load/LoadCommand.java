@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
             BackOfficeCommands.Adjustments.class,
             BackOfficeCommands.Transfers.class,
             BackOfficeCommands.Expiries.class,
-            BackOfficeCommands.Splits.class
+            BackOfficeCommands.Splits.class,
+            BackOfficeCommands.Reversals.class
         })
 public final class LoadCommand {}

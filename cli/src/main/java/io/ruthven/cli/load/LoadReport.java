@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.Progress;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
@@ -27,6 +28,7 @@ final class LoadReport implements ResultWindow.Listener {
     private final @Nullable OutputStream resultsOutput;
     private final long[] rowCountsByStatus = new long[Status.values().length];
     private final Set<Long> describedLineNumbers = new HashSet<>();
+    private final RejectionExplainer explainer = new RejectionExplainer();
     private long rowNumber;
     private final RebookingCheck rebookingCheck = new RebookingCheck();
     private long pendingCount;
@@ -63,6 +65,7 @@ final class LoadReport implements ResultWindow.Listener {
             retiredCount += rowCount;
             messagePrinter.accept(locationPrefix + lineNumber + ": skipping the definition of a retired instrument");
         } else if (!result.isSuccess() && claimDescription(lineNumber)) {
+            explainer.addResult(locationPrefix + lineNumber, result);
             printFailure(locationPrefix + lineNumber + ": " + result.reason().getDescription(), result);
         }
         for (int i = 0; i < rowCount; i++) {
@@ -111,7 +114,9 @@ final class LoadReport implements ResultWindow.Listener {
         return retiredCount == 0 ? json : json.put("skipped", retiredCount);
     }
 
-    void printSummary(String connectionFailures) {
+    void printSummary(RuthvenClient client) {
+        explainer.printExplanations(client, messagePrinter);
+        String connectionFailures = client.describeConnectionFailures();
         if (rowCountsByStatus[Status.UNKNOWN.getCode()] > 0 && !connectionFailures.isEmpty()) {
             messagePrinter.accept(connectionFailures);
         }

@@ -1,8 +1,8 @@
 package io.ruthven.cli.load;
 
+import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Group;
-import io.ruthven.protocol.command.Trade;
 import java.util.List;
 
 /** Builds the command of a CSV input's current row. */
@@ -17,7 +17,7 @@ interface RowParser {
 
     /** Combines the commands of consecutive rows with one group ID. */
     default Command createGroup(List<Command> members) {
-        return new Group(members.stream().map(Trade.class::cast).toList());
+        return new Group(members.stream().map(Booking.class::cast).toList());
     }
 
     /** Returns how many parsers may share the input; 1 if a row's meaning or validity depends on earlier rows. */

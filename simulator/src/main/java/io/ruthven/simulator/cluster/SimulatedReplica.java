@@ -11,6 +11,7 @@ import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.simulator.platform.SimulatedProcess;
 import io.ruthven.simulator.trace.Counter;
 import io.ruthven.simulator.trace.Trace;
+import io.ruthven.state.StateMachine;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.MemoryDirectory;
 import java.io.IOException;
@@ -33,6 +34,7 @@ public final class SimulatedReplica {
     private final SimulatedCluster cluster;
     private final Trace trace;
     private final int id;
+    private int maxStateMachineVersion = StateMachine.VERSION;
     private final List<FlippedBit> flippedBits = new ArrayList<>();
 
     private MemoryDirectory disk;
@@ -108,6 +110,13 @@ public final class SimulatedReplica {
         process.close();
     }
 
+    /** Restarts as a release that supports state machine versions up to {@code version}. */
+    public void restartWithVersion(int version) {
+        kill();
+        maxStateMachineVersion = version;
+        start();
+    }
+
     /** Stops the machine without closing its connections, and drops or tears its unsynced writes. */
     public void losePower() {
         process.losePower();
@@ -157,7 +166,7 @@ public final class SimulatedReplica {
             Replica unused = new Replica(
                     id,
                     cluster.createConfig(getHost()),
-                    cluster.createSettings(),
+                    cluster.createSettings().withMaxStateMachineVersion(maxStateMachineVersion),
                     process,
                     disk,
                     cluster::getPrincipals,

@@ -45,7 +45,7 @@ final class FillFastPath {
     int applySpan(PreparedBatch batch, int commandIndex) {
         int start = batch.getFirstFill(commandIndex);
         int end = checkDatesAndAmendments(batch.fills, start, start + context.countUnbookedFills(batch, commandIndex));
-        if (start == end) {
+        if (start == end || context.attribution().needsEntry()) {
             return 0;
         }
         FillEffects effects = getOrComputeEffects(batch, start, end);
@@ -63,6 +63,7 @@ final class FillFastPath {
         int start = batch.getFirstFill(commandIndex);
         int end = batch.getFirstFill(commandIndex + 1);
         if (start == end
+                || context.attribution().needsEntry()
                 || checkIdentities(batch, start, end) < end
                 || checkDatesAndAmendments(batch.fills, start, end) < end) {
             return false;

@@ -73,7 +73,7 @@ public final class PendingAmendments {
     }
 
     void encode(ByteWriter writer) {
-        writer.writeList(byId.values(), PendingAmendment::encode);
+        writer.writeList(byId.values(), PendingAmendment::encodeWithChecks);
     }
 
     static PendingAmendments decode(ByteReader reader) {

@@ -1,0 +1,109 @@
+package io.ruthven.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.ruthven.client.ClientSettings;
+import io.ruthven.consensus.RaftSettings;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Reversal;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedReplica;
+import io.ruthven.simulator.platform.Scheduler;
+import io.ruthven.simulator.workload.Workload;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Clusters that start at state machine version 1. The model gives each command the rules of its own position. */
+class UpgradeScenarioTest {
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(new Scheduler(1), 3, RaftSettings.DEFAULT, Scenario.CHECKPOINT_COMMAND_COUNT);
+    private final List<SimulatedReplica> replicas = cluster.getReplicas();
+
+    @Test
+    void upgradeBetweenRandomFaultsKeepsEveryResultAndCut() {
+        for (long seed = 0; seed < 20; seed++) {
+            assertThatCode(new Simulation(seed)::runWithUpgrade)
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void singleUpgradedVoterLeadsInTheOldFormatsAndCanBeRolledBack() {
+        Workload workload = startAtVersion1();
+        SimulatedReplica upgraded = replicas.get(1);
+        upgraded.restartWithVersion(2);
+        for (int attempt = 0; !awaitLeader().equals(upgraded); attempt++) {
+            assertThat(attempt).isLessThan(20);
+            replicas.get(0).restartWithVersion(1);
+            replicas.get(2).restartWithVersion(1);
+        }
+
+        assertThat(submitReversal(workload).reason()).isEqualTo(Reason.VERSION_NOT_ACTIVE);
+        replicas.get(2).eraseDisk();
+        replicas.get(2).start();
+        awaitLeader();
+        upgraded.restartWithVersion(1);
+        auditCluster(workload);
+    }
+
+    @Test
+    void versionIsActivatedOnlyAfterTheLastVoterIsUpgraded() {
+        Workload workload = startAtVersion1();
+        for (SimulatedReplica replica : replicas) {
+            assertThat(submitReversal(workload).reason()).isEqualTo(Reason.VERSION_NOT_ACTIVE);
+            replica.restartWithVersion(2);
+            awaitLeader();
+        }
+
+        assertThat(submitReversal(workload).reason()).isEqualTo(Reason.ORIGINAL_NOT_FOUND);
+        auditCluster(workload);
+    }
+
+    @Test
+    void reportOfAnEarlierIncarnationDoesNotCount() {
+        Workload workload = startAtVersion1();
+        replicas.get(0).restartWithVersion(2);
+        replicas.get(2).restartWithVersion(2);
+        awaitLeader();
+        replicas.get(2).restartWithVersion(1);
+        replicas.get(1).restartWithVersion(2);
+        awaitLeader();
+
+        assertThat(submitReversal(workload).reason()).isEqualTo(Reason.VERSION_NOT_ACTIVE);
+        auditCluster(workload);
+    }
+
+    private Workload startAtVersion1() {
+        replicas.forEach(replica -> replica.restartWithVersion(1));
+        cluster.bootstrap();
+        Workload workload = new Workload(cluster);
+        workload.start(Duration.ofMillis(20));
+        cluster.runFor(Duration.ofSeconds(1));
+        return workload;
+    }
+
+    private SimulatedReplica awaitLeader() {
+        cluster.awaitHealthyReplicas();
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.runUntil("a leader", () -> cluster.findLeader().isPresent());
+        return cluster.findLeader().orElseThrow();
+    }
+
+    private Result submitReversal(Workload workload) {
+        LocalDate date = workload.getGenerator().getTradeDate();
+        Reversal reversal =
+                new Reversal(FillId.ofBackOffice(date, "probe"), FillId.ofBackOffice(date, "absent"), "probe");
+        return cluster.awaitResult(cluster.startClient(ClientSettings.DEFAULT).submitCommand(reversal));
+    }
+
+    private void auditCluster(Workload workload) {
+        workload.stop();
+        new FinalAudit(cluster, workload.getGenerator()).auditCluster();
+    }
+}
