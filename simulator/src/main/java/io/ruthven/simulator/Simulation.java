@@ -48,10 +48,11 @@ public final class Simulation {
     private Trace runPhases(List<Runnable> phaseSetups) {
         cluster.bootstrap();
         Workload workload = new Workload(cluster);
+        FaultInjector faults = new FaultInjector(cluster, workload);
         workload.start(Duration.ofMillis(cluster.getRandom().nextInt(5, 20)));
         for (Runnable setup : phaseSetups) {
             setup.run();
-            FaultInjector faults = new FaultInjector(cluster, workload);
+
             faults.start();
             cluster.runFor(FAULT_PHASE);
             faults.stop();

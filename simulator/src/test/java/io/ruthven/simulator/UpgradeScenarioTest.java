@@ -26,7 +26,7 @@ class UpgradeScenarioTest {
 
     @Test
     void upgradeBetweenRandomFaultsKeepsEveryResultAndCut() {
-        for (long seed = 0; seed < 20; seed++) {
+        for (long seed = 0; seed < Long.getLong("seeds", 20); seed++) {
             assertThatCode(new Simulation(seed)::runWithUpgrade)
                     .as("seed %d", seed)
                     .doesNotThrowAnyException();

@@ -53,9 +53,7 @@ final class AdminCommandHandler {
     Result applyCommand(Command command) {
         Ledger ledger = state.getLedger();
         return switch (command.getType()) {
-            case PUT_INSTRUMENT ->
-                selectResult(
-                        ledger.putInstrument(((PutInstrument) command).instrument()), Reason.INSTRUMENT_HAS_POSITIONS);
+            case PUT_INSTRUMENT -> ledger.putInstrument(((PutInstrument) command).instrument());
             case PUT_ACCOUNT -> applyAction(() -> ledger.putAccount(((PutAccount) command).account()));
             case MARKS_CHUNK ->
                 applyUnlessDecided(command, marks.checkChunk((MarksChunk) command, catalogs.getReference()));

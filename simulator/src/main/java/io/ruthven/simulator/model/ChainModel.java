@@ -11,8 +11,10 @@ import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,21 +24,22 @@ final class ChainModel {
     private static final Pattern NUMBER = Pattern.compile("\\d+");
 
     private final Book book;
-    private final List<Amendment> attached;
-    private final List<Amendment> pending;
+    private final List<Amendment> attached = new ArrayList<>();
+    private final List<Amendment> pending = new ArrayList<>();
+
+    /** The amendments that were attached under version 1. */
+    private final Set<FillId> version1Ids = new HashSet<>();
 
     ChainModel(Book book) {
-        this(book, List.of(), List.of());
-    }
-
-    private ChainModel(Book book, List<Amendment> attached, List<Amendment> pending) {
         this.book = book;
-        this.attached = new ArrayList<>(attached);
-        this.pending = new ArrayList<>(pending);
     }
 
     ChainModel copy() {
-        return new ChainModel(book, attached, pending);
+        ChainModel copy = new ChainModel(book);
+        copy.attached.addAll(attached);
+        copy.pending.addAll(pending);
+        copy.version1Ids.addAll(version1Ids);
+        return copy;
     }
 
     List<Amendment> getPending() {
@@ -92,7 +95,9 @@ final class ChainModel {
                 pending.remove(amendment);
                 attached.add(amendment);
                 candidates.addAll(findChildren(pending, List.of(amendment.id())));
-                if (!book.isVersion1()) {
+                if (book.isVersion1()) {
+                    version1Ids.add(amendment.id());
+                } else {
                     replaceContents(book.isClosed(amendment.id()) ? arrived : amendment, fill, before);
                 }
             }
@@ -143,7 +148,7 @@ final class ChainModel {
             }
             contents = level.stream()
                     .map(Correction.class::cast)
-                    .max(Comparator.comparing(this::formatSortKey).thenComparing(Correction::id))
+                    .reduce(this::selectWinner)
                     .orElseThrow()
                     .execution();
             level = findChildren(attached, level.stream().map(Amendment::id).toList());
@@ -151,12 +156,16 @@ final class ChainModel {
         return contents;
     }
 
-    private String formatSortKey(Correction correction) {
-        return book.isVersion1()
-                ? ""
-                : NUMBER.matcher(correction.execution().timeMicros() + " "
-                                + correction.id().text())
-                        .replaceAll(number -> String.format(Locale.ROOT, "%064d", new BigInteger(number.group())));
+    /** The version that attached {@code later} decides, because an upgrade changes no position. */
+    private Correction selectWinner(Correction earlier, Correction later) {
+        int order = version1Ids.contains(later.id()) ? 0 : formatSortKey(later).compareTo(formatSortKey(earlier));
+        return (order == 0 ? later.id().compareTo(earlier.id()) : order) > 0 ? later : earlier;
+    }
+
+    private static String formatSortKey(Correction correction) {
+        return NUMBER.matcher(correction.execution().timeMicros() + " "
+                        + correction.id().text())
+                .replaceAll(number -> String.format(Locale.ROOT, "%064d", new BigInteger(number.group())));
     }
 
     private static List<Amendment> findChildren(List<Amendment> amendments, List<FillId> parentIds) {

@@ -142,14 +142,17 @@ public final class Ledger {
         return result;
     }
 
-    /** Returns false, and changes nothing, if the new definition would reinterpret rows or pending corrections. */
-    public boolean putInstrument(Instrument instrument) {
+    /** Rejects a retired ID, and a definition that would reinterpret rows or pending amendments. */
+    public Result putInstrument(Instrument instrument) {
+        if (catalogs.getReference().isRetired(instrument.id())) {
+            return Result.ofRejected(Reason.INSTRUMENT_RETIRED);
+        }
         Instrument previous = catalogs.getReference().findInstrument(instrument.id());
         if (previous != null && !previous.hasSameUnits(instrument) && isInUse(instrument.id())) {
-            return false;
+            return Result.ofRejected(Reason.INSTRUMENT_HAS_POSITIONS);
         }
         context.defineInstrument(instrument);
-        return true;
+        return Result.ofApplied(context.getPosition());
     }
 
     public void putAccount(Account account) {

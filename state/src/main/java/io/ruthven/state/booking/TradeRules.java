@@ -17,6 +17,7 @@ import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.catalog.PendingAmendments;
 import java.time.LocalDate;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -191,11 +192,12 @@ final class TradeRules {
     }
 
     /**
-     * Attaches the pending amendments that lead to {@code arrived}, the earliest date first, and passes each to {@code
-     * listener} with the contents before it. A cancel of another account or instrument stays pending.
+     * Attaches the pending amendments that lead to {@code arrived}, and passes each to {@code listener} with the
+     * contents before it. The order is by date, or breadth-first in version 1. A cancel of another account or
+     * instrument stays pending.
      */
     private void attachDescendants(Chain chain, Trade arrived, AttachmentListener listener) {
-        Queue<Amendment> attachable = new PriorityQueue<>(DATE_ORDER);
+        Queue<Amendment> attachable = context.isVersion1() ? new ArrayDeque<>() : new PriorityQueue<>(DATE_ORDER);
         attachable.addAll(pending.getAmendmentsOf(arrived.id()));
         for (Amendment amendment = attachable.poll(); amendment != null; amendment = attachable.poll()) {
             if (chain.acceptsAmendment(amendment)) {

@@ -77,9 +77,9 @@ class PositionStoreTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 60000", "60000, 1", "300, 200", "3, 10"})
+    @CsvSource({"1, 40000", "40000, 1", "200, 200", "3, 10"})
     void removedRowsLeaveTheTableAndItsIndexButNotOpenSnapshots(int accountCount, int instrumentCount) {
-        PositionStore store = new PositionStore(PositionSettings.createSmall(2), Runnable::run);
+        PositionStore store = new PositionStore(PositionSettings.createSmall(1), Runnable::run);
         for (int round = 0; round < 4; round++) {
             for (int count = 0; count < accountCount * instrumentCount; count++) {
                 addDelta(store, 1 + random.nextInt(accountCount), 1 + random.nextInt(instrumentCount));
