@@ -44,6 +44,18 @@ class CollectionsTest {
     }
 
     @Test
+    void indexerReusesTheIndexesOfRemovedKeys() {
+        KeyIndexer indexer = new KeyIndexer(7);
+        IntStream.range(0, 10_000).forEach(index -> indexer.addKey(index + 1));
+        IntStream.range(0, 5000).forEach(index -> indexer.removeKey(index + 1));
+
+        assertThat(IntStream.range(0, 10_000))
+                .allMatch(index -> indexer.findIndex(index + 1) == (index < 5000 ? KeyIndexer.NO_INDEX : index));
+        assertThat(IntStream.range(20_000, 25_000).map(indexer::addKey).sorted().toArray())
+                .isEqualTo(IntStream.range(0, 5000).toArray());
+    }
+
+    @Test
     void lookupDuringGrowthNeverReturnsAWrongIndex() {
         KeyIndexer indexer = new KeyIndexer(7);
         CompletableFuture<Void> writer = CompletableFuture.runAsync(

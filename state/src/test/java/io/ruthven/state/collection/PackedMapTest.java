@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
@@ -37,6 +38,25 @@ class PackedMapTest {
         }
 
         versions.forEach(version -> assertSameEntries(version.actual(), version.expected()));
+    }
+
+    @Test
+    void removalsCanEmptyAnyLeafAndTheWholeMap() {
+        List<Integer> keys = new ArrayList<>(IntStream.range(-100, 100).boxed().toList());
+        PackedMap<String> map = EMPTY;
+        SortedMap<Integer, String> expected = new TreeMap<>();
+        for (int seed = 0; seed < 3; seed++) {
+            for (int key : keys) {
+                map = map.put(key, Integer.toString(key));
+                expected.put(key, Integer.toString(key));
+            }
+            Collections.shuffle(keys, new Random(seed));
+            for (int key : keys) {
+                map = map.remove(key);
+                expected.remove(key);
+                assertSameEntries(map, expected);
+            }
+        }
     }
 
     @Test
