@@ -30,11 +30,11 @@ class BackOfficeCommandsTest {
                             .asString())
                     .isNotEmpty();
 
-            cluster.loadCsv(
-                            "adjustments",
-                            "trade_date,booking_id,account_id,instrument_id,quantity,cash,reason,group_id\n"
-                                    + "2026-03-02,G1,7,2,-2,0,exercise,G\n2026-03-02,G2,7,9,200,0,exercise,G\n")
-                    .assertExitStatus(1);
+            cluster.loadCsv("adjustments", """
+                            trade_date,booking_id,account_id,instrument_id,quantity,cash,reason,group_id
+                            2026-03-02,G1,7,2,-2,0,exercise,G
+                            2026-03-02,G2,7,9,200,0,exercise,G
+                            """).assertExitStatus(1);
             cluster.loadCsv("expiries", EXPIRIES + "2026-03-02,X1,CALL,0,exercise,1,100,\n")
                     .assertExitStatus(2);
             assertThat(readQuantities(cluster)).containsExactly("2");
