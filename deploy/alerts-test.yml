@@ -1,6 +1,30 @@
 # Checks the rules of alerts.yml: promtool test rules alerts-test.yml
 rule_files: [alerts.yml]
 tests:
+  - name: Only the FIX gateway with stored reports and gaps raises alerts
+    interval: 1m
+    input_series:
+      - {series: 'ruthven_leader{instance="host1"}', values: 1x5}
+      - {series: 'ruthven_fix_unbooked_reports{source="1"}', values: 0x5}
+      - {series: 'ruthven_fix_gaps{source="1"}', values: 0x5}
+      - {series: 'ruthven_fix_pending_amendments{source="1"}', values: 0x5}
+      - {series: 'ruthven_fix_backlog_reports{source="1"}', values: 0x5}
+      - {series: 'ruthven_fix_cancelled_fill_reports_total{source="1"}', values: 0x5}
+      - {series: 'ruthven_fix_unbooked_reports{source="2"}', values: 0+1x5}
+      - {series: 'ruthven_fix_gaps{source="2"}', values: 0+1x5}
+      - {series: 'ruthven_fix_pending_amendments{source="2"}', values: 0+1x5}
+      - {series: 'ruthven_fix_backlog_reports{source="2"}', values: 0+1x5}
+      - {series: 'ruthven_fix_cancelled_fill_reports_total{source="2"}', values: 0+1x5}
+    promql_expr_test:
+      - expr: count by (alertname, source) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {value: 1, labels: '{alertname="RuthvenFixReportsUnbooked", source="2"}'}
+          - {value: 1, labels: '{alertname="RuthvenFixReportsMissed", source="2"}'}
+          - {value: 1, labels: '{alertname="RuthvenFixAmendmentsPending", source="2"}'}
+          - {value: 1, labels: '{alertname="RuthvenFixBacklog", source="2"}'}
+          - {value: 1, labels: '{alertname="RuthvenFixCancelledFillReported", source="2"}'}
+
   - name: A healthy cluster raises no alert, also after its sources have closed for the day
     interval: 1m
     input_series:

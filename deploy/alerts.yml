@@ -1,5 +1,34 @@
 # Sample Prometheus alert rules for one cluster that is scraped as the job "ruthven".
 groups:
+  - name: ruthven-fix-gateway
+    rules:
+      - alert: RuthvenFixReportsUnbooked
+        expr: ruthven_fix_unbooked_reports > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Source {{ $labels.source }} has reports that are not in the positions. See `ruthven fix-gateway --list-unbooked`."
+      - alert: RuthvenFixReportsMissed
+        expr: ruthven_fix_gaps > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Source {{ $labels.source }} may have missed reports. Reconcile with the venue's file, then dismiss the gap."
+      - alert: RuthvenFixAmendmentsPending
+        expr: ruthven_fix_pending_amendments > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Source {{ $labels.source }} has cancels or corrections whose original has not arrived."
+      - alert: RuthvenFixBacklog
+        expr: ruthven_fix_backlog_reports > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Source {{ $labels.source }} has reports on its gateway's disk that wait for the cluster."
+      - alert: RuthvenFixCancelledFillReported
+        expr: increase(ruthven_fix_cancelled_fill_reports_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Source {{ $labels.source }} resent or corrected a cancelled fill, which changed no position."
   - name: ruthven
     rules:
       - alert: RuthvenNoLeader

@@ -236,7 +236,7 @@ gateway with the wrong source, role, cluster or authority. It refused to listen 
 
 - **The control case found a defect: a valid venue's logon often timed out.** MINA 2.2.4 does not decode a Logon that arrives in
   one read with the TLS 1.3 Finished: 3 of 3 such logons hung, and 0 of 3 that were delayed. With 2.2.5 none hangs. 2.2.10 lacks a
-  class that QuickFIX/J needs for TLS. No test had connected to the acceptor over TLS; `TlsAcceptorTest` now does.
+  class that QuickFIX/J needs for TLS. No test had connected to the acceptor over TLS; `TlsSessionTest` now does.
 - Open: a report that the venue's certificate sends before its Logon ends up among the unbooked reports, which `--replay` books.
 
 ### Recovery times at 250k/s

@@ -1,12 +1,19 @@
 package io.ruthven.fix;
 
+import io.ruthven.client.HistoryToken;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What the gateway needs from a cluster. */
 public interface Cluster {
@@ -17,6 +24,16 @@ public interface Cluster {
 
     List<Instrument> fetchInstruments();
 
+    /** Returns the booking with this identity, or nothing if no open trade date has it or the cluster may not say. */
+    CompletableFuture<Optional<Command>> findBooking(FillId id);
+
+    /** Returns a token that covers every result so far, or null before the first contact. */
+    @Nullable
+    HistoryToken getHistoryToken();
+
+    /** Returns false if a restore or a rollback has replaced the history of {@code token}. */
+    boolean containsHistory(HistoryToken token);
+
     static Cluster of(RuthvenClient client) {
         return new Cluster() {
             @Override
@@ -26,13 +43,42 @@ public interface Cluster {
 
             @Override
             public List<Account> fetchAccounts() {
-                return client.listAccounts().join().value();
+                return Futures.awaitResult(client.listAccounts()).value();
             }
 
             @Override
             public List<Instrument> fetchInstruments() {
-                return client.listInstruments().join().value();
+                return Futures.awaitResult(client.listInstruments()).value();
+            }
+
+            @Override
+            public CompletableFuture<Optional<Command>> findBooking(FillId id) {
+                return client.getHistoryClient().findFill(id).handle((entry, failure) -> {
+                    // Replicas of release 0.1.0 refuse this query to a gateway.
+                    return hasFailedWith(failure, ErrorCode.FORBIDDEN)
+                            ? Optional.empty()
+                            : entry.map(HistoryEntry::command);
+                });
+            }
+
+            @Override
+            public @Nullable HistoryToken getHistoryToken() {
+                return client.getHistoryToken();
+            }
+
+            @Override
+            public boolean containsHistory(HistoryToken token) {
+                return Futures.awaitResult(client.verifyHistory(token)
+                        .handle((result, failure) -> !hasFailedWith(failure, ErrorCode.HISTORY_CONFLICT)));
             }
         };
+    }
+
+    /** Returns whether there is a {@code failure}, and throws one that does not have {@code expectedCode}. */
+    private static boolean hasFailedWith(@Nullable Throwable failure, ErrorCode expectedCode) {
+        if (failure != null && RequestFailedException.fromCause(failure).getCode() != expectedCode) {
+            throw RequestFailedException.fromCause(failure);
+        }
+        return failure != null;
     }
 }

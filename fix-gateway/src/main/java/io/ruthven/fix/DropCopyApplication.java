@@ -1,32 +1,112 @@
 package io.ruthven.fix;
 
+import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
 import quickfix.FieldNotFound;
 import quickfix.Message;
+import quickfix.RejectLogon;
 import quickfix.SessionID;
+import quickfix.field.BeginSeqNo;
+import quickfix.field.GapFillFlag;
 import quickfix.field.MsgSeqNum;
+import quickfix.field.MsgType;
+import quickfix.field.NewSeqNo;
+import quickfix.field.Text;
 
-/** Passes reports to the booker. If a callback throws, the session does not advance its inbound sequence number. */
+/** Follows the session-level messages, to admit a connection's reports and to detect reports that never arrived. */
 final class DropCopyApplication extends ApplicationAdapter {
-    private final ReportBooker booker;
-    private final SessionLog log;
+    /** QuickFIX/J shows this condition to the application only in the text of its Logout. */
+    private static final String SEQUENCE_TOO_LOW = "MsgSeqNum too low";
 
-    DropCopyApplication(ReportBooker booker, SessionLog log) {
-        this.booker = booker;
-        this.log = log;
+    private static final int NO_SESSION_STATUS = -1;
+
+    private final ReportFilter filter;
+    private final SequenceStore store;
+    private final boolean trustsGapFills;
+    private volatile ReportFilter.@Nullable Connection connection;
+    private volatile boolean isStopping;
+
+    /** Whether an earlier connection had logged on in the current sequence. */
+    private boolean isResumed;
+
+    DropCopyApplication(ReportFilter filter, SequenceStore store, boolean trustsGapFills) {
+        this.filter = filter;
+        this.store = store;
+        this.trustsGapFills = trustsGapFills;
+    }
+
+    /** The venue's day continues after the gateway's own Logout, which therefore does not complete the sequence. */
+    void markStopping() {
+        isStopping = true;
     }
 
     @Override
-    public void fromApp(Message message, SessionID sessionId) throws FieldNotFound {
-        booker.addReport(message.toRawString());
-        log.removeMessagesThrough(message.getHeader().getInt(MsgSeqNum.FIELD));
+    public void fromAdmin(Message message, SessionID sessionId) throws FieldNotFound, RejectLogon {
+        switch (message.getHeader().getString(MsgType.FIELD)) {
+            case MsgType.LOGON -> handleLogon(message);
+            case MsgType.LOGOUT -> handleLogout(message);
+            case MsgType.SEQUENCE_RESET -> handleSequenceReset(message);
+            case MsgType.RESEND_REQUEST -> handleResendRequest(message);
+            default -> {}
+        }
     }
 
-    /** Keeps the report with this sequence number if the session consumes it without having delivered it. */
-    void keepIfUndelivered(int sequenceNumber) {
-        String message = log.removeMessage(sequenceNumber);
-        if (message != null) {
-            booker.addUnbooked(message, "rejected by the FIX session layer; the gateway's log has the cause");
+    @Override
+    public void toAdmin(Message message, SessionID sessionId) {
+        message.getOptionalString(Text.FIELD)
+                .filter(text -> text.startsWith(SEQUENCE_TOO_LOW))
+                .ifPresent(text -> store.rewindInbound("the venue's sequence number decreased (" + text + ")"));
+    }
+
+    @Override
+    public void onLogon(SessionID sessionId) {
+        isResumed = store.getPhase() != SessionState.Phase.UNUSED;
+        store.markOpen();
+    }
+
+    @Override
+    public void onLogout(SessionID sessionId) {
+        connection = null;
+    }
+
+    private void handleLogon(Message logon) throws RejectLogon {
+        connection = filter.acceptLogon(logon.toRawString());
+        if (connection == null) {
+            throw createDisconnect("the connection closed before its Logon was processed");
         }
+    }
+
+    private void handleLogout(Message logout) throws FieldNotFound {
+        boolean hasNoGap = logout.getHeader().getInt(MsgSeqNum.FIELD) == store.getNextTargetMsgSeqNum();
+        if (connection != null && hasNoGap && !isStopping) {
+            store.markComplete();
+        }
+    }
+
+    /** FIX lets a gap fill replace application messages too, so only numbers that did arrive are safe to skip. */
+    private void handleSequenceReset(Message reset) throws FieldNotFound, RejectLogon {
+        ReportFilter.Connection current = connection;
+        if (current == null) {
+            throw createDisconnect("SequenceReset precedes Logon");
+        }
+        int first = store.getNextTargetMsgSeqNum();
+        int last = reset.getInt(NewSeqNo.FIELD) - 1;
+        boolean isGapFill = reset.isSetField(GapFillFlag.FIELD) && reset.getBoolean(GapFillFlag.FIELD);
+        if (first <= last && !current.hasReceived(first, last) && !(isGapFill && trustsGapFills)) {
+            store.recordGap(first, last, "the venue skipped them with a " + (isGapFill ? "gap fill" : "SequenceReset"));
+        }
+    }
+
+    /** A venue that requests a Logon which it has answered has started a new sequence without saying so. */
+    private void handleResendRequest(Message request) throws FieldNotFound, RejectLogon {
+        if (isResumed && request.getInt(BeginSeqNo.FIELD) == 1) {
+            String cause = "the venue reset its sequence numbers without ResetSeqNumFlag";
+            store.rewindInbound(cause);
+            throw createDisconnect(cause);
+        }
+    }
+
+    private static RejectLogon createDisconnect(String cause) {
+        return new RejectLogon(cause, false, NO_SESSION_STATUS);
     }
 }

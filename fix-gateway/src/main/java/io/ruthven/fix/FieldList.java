@@ -6,52 +6,49 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import quickfix.FieldConvertError;
 import quickfix.field.converter.UtcTimestampConverter;
 
 /**
- * An index over the text of a message. Scanning the text again is cheaper than reading the session's parsed fields,
- * which are many small objects in another core's cache. Getters read a tag's first occurrence. Every method throws
+ * An index over the text of a message. Getters read a tag's first occurrence. Every method throws
  * {@link UnbookableReportException} for invalid input.
  */
 final class FieldList {
-    private static final char DELIMITER = '\001';
+    private static final int TAG_FILTER_BITS = 512;
     private static final int TYPICAL_FIELD_COUNT = 40;
     private static final int DATE_LENGTH = 8;
 
     private record Field(int tag, int valueStart, int valueEnd) {}
 
     private final String message;
-    private final List<Field> fields;
+    private final List<Field> fields = new ArrayList<>(TYPICAL_FIELD_COUNT);
 
-    private FieldList(String message, List<Field> fields) {
+    /** Spares the scan for an absent tag, which most of the tags that the mapper reads are. */
+    private final BitSet tagFilter = new BitSet(TAG_FILTER_BITS);
+
+    private FieldList(String message) {
         this.message = message;
-        this.fields = fields;
     }
 
     static FieldList parse(String message) {
-        List<Field> fields = new ArrayList<>(TYPICAL_FIELD_COUNT);
-        int offset = 0;
-        try {
-            for (int dataLength = 0; offset < message.length(); ) {
-                int valueStart = message.indexOf('=', offset) + 1;
-                int tag = Integer.parseInt(message, offset, valueStart - 1, 10);
-                int valueEnd = message.indexOf(DELIMITER, valueStart + dataLength);
-                Objects.checkFromToIndex(valueStart, valueEnd, message.length());
-                fields.add(new Field(tag, valueStart, valueEnd));
-                dataLength = isDataLength(tag) ? Integer.parseInt(message, valueStart, valueEnd, 10) : 0;
-                offset = valueEnd + 1;
-            }
-        } catch (NumberFormatException | IndexOutOfBoundsException e) {
-            throw new UnbookableReportException("the field at offset " + offset + " is not valid FIX");
+        FieldList list = new FieldList(message);
+        FieldCursor cursor = new FieldCursor(message);
+        while (cursor.nextField()) {
+            list.addField(new Field(cursor.tag, cursor.valueStart, cursor.valueEnd));
         }
-        return new FieldList(message, fields);
+        if (cursor.fieldStart < message.length()) {
+            throw new UnbookableReportException("the field at offset " + cursor.fieldStart + " is not valid FIX");
+        }
+        return list;
     }
 
     /** Returns the value of {@code tag}, or an empty string if it is absent. */
     String findText(int tag) {
+        if (!tagFilter.get(tag % TAG_FILTER_BITS)) {
+            return "";
+        }
         for (Field field : fields) {
             if (field.tag() == tag) {
                 return message.substring(field.valueStart(), field.valueEnd());
@@ -73,8 +70,12 @@ final class FieldList {
     }
 
     BigDecimal getDecimal(int tag) {
+        String text = getText(tag);
+        if (text.indexOf('E') >= 0 || text.indexOf('e') >= 0) {
+            throw createError(tag, "is not a decimal number");
+        }
         try {
-            return new BigDecimal(getText(tag));
+            return new BigDecimal(text);
         } catch (NumberFormatException e) {
             throw createError(tag, "is not a decimal number");
         }
@@ -103,10 +104,10 @@ final class FieldList {
         List<FieldList> entries = new ArrayList<>();
         for (Field field : fields) {
             if (field.tag() == delimiterTag) {
-                entries.add(new FieldList(message, new ArrayList<>()));
+                entries.add(new FieldList(message));
             }
             if (!entries.isEmpty()) {
-                entries.get(entries.size() - 1).fields.add(field);
+                entries.get(entries.size() - 1).addField(field);
             }
         }
         if (getDecimal(countTag).compareTo(BigDecimal.valueOf(entries.size())) != 0) {
@@ -119,11 +120,8 @@ final class FieldList {
         return new UnbookableReportException("tag " + tag + " value \"" + findText(tag) + "\" " + problem);
     }
 
-    /** Returns whether {@code tag} gives the length of the next field, whose value may contain the delimiter. */
-    private static boolean isDataLength(int tag) {
-        return switch (tag) {
-            case 90, 93, 95, 212, 348, 350, 352, 354, 356, 358, 360, 362, 364, 445, 618, 621 -> true;
-            default -> false;
-        };
+    private void addField(Field field) {
+        fields.add(field);
+        tagFilter.set(field.tag() % TAG_FILTER_BITS);
     }
 }

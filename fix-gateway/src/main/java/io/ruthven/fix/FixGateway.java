@@ -1,69 +1,79 @@
 package io.ruthven.fix;
 
+import io.ruthven.client.HistoryToken;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.IOException;
-import java.util.Map;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quickfix.Application;
 import quickfix.ConfigError;
-import quickfix.Connector;
-import quickfix.FileStore;
-import quickfix.FileStoreFactory;
-import quickfix.MessageStore;
+import quickfix.DefaultSessionSchedule;
+import quickfix.FieldConvertError;
 import quickfix.SocketAcceptor;
 import quickfix.SocketInitiator;
+import quickfix.mina.SessionConnector;
 
 /** One drop-copy session, as initiator or acceptor. */
 public final class FixGateway {
     private static final Logger LOG = LoggerFactory.getLogger(FixGateway.class);
 
-    /** The pause between two batches. Polling spares the session thread a wake-up call per report. */
+    /** The pause between two batches. Polling spares the I/O thread a wake-up call per report. */
     private static final long COMMIT_INTERVAL_MS = 1;
 
-    private static final long NAME_RELOAD_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final long REFRESH_INTERVAL_SECONDS = 5;
     private static final int SESSION_QUEUE_CAPACITY = 10_000;
 
     private final GatewaySettings settings;
+    private final Cluster cluster;
+    private final NameCache names;
     private final ReportBooker booker;
-    private final UnbookedStore unbookedStore;
-    private final CountDownLatch stopRequest = new CountDownLatch(1);
+    private final GatewayStore store;
 
-    /** Guarded by the sequence store's lock. */
-    private long namesLoadedNs = System.nanoTime();
+    /** Fails if the cluster's history has changed. */
+    private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
 
     /** Loads the cluster's account names and symbols. The session starts in {@link #run}. */
     public FixGateway(GatewaySettings settings, Cluster cluster) throws IOException {
         this.settings = settings;
-        this.booker = new ReportBooker(settings, cluster);
-        this.unbookedStore = new UnbookedStore(settings);
+        this.cluster = cluster;
+        names = new NameCache(settings, cluster);
+        booker = new ReportBooker(settings, cluster, names);
+        store = new GatewayStore(settings);
     }
 
     /** Runs the session until {@link #requestStop} or a failure. Either way, a later run resumes without loss. */
     public void run() throws IOException, InterruptedException {
-        SessionLog log = new SessionLog();
-        DropCopyApplication application = new DropCopyApplication(booker, log);
-        FileStore file = (FileStore) new FileStoreFactory(settings.sessionSettings).create(settings.sessionId);
-        try (DeferredSequenceStore store =
-                new DeferredSequenceStore(file, this::awaitDurability, application::keepIfUndelivered)) {
-            Connector connector = startConnector(application, store, log);
-            try {
-                while (!stopRequest.await(COMMIT_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
-                    store.commit();
-                }
-            } finally {
-                booker.disableRetries();
-                connector.stop();
-            }
-            store.commit();
+        try (SessionStateFile file = SessionStateFile.open(settings);
+                ReportPipeline pipeline = new ReportPipeline(
+                        booker,
+                        store,
+                        () -> file.advanceState(state -> state.withHistory(cluster.getHistoryToken())))) {
+            SequenceStore sequence = new SequenceStore(
+                    file,
+                    pipeline,
+                    store.gaps,
+                    cluster,
+                    new DefaultSessionSchedule(settings.sessionSettings, settings.sessionId));
+            new TransportSecurity(settings).checkStores();
+            sequence.verifyHistory();
+            pipeline.resumeBacklog();
+            runSession(sequence, pipeline);
+            pipeline.checkFailure();
+            Futures.awaitResult(stopRequest);
+        } catch (ConfigError | FieldConvertError e) {
+            throw settings.createError(String.valueOf(e.getMessage()));
         }
     }
 
     /** Makes {@link #run} log out and return. Thread-safe. */
     public void requestStop() {
-        booker.disableRetries();
-        stopRequest.countDown();
+        stopRequest.complete(true);
     }
 
     /** Returns the counts since this gateway was created. Thread-safe. */
@@ -71,53 +81,86 @@ public final class FixGateway {
         return booker.getCounts();
     }
 
-    private Connector startConnector(Application application, MessageStore store, SessionLog log) {
-        try {
-            Connector connector = settings.isAcceptor
-                    ? new SocketAcceptor(
-                            application,
-                            id -> store,
-                            settings.sessionSettings,
-                            id -> log,
-                            new ReportFactory(),
-                            SESSION_QUEUE_CAPACITY)
-                    : new SocketInitiator(
-                            application,
-                            id -> store,
-                            settings.sessionSettings,
-                            id -> log,
-                            new ReportFactory(),
-                            SESSION_QUEUE_CAPACITY);
+    private void runSession(SequenceStore sequence, ReportPipeline pipeline) throws ConfigError, InterruptedException {
+        ReportFilter filter = new ReportFilter(pipeline::addReport);
+        DropCopyApplication application = new DropCopyApplication(filter, sequence, settings.trustsGapFills);
+        SessionConnector connector = settings.isAcceptor
+                ? new SocketAcceptor(
+                        application,
+                        id -> sequence,
+                        settings.sessionSettings,
+                        id -> new SessionLog(),
+                        new SessionMessageFactory(),
+                        SESSION_QUEUE_CAPACITY)
+                : new SocketInitiator(
+                        application,
+                        id -> sequence,
+                        settings.sessionSettings,
+                        id -> new SessionLog(),
+                        new SessionMessageFactory(),
+                        SESSION_QUEUE_CAPACITY);
+        connector.setIoFilterChainBuilder(chain -> chain.addLast("reports", filter));
+        ScheduledExecutorService refresher =
+                Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "fix-refresh"));
+        GatewayMetrics metrics = new GatewayMetrics(settings, store, booker, connector::isLoggedOn);
+        try (metrics) {
             connector.start();
-            return connector;
-        } catch (ConfigError e) {
-            throw settings.createError(String.valueOf(e.getMessage()));
+            var unused = refresher.scheduleWithFixedDelay(
+                    this::refreshFromCluster, REFRESH_INTERVAL_SECONDS, REFRESH_INTERVAL_SECONDS, TimeUnit.SECONDS);
+            commitUntil(() -> stopRequest.isDone() || pipeline.hasFailed(), sequence, pipeline);
+            // Reports arrive until the venue answers the Logout.
+            application.markStopping();
+            CompletableFuture<Void> logout =
+                    CompletableFuture.runAsync(connector::stop, task -> new Thread(task, "fix-logout").start());
+            commitUntil(logout::isDone, sequence, pipeline);
+        } finally {
+            pipeline.stopBlocking();
+            connector.stop(true);
+            Futures.stopExecutor(refresher);
+        }
+        sequence.commitAll();
+    }
+
+    private static void commitUntil(BooleanSupplier isDone, SequenceStore sequence, ReportPipeline pipeline)
+            throws InterruptedException {
+        while (!isDone.getAsBoolean()) {
+            Thread.sleep(COMMIT_INTERVAL_MS);
+            if (pipeline.isBatchDue()) {
+                sequence.commit();
+            }
         }
     }
 
-    private void awaitDurability() throws IOException {
-        Map<String, String> unbooked = booker.bookBatch();
-        if (!unbooked.isEmpty()) {
-            unbookedStore.addReports(unbooked);
-            LOG.warn(
-                    "kept {} unbooked reports ({} since start), for example: {}",
-                    unbooked.size(),
-                    getCounts().unbooked(),
-                    unbooked.values().iterator().next());
-            reloadNamesIfDue();
-        }
-    }
-
-    /** An unbooked report may name an instrument or account that was defined after the last load. */
-    private void reloadNamesIfDue() {
-        if (System.nanoTime() - namesLoadedNs < NAME_RELOAD_INTERVAL_NS) {
-            return;
-        }
+    /** Follows changes of the cluster's history and reference data, and forgets amendments whose original has arrived. */
+    private void refreshFromCluster() {
         try {
-            booker.reloadNames();
+            HistoryToken history = cluster.getHistoryToken();
+            if (history != null && !cluster.containsHistory(history)) {
+                stopRequest.completeExceptionally(new RequestFailedException(
+                        ErrorCode.HISTORY_CONFLICT,
+                        "the cluster lacks history " + history
+                                + "; start the gateway again to request the lost reports"));
+                return;
+            }
+            names.reloadNames();
+            store.pending.replaceReports(
+                    reports -> reports.stream().filter(this::isPending).toList());
         } catch (RuntimeException e) {
-            LOG.warn("cannot reload account names and symbols; keeping the previous ones: {}", e.getMessage());
+            LOG.warn("cannot refresh the state of the cluster: {}", e.getMessage());
         }
-        namesLoadedNs = System.nanoTime();
+    }
+
+    /** Submits the amendment only once its original exists, which does not resolve a chain or a mismatching cancel. */
+    private boolean isPending(StoredReport report) {
+        try {
+            return new ReportMapper(settings, names.getNames())
+                    .mapReport(report.message()).stream()
+                            .limit(1)
+                            .filter(new OriginalResolver(cluster)::hasOriginal)
+                            .map(command -> Futures.awaitResult(cluster.submit(command)))
+                            .noneMatch(result -> result.isSuccess() && result.reason() != Reason.PENDING);
+        } catch (UnbookableReportException e) {
+            return true;
+        }
     }
 }

@@ -4,7 +4,6 @@ import io.ruthven.client.config.ConfigException;
 import io.ruthven.protocol.command.FillId;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,24 +11,38 @@ import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.TreeMap;
 import java.util.function.Function;
-import quickfix.Acceptor;
 import quickfix.ConfigError;
 import quickfix.FileStoreFactory;
+import quickfix.FileUtil;
 import quickfix.Session;
 import quickfix.SessionFactory;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
-import quickfix.mina.ssl.SSLSupport;
 
 /** A QuickFIX/J settings file with one session. The keys that start with {@code Ruthven} configure the mapping. */
 public final class GatewaySettings {
     private static final String PREFIX = "Ruthven";
-    private static final List<String> TLS_STORE_KEYS =
-            List.of(SSLSupport.SETTING_KEY_STORE_NAME, SSLSupport.SETTING_TRUST_STORE_NAME);
+    private static final int MAX_PORT = 65_535;
+
+    /** The values with which QuickFIX/J does not request missed reports, or accepts another counterparty's. */
+    private static final Map<String, Boolean> UNSAFE_VALUES = Map.of(
+            Session.SETTING_RESET_ON_LOGON,
+            true,
+            Session.SETTING_RESET_ON_LOGOUT,
+            true,
+            Session.SETTING_RESET_ON_DISCONNECT,
+            true,
+            Session.SETTING_RESET_ON_ERROR,
+            true,
+            Session.SETTING_VALIDATE_SEQUENCE_NUMBERS,
+            false,
+            Session.SETTING_CHECK_COMP_ID,
+            false);
 
     final SessionSettings sessionSettings;
     final SessionID sessionId;
@@ -37,14 +50,21 @@ public final class GatewaySettings {
     final int source;
     final List<Integer> fillIdTags;
     final int accountTag;
-    final int symbolTag;
-    final int legSymbolTag;
-    final int legQuantityTag;
+    final int executionIdLength;
+    final InstrumentKey instrumentKey;
+    final InstrumentKey legKey;
+    final Optional<Integer> legQuantityTag;
+    final LegSideMode legSideMode;
     final int originalTradeDateTag;
     final MultilegMode multilegMode;
     final Optional<ZoneId> tradeDateZone;
     final Optional<Path> accountMapFile;
     final Optional<Path> symbolMapFile;
+    final boolean checksCurrency;
+    final boolean validatesChecksum;
+    final boolean trustsGapFills;
+    final boolean checksHostName;
+    final Optional<InetSocketAddress> metricsAddress;
     final Path storeDirectory;
 
     private final Path file;
@@ -67,20 +87,42 @@ public final class GatewaySettings {
         fillIdTags = readOptional("RuthvenFillIdTags", GatewaySettings::parseFillIdTags)
                 .orElse(List.of(Tags.EXEC_ID, Tags.SIDE));
         accountTag = readTag("RuthvenAccountTag", Tags.ACCOUNT);
-        symbolTag = readTag("RuthvenSymbolTag", Tags.SYMBOL);
-        legSymbolTag = readTag("RuthvenLegSymbolTag", Tags.LEG_SYMBOL);
-        legQuantityTag = readTag("RuthvenLegQuantityTag", Tags.LEG_QTY);
-        originalTradeDateTag = readTag("RuthvenOriginalTradeDateTag", Tags.TRADE_DATE);
-        multilegMode = readOptional("RuthvenMultileg", GatewaySettings::parseMultilegMode)
-                .orElse(MultilegMode.UNSET);
+        executionIdLength = readOptional("RuthvenExecIdLength", text -> parseInteger(text, FillId.MAX_TEXT_LENGTH))
+                .orElse(Integer.MAX_VALUE);
+        if (executionIdLength != Integer.MAX_VALUE
+                && !fillIdTags.contains(Tags.ORDER_ID)
+                && !fillIdTags.contains(Tags.SECURITY_ID)) {
+            throw createError(
+                    "RuthvenExecIdLength needs tag 37 or 48 in RuthvenFillIdTags, because a shortened ExecID is not unique");
+        }
+        Optional<List<Integer>> qualifierTags =
+                readOptional("RuthvenInstrumentTags", text -> text.equals("none") ? List.of() : parseTags(text));
+        instrumentKey = readInstrumentKey("RuthvenSymbolTag", Tags.SYMBOL, qualifierTags);
+        legKey = readInstrumentKey("RuthvenLegSymbolTag", Tags.LEG_SYMBOL, qualifierTags);
+        legQuantityTag = readOptional("RuthvenLegQuantityTag", GatewaySettings::parseTag);
+        legSideMode = readChoice(
+                "RuthvenLegSides",
+                Map.of("executed", LegSideMode.EXECUTED, "defined", LegSideMode.DEFINED),
+                LegSideMode.UNSET);
+        originalTradeDateTag = readTag("RuthvenOriginalTradeDateTag", Tags.ORIG_TRADE_DATE);
+        multilegMode = readChoice(
+                "RuthvenMultileg",
+                Map.of("legs", MultilegMode.LEGS, "summary", MultilegMode.SUMMARY, "group", MultilegMode.GROUP),
+                MultilegMode.UNSET);
+        checksCurrency = readFlag("RuthvenCheckCurrency", true);
+        validatesChecksum = readFlag(Session.SETTING_VALIDATE_CHECKSUM, true);
+        trustsGapFills = readFlag("RuthvenTrustGapFills", false);
+        checksHostName = readFlag("RuthvenCheckHostName", true);
+        String metricsHost =
+                readOptional("RuthvenMetricsHost", Function.identity()).orElse(TransportSecurity.LOOPBACK_HOST);
+        metricsAddress = readOptional(
+                "RuthvenMetricsPort", text -> new InetSocketAddress(metricsHost, parseInteger(text, MAX_PORT)));
         tradeDateZone = readOptional("RuthvenTradeDateZone", ZoneId::of);
         accountMapFile = readOptional("RuthvenAccountMap", file::resolveSibling);
         symbolMapFile = readOptional("RuthvenSymbolMap", file::resolveSibling);
         checkUnreadKeys();
         applySessionDefaults();
-        if (isAcceptor) {
-            secureAcceptor();
-        }
+        new TransportSecurity(this).secureSession();
     }
 
     /** Reads {@code file}, or throws {@link ConfigException} with the key and value at fault. */
@@ -90,6 +132,11 @@ public final class GatewaySettings {
         } catch (ConfigError e) {
             throw new ConfigException(file + ": " + e.getMessage());
         }
+    }
+
+    /** Returns the path of a file of this session in the store. */
+    Path getSessionPath(String suffix) {
+        return storeDirectory.resolve(FileUtil.sessionIdFileName(sessionId) + "." + suffix);
     }
 
     ConfigException createError(String problem) {
@@ -102,58 +149,56 @@ public final class GatewaySettings {
                 throw createError("unknown setting " + key);
             }
         }
-        for (String key : List.of(
-                Session.SETTING_RESET_ON_LOGON,
-                Session.SETTING_RESET_ON_LOGOUT,
-                Session.SETTING_RESET_ON_DISCONNECT,
-                Session.SETTING_RESET_ON_ERROR)) {
-            if ("Y".equals(unread.getProperty(key))) {
-                throw createError(key + "=Y would discard reports that the cluster has not acknowledged");
+        UNSAFE_VALUES.forEach((key, unsafeValue) -> {
+            if (readFlag(key, !unsafeValue) == unsafeValue) {
+                throw createError(key + "=" + (unsafeValue ? "Y" : "N")
+                        + " is refused, because it can lose or misattribute reports");
             }
-        }
+        });
     }
 
     private void applySessionDefaults() {
         sessionSettings.setString(sessionId, FileStoreFactory.SETTING_FILE_STORE_PATH, storeDirectory.toString());
-        setDefault(FileStoreFactory.SETTING_FILE_STORE_SYNC, "Y");
-        setDefault(Session.SETTING_USE_DATA_DICTIONARY, "N");
-        // Reports wait in the socket while the cluster is unavailable, and must not be rejected for their age.
+        // The session layer sees only the header of a report, and sends nothing that could be resent.
+        sessionSettings.setBool(sessionId, Session.SETTING_USE_DATA_DICTIONARY, false);
+        sessionSettings.setBool(sessionId, Session.SETTING_PERSIST_MESSAGES, false);
+        // A burst of reports waits in the socket, and their age must not end the session.
         setDefault(Session.SETTING_CHECK_LATENCY, "N");
-        for (String key : TLS_STORE_KEYS) {
+        for (String key : TransportSecurity.STORE_KEYS) {
             readOptional(key, file::resolveSibling)
                     .ifPresent(store -> sessionSettings.setString(sessionId, key, store.toString()));
         }
     }
 
-    /** By default QuickFIX/J listens on every interface, and admits anyone who knows the session's CompIDs. */
-    private void secureAcceptor() throws ConfigError {
-        setDefault(Acceptor.SETTING_SOCKET_ACCEPT_ADDRESS, "127.0.0.1");
-        setDefault(SSLSupport.SETTING_ENABLED_PROTOCOLS, "TLSv1.3");
-        String host = sessionSettings.getString(sessionId, Acceptor.SETTING_SOCKET_ACCEPT_ADDRESS);
-        InetAddress address = new InetSocketAddress(host, 0).getAddress();
-        if (address != null && address.isLoopbackAddress()) {
-            return;
-        }
-        String problem =
-                Acceptor.SETTING_SOCKET_ACCEPT_ADDRESS + "=" + host + " is off loopback and requires mutual TLS; set ";
-        for (String key : List.of(SSLSupport.SETTING_USE_SSL, SSLSupport.SETTING_NEED_CLIENT_AUTH)) {
-            if (!"Y".equals(unread.getProperty(key))) {
-                throw createError(problem + key + "=Y");
-            }
-        }
-        for (String key : TLS_STORE_KEYS) {
-            if (!sessionSettings.isSetting(sessionId, key)) {
-                throw createError(problem + key);
-            }
+    void setDefault(String key, String value) {
+        if (!sessionSettings.isSetting(sessionId, key)) {
+            sessionSettings.setString(sessionId, key, value);
         }
     }
 
-    private void setDefault(String key, String value) {
-        sessionSettings.setString(sessionId, key, unread.getProperty(key, value));
+    /** Another tag than the standard symbol, such as SecurityID, identifies an instrument without qualifiers. */
+    private InstrumentKey readInstrumentKey(String key, int standardTag, Optional<List<Integer>> qualifierTags) {
+        int tag = readTag(key, standardTag);
+        return new InstrumentKey(
+                tag, qualifierTags.orElse(tag == standardTag ? InstrumentKey.DEFAULT_QUALIFIER_TAGS : List.of()));
     }
 
     private int readTag(String key, int defaultTag) {
-        return readOptional(key, text -> parseInteger(text, Integer.MAX_VALUE)).orElse(defaultTag);
+        return readOptional(key, GatewaySettings::parseTag).orElse(defaultTag);
+    }
+
+    private boolean readFlag(String key, boolean defaultValue) {
+        return readChoice(key, Map.of("Y", true, "N", false), defaultValue);
+    }
+
+    private <T> T readChoice(String key, Map<String, T> choices, T defaultValue) {
+        Map<String, T> values = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        values.putAll(choices);
+        return readOptional(
+                        key,
+                        text -> Optional.ofNullable(values.get(text))
+                                .orElseThrow(() -> new IllegalArgumentException("expected one of " + values.keySet())))
+                .orElse(defaultValue);
     }
 
     private <T> T readRequired(String key, Function<String, T> parser) {
@@ -169,19 +214,16 @@ public final class GatewaySettings {
         }
     }
 
-    private static MultilegMode parseMultilegMode(String text) {
-        return switch (text.toLowerCase(Locale.ROOT)) {
-            case "legs" -> MultilegMode.LEGS;
-            case "summary" -> MultilegMode.SUMMARY;
-            case "group" -> MultilegMode.GROUP;
-            default -> throw new IllegalArgumentException("expected legs, summary or group");
-        };
+    private static int parseTag(String text) {
+        return parseInteger(text.strip(), Integer.MAX_VALUE);
+    }
+
+    private static List<Integer> parseTags(String text) {
+        return Arrays.stream(text.split(",", -1)).map(GatewaySettings::parseTag).toList();
     }
 
     private static List<Integer> parseFillIdTags(String text) {
-        List<Integer> tags = Arrays.stream(text.split(",", -1))
-                .map(tag -> parseInteger(tag.strip(), Integer.MAX_VALUE))
-                .toList();
+        List<Integer> tags = parseTags(text);
         if (!tags.contains(Tags.EXEC_ID)) {
             throw new IllegalArgumentException("expected a list that includes " + Tags.EXEC_ID);
         }

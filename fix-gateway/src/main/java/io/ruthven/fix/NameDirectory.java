@@ -11,9 +11,12 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the venue's account names and symbols to IDs. Immutable. */
-record NameDirectory(Map<String, Integer> accountIds, Map<String, Integer> instrumentIds) {
+record NameDirectory(
+        Map<String, Integer> accountIds, Map<String, Integer> instrumentIds, Map<Integer, String> currencies) {
     /** Stands for a name that several IDs share. */
     private static final int AMBIGUOUS = 0;
 
@@ -26,23 +29,44 @@ record NameDirectory(Map<String, Integer> accountIds, Map<String, Integer> instr
                 instrument -> instrumentIds.merge(instrument.symbol(), instrument.id(), (first, second) -> AMBIGUOUS));
         settings.accountMapFile.ifPresent(file -> accountIds.putAll(readMapFile(file, "account", "account_id")));
         settings.symbolMapFile.ifPresent(file -> instrumentIds.putAll(readMapFile(file, "symbol", "instrument_id")));
-        return new NameDirectory(accountIds, instrumentIds);
+        return new NameDirectory(
+                accountIds,
+                instrumentIds,
+                instruments.stream().collect(Collectors.toMap(Instrument::id, Instrument::currency)));
     }
 
     int getAccountId(FieldList fields, int tag) {
-        return getId(accountIds, fields, tag, "account");
-    }
-
-    int getInstrumentId(FieldList fields, int tag) {
-        return getId(instrumentIds, fields, tag, "instrument");
-    }
-
-    private static int getId(Map<String, Integer> ids, FieldList fields, int tag, String kind) {
-        Integer id = ids.get(fields.getText(tag));
+        Integer id = accountIds.get(fields.getText(tag));
         if (id == null || id == AMBIGUOUS) {
-            throw fields.createError(tag, (id == null ? "names no " : "names more than one ") + kind);
+            throw fields.createError(tag, describeFailure(id, "account"));
         }
         return id;
+    }
+
+    int getInstrumentId(FieldList fields, InstrumentKey recipe, boolean isLeg) {
+        String key = recipe.formatKey(fields, isLeg);
+        Integer id = instrumentIds.get(key);
+        if (id == null || id == AMBIGUOUS) {
+            String hint = key.equals(fields.getText(recipe.symbolTag()))
+                    ? ""
+                    : " as \"" + key + "\"; see RuthvenSymbolMap and RuthvenInstrumentTags";
+            throw fields.createError(recipe.symbolTag(), describeFailure(id, "instrument") + hint);
+        }
+        return id;
+    }
+
+    /** Refuses a price in another currency than the instrument's, such as pence for pounds. */
+    void checkCurrency(FieldList fields, int tag, int instrumentId) {
+        String stated = fields.findText(tag);
+        if (!stated.isEmpty() && !stated.equals(currencies.getOrDefault(instrumentId, stated))) {
+            throw fields.createError(
+                    tag,
+                    "is not the instrument's currency " + currencies.get(instrumentId) + "; see RuthvenCheckCurrency");
+        }
+    }
+
+    private static String describeFailure(@Nullable Integer id, String kind) {
+        return (id == null ? "names no " : "names more than one ") + kind;
     }
 
     private static Map<String, Integer> readMapFile(Path file, String nameHeader, String idHeader) {

@@ -1,59 +1,52 @@
 package io.ruthven.fix;
 
+import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Books reports in batches: those that arrive while one batch is in flight form the next. Any thread may queue reports;
- * one thread at a time books them, which keeps mapping off the session thread.
- */
+/** Maps and submits batches of reports, and retries until each has a result. One thread at a time books. */
 final class ReportBooker {
     private static final Logger LOG = LoggerFactory.getLogger(ReportBooker.class);
     private static final long RETRY_DELAY_MS = 100;
 
-    /** Bounds the reports that wait for {@link #bookBatch}, and so the size of one batch. */
-    private static final int MAX_BATCH_SIZE = 16_384;
+    /** What replicas answer to a checked amendment before state machine version 2 is active. */
+    private static final Set<Reason> VERSION_REASONS =
+            Set.of(Reason.VERSION_NOT_ACTIVE, Reason.UNSUPPORTED_VERSION, Reason.MALFORMED);
 
-    private sealed interface Entry {}
+    /** The reports of a batch that have had no effect. */
+    record Remainder(List<StoredReport> unbooked, List<StoredReport> pending) {}
 
-    private record Received(String message) implements Entry {}
+    private record MappedReport(String message, List<Command> candidates) {}
 
-    private record Unbookable(String message, String reason) implements Entry {}
-
-    private record Submitted(String message, Command command, CompletableFuture<Result> result) {}
+    private record Submission(String message, Command command, CompletableFuture<Result> result) {}
 
     private final GatewaySettings settings;
     private final Cluster cluster;
-    private final BlockingQueue<Entry> entries = new ArrayBlockingQueue<>(MAX_BATCH_SIZE);
+    private final NameCache names;
     private final AtomicLong appliedCount = new AtomicLong();
     private final AtomicLong duplicateCount = new AtomicLong();
     private final AtomicLong skippedCount = new AtomicLong();
     private final AtomicLong unbookedCount = new AtomicLong();
-    private ReportMapper mapper;
+    private final AtomicLong cancelledCount = new AtomicLong();
     private volatile boolean retriesEnabled = true;
 
-    ReportBooker(GatewaySettings settings, Cluster cluster) {
+    ReportBooker(GatewaySettings settings, Cluster cluster, NameCache names) {
         this.settings = settings;
         this.cluster = cluster;
-        this.mapper = loadMapper(settings, cluster);
-    }
-
-    void reloadNames() {
-        mapper = loadMapper(settings, cluster);
+        this.names = names;
     }
 
     /** Makes every later wait end with an exception once the client's timeout has passed. */
@@ -65,94 +58,136 @@ final class ReportBooker {
         return new ReportCounts(appliedCount.get(), duplicateCount.get(), skippedCount.get(), unbookedCount.get());
     }
 
-    /** Queues a report for the next batch. Blocks while the queue is full. */
-    void addReport(String message) {
-        addEntry(new Received(message));
+    /** Returns how many of the applied and duplicate reports resent or corrected a cancelled fill. */
+    long getCancelledCount() {
+        return cancelledCount.get();
     }
 
-    void addUnbooked(String message, String reason) {
-        addEntry(new Unbookable(message, reason));
+    /** Books fills before amendments, whose originals are looked up. Positions do not depend on that order. */
+    Remainder bookReports(List<String> messages) {
+        Remainder remainder = new Remainder(new ArrayList<>(), new ArrayList<>());
+        List<Submission> submissions = new ArrayList<>(messages.size());
+        List<MappedReport> amendments = new ArrayList<>();
+        List<StoredReport> unmapped = mapReports(messages, submissions, amendments);
+        if (!unmapped.isEmpty()) {
+            // They may name an instrument or account that was defined after the last load.
+            names.reloadNames();
+            remainder.unbooked().addAll(mapReports(GatewayStore.listMessages(unmapped), submissions, amendments));
+        }
+        awaitResults(submissions, remainder);
+        if (!amendments.isEmpty()) {
+            awaitResults(submitAmendments(amendments, submissions), remainder);
+        }
+        unbookedCount.addAndGet(
+                remainder.unbooked().size() + (long) remainder.pending().size());
+        return remainder;
     }
 
-    /** Submits all queued reports, then waits for their outcomes. Returns the unbooked messages with their reasons. */
-    Map<String, String> bookBatch() {
-        List<Entry> batch = new ArrayList<>();
-        entries.drainTo(batch);
-        Map<String, String> unbooked = new HashMap<>();
-        List<Submitted> inFlight = new ArrayList<>();
-        for (Entry entry : batch) {
-            if (entry instanceof Received received) {
-                submitReport(received.message(), inFlight, unbooked);
-            } else if (entry instanceof Unbookable unbookable) {
-                unbooked.put(unbookable.message(), unbookable.reason());
+    /** Submits the fills, collects the amendments and returns the reports that cannot be mapped. */
+    private List<StoredReport> mapReports(
+            List<String> messages, List<Submission> submissions, List<MappedReport> amendments) {
+        ReportMapper mapper = new ReportMapper(settings, names.getNames());
+        List<StoredReport> unmapped = new ArrayList<>();
+        for (String message : messages) {
+            try {
+                List<Command> candidates = mapper.mapReport(message);
+                if (candidates.isEmpty()) {
+                    skippedCount.incrementAndGet();
+                } else if (OriginalResolver.findAmendment(candidates.get(0)) == null) {
+                    submissions.add(submitCommand(message, candidates.get(0)));
+                } else {
+                    amendments.add(new MappedReport(message, candidates));
+                }
+            } catch (UnbookableReportException e) {
+                unmapped.add(new StoredReport(message, String.valueOf(e.getMessage())));
             }
         }
-        while (!inFlight.isEmpty()) {
-            inFlight.removeIf(submitted -> tryCountResult(submitted, unbooked));
-            resubmitReports(inFlight);
-        }
-        unbookedCount.addAndGet(unbooked.size());
-        return unbooked;
+        return unmapped;
     }
 
-    private void submitReport(String message, List<Submitted> inFlight, Map<String, String> unbooked) {
-        try {
-            Command command = mapper.mapReport(message);
-            if (command == null) {
-                skippedCount.incrementAndGet();
-            } else {
-                inFlight.add(new Submitted(message, command, cluster.submit(command)));
+    private List<Submission> submitAmendments(List<MappedReport> amendments, List<Submission> fills) {
+        List<List<Command>> candidates =
+                amendments.stream().map(MappedReport::candidates).toList();
+        while (true) {
+            try {
+                List<Command> commands = new OriginalResolver(cluster)
+                        .selectCommands(
+                                candidates,
+                                fills.stream().map(Submission::command).toList());
+                return IntStream.range(0, commands.size())
+                        .mapToObj(index -> submitCommand(amendments.get(index).message(), commands.get(index)))
+                        .toList();
+            } catch (RequestFailedException e) {
+                awaitRetry(
+                        "cannot look up the originals of amendments: " + e.getMessage(),
+                        e.getCode() != ErrorCode.HISTORY_CONFLICT);
             }
-        } catch (UnbookableReportException e) {
-            unbooked.put(message, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private Submission submitCommand(String message, Command command) {
+        return new Submission(message, command, cluster.submit(command));
+    }
+
+    private void awaitResults(List<Submission> submissions, Remainder remainder) {
+        long previousCancelledCount = cancelledCount.get();
+        List<Submission> unknown = new ArrayList<>(submissions);
+        unknown.removeIf(submission -> tryCountResult(submission, remainder));
+        while (!unknown.isEmpty()) {
+            Reason reason = unknown.get(0).result().join().reason();
+            awaitRetry(
+                    "the cluster has not acknowledged " + unknown.size() + " reports: " + reason.getDescription(),
+                    reason != Reason.CLIENT_CLOSED && reason != Reason.HISTORY_CONFLICT);
+            unknown.replaceAll(submission -> submitCommand(submission.message(), submission.command()));
+            unknown.removeIf(submission -> tryCountResult(submission, remainder));
+        }
+        if (cancelledCount.get() > previousCancelledCount) {
+            LOG.warn(
+                    "{} reports resent or corrected a cancelled fill, and changed no position",
+                    cancelledCount.get() - previousCancelledCount);
         }
     }
 
     /** Returns false if a retry can still decide the outcome. */
-    private boolean tryCountResult(Submitted submitted, Map<String, String> unbooked) {
-        Result result = submitted.result().join();
-        if (result.isSuccess()) {
-            (result.status() == Status.APPLIED ? appliedCount : duplicateCount).incrementAndGet();
-        } else if (result.status() == Status.UNKNOWN && result.reason() != Reason.DATE_CLOSED) {
+    private boolean tryCountResult(Submission submission, Remainder remainder) {
+        Result result = Futures.awaitResult(submission.result());
+        if (result.status() == Status.REJECTED
+                && VERSION_REASONS.contains(result.reason())
+                && submission.command().getMinVersion() > 1) {
+            result = Futures.awaitResult(cluster.submit(convertToVersion1(submission.command())));
+        }
+        if (result.status() == Status.UNKNOWN && result.reason() != Reason.DATE_CLOSED) {
             return false;
+        }
+        String description = result.reason().getDescription();
+        if (!result.isSuccess()) {
+            remainder
+                    .unbooked()
+                    .add(new StoredReport(submission.message(), result.status().getLabel() + ": " + description));
+        } else if (result.reason() == Reason.PENDING) {
+            remainder.pending().add(new StoredReport(submission.message(), "pending: " + description));
         } else {
-            unbooked.put(
-                    submitted.message(),
-                    result.status().getLabel() + ": " + result.reason().getDescription());
+            (result.status() == Status.APPLIED ? appliedCount : duplicateCount).incrementAndGet();
+            if (result.reason() == Reason.CANCELLED) {
+                cancelledCount.incrementAndGet();
+            }
         }
         return true;
     }
 
-    private void resubmitReports(List<Submitted> unknown) {
-        if (unknown.isEmpty()) {
-            return;
-        }
-        Reason reason = unknown.get(0).result().join().reason();
-        String problem = "the cluster has not acknowledged " + unknown.size() + " reports: " + reason.getDescription();
-        if (!retriesEnabled || reason == Reason.CLIENT_CLOSED || reason == Reason.HISTORY_CONFLICT) {
+    private void awaitRetry(String problem, boolean isRetriable) {
+        if (!retriesEnabled || !isRetriable) {
             throw new IllegalStateException(problem);
         }
         LOG.warn("{}; retrying", problem);
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MS));
-        unknown.replaceAll(submitted ->
-                new Submitted(submitted.message(), submitted.command(), cluster.submit(submitted.command())));
+        Futures.awaitDelay(RETRY_DELAY_MS);
     }
 
-    private void addEntry(Entry entry) {
-        try {
-            while (!entries.offer(entry, RETRY_DELAY_MS, TimeUnit.MILLISECONDS)) {
-                if (!retriesEnabled) {
-                    throw new IllegalStateException("the gateway is stopping and its report queue is full");
-                }
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new IllegalStateException("interrupted while the report queue was full", e);
-        }
-    }
-
-    private static ReportMapper loadMapper(GatewaySettings settings, Cluster cluster) {
-        return new ReportMapper(
-                settings, NameDirectory.load(settings, cluster.fetchAccounts(), cluster.fetchInstruments()));
+    private static Command convertToVersion1(Command command) {
+        return command instanceof Group group
+                ? new Group(group.members().stream()
+                        .map(member -> ((Amendment) member).toVersion1())
+                        .toList())
+                : ((Amendment) command).toVersion1();
     }
 }

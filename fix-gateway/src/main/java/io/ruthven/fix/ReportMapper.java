@@ -18,8 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import quickfix.MessageUtils;
 
 /**
  * Maps a report to a command. The identity depends on body fields alone, never on the sequence number, sending time or
@@ -28,9 +28,29 @@ import org.jspecify.annotations.Nullable;
 final class ReportMapper {
     private static final String EXECUTION_REPORT = "8";
 
-    /** News, email, trading session status and business reject never carry a trade. */
-    private static final Set<String> INFORMATIONAL_TYPES = Set.of("B", "C", "h", "j");
+    private static final String XML_MESSAGE = "n";
 
+    /** CME's drop copy puts each message of an order entry session into this element of XmlData. */
+    private static final String WRAPPER_START = "<RTRF>";
+
+    private static final String WRAPPER_END = "</RTRF>";
+
+    /** Cancel and business rejects, news, email, quote and mass action acknowledgements and status never carry a trade. */
+    private static final Set<String> INFORMATIONAL_TYPES = Set.of("9", "j", "B", "C", "b", "r", "BZ", "f", "h");
+
+    /** Buy and buy minus. */
+    private static final List<String> BUY_SIDES = List.of("1", "3");
+
+    /** Sell, sell short, sell short exempt and sell plus. */
+    private static final List<String> SELL_SIDES = List.of("2", "5", "6", "4");
+
+    private static final String SIDE_AS_DEFINED = "B";
+    private static final String SIDE_OPPOSITE = "C";
+
+    /** Absent, percentage of par and per unit. Cash is not proportional to the others, such as a yield. */
+    private static final Set<String> PRICE_TYPES = Set.of("", "1", "2");
+
+    private static final String PARTIALLY_FILLED = "1";
     private static final String LEG_REPORT = "2";
     private static final String SUMMARY_REPORT = "3";
 
@@ -41,6 +61,18 @@ final class ReportMapper {
         NONE
     }
 
+    /**
+     * The fields of one trade.
+     *
+     * @param terms the instrument, quantity and price: {@code body} itself, or one of its legs
+     * @param legNumber from 1, or 0 for the report itself
+     */
+    private record TradeFields(FieldList body, FieldList terms, int legNumber) {
+        boolean isLeg() {
+            return legNumber > 0;
+        }
+    }
+
     private final GatewaySettings settings;
     private final NameDirectory names;
 
@@ -49,13 +81,24 @@ final class ReportMapper {
         this.names = names;
     }
 
-    /** Returns null if the report changes no position. Throws {@link UnbookableReportException} if it cannot be mapped. */
-    @Nullable
-    Command mapReport(String message) {
+    /**
+     * Returns no command if the report changes no position, one for a fill, and the candidates of {@link OriginalResolver}
+     * for an amendment, the one with the report's own Side first.
+     *
+     * @throws UnbookableReportException if the report cannot be mapped
+     */
+    List<Command> mapReport(String message) {
         FieldList body = FieldList.parse(message);
+        if (settings.validatesChecksum
+                && body.getDecimal(Tags.CHECK_SUM).intValue() != MessageUtils.checksum(message)) {
+            throw body.createError(Tags.CHECK_SUM, "is not the message's checksum");
+        }
+        if (body.getText(Tags.MSG_TYPE).equals(XML_MESSAGE)) {
+            body = unwrapMessage(body);
+        }
         String messageType = body.getText(Tags.MSG_TYPE);
         if (INFORMATIONAL_TYPES.contains(messageType)) {
-            return null;
+            return List.of();
         }
         if (!messageType.equals(EXECUTION_REPORT)) {
             throw new UnbookableReportException("message type \"" + messageType + "\" is not supported");
@@ -67,47 +110,57 @@ final class ReportMapper {
         }
     }
 
-    private @Nullable Command mapExecutionReport(FieldList body) {
+    private static FieldList unwrapMessage(FieldList wrapper) {
+        String data = wrapper.getText(Tags.XML_DATA);
+        if (!data.startsWith(WRAPPER_START)
+                || data.indexOf(WRAPPER_END) != Math.max(0, data.length() - WRAPPER_END.length())) {
+            throw new UnbookableReportException("tag " + Tags.XML_DATA + " is not one " + WRAPPER_START + " element");
+        }
+        return FieldList.parse(data.substring(WRAPPER_START.length(), data.length() - WRAPPER_END.length()));
+    }
+
+    private List<Command> mapExecutionReport(FieldList body) {
         Action action = selectAction(body);
         if (action == Action.NONE) {
-            return null;
+            return List.of();
         }
         String reportingType = body.findText(Tags.MULTI_LEG_REPORTING_TYPE);
         boolean isLeg = reportingType.equals(LEG_REPORT);
-        if (isLeg || reportingType.equals(SUMMARY_REPORT)) {
-            if (settings.multilegMode == MultilegMode.UNSET) {
-                throw body.createError(Tags.MULTI_LEG_REPORTING_TYPE, "needs the setting RuthvenMultileg");
-            }
-            if (isLeg != (settings.multilegMode == MultilegMode.LEGS)) {
-                return null;
-            }
-            if (settings.multilegMode == MultilegMode.GROUP) {
-                return mapLegs(action, body);
-            }
+        boolean isSpread = isLeg
+                || reportingType.equals(SUMMARY_REPORT)
+                || (reportingType.isEmpty() && body.hasTag(Tags.LEG_SYMBOL));
+        if (isSpread && settings.multilegMode == MultilegMode.UNSET) {
+            throw body.createError(
+                    reportingType.isEmpty() ? Tags.NO_LEGS : Tags.MULTI_LEG_REPORTING_TYPE,
+                    "needs the setting RuthvenMultileg");
         }
-        return createTrade(
-                action,
-                body,
-                "",
-                () -> createExecution(
-                        body,
-                        names.getInstrumentId(body, settings.symbolTag),
-                        getSignedQuantity(body, Tags.SIDE, Tags.LAST_QTY),
-                        body.getDecimal(Tags.LAST_PX)));
+        if (isSpread && isLeg != (settings.multilegMode == MultilegMode.LEGS)) {
+            return List.of();
+        }
+        boolean isGroup = isSpread && settings.multilegMode == MultilegMode.GROUP;
+        List<Command> candidates = new ArrayList<>(1);
+        for (String originalSide : listOriginalSides(action, body)) {
+            candidates.add(
+                    isGroup
+                            ? mapLegs(action, body, originalSide)
+                            : createTrade(action, new TradeFields(body, body, 0), originalSide));
+        }
+        return candidates;
     }
 
-    private Group mapLegs(Action action, FieldList body) {
+    private List<String> listOriginalSides(Action action, FieldList body) {
+        String side = body.findText(Tags.SIDE);
+        List<String> sides = BUY_SIDES.contains(side) ? BUY_SIDES : SELL_SIDES;
+        if (action == Action.FILL || !settings.fillIdTags.contains(Tags.SIDE) || !sides.contains(side)) {
+            return List.of(side);
+        }
+        return Stream.concat(Stream.of(side), sides.stream()).distinct().toList();
+    }
+
+    private Group mapLegs(Action action, FieldList body, String originalSide) {
         List<Trade> trades = new ArrayList<>();
         for (FieldList leg : body.getGroup(Tags.NO_LEGS, Tags.LEG_SYMBOL)) {
-            trades.add(createTrade(
-                    action,
-                    body,
-                    "#" + (trades.size() + 1),
-                    () -> createExecution(
-                            body,
-                            names.getInstrumentId(leg, settings.legSymbolTag),
-                            getSignedQuantity(leg, Tags.LEG_SIDE, settings.legQuantityTag),
-                            leg.getDecimal(Tags.LEG_LAST_PX))));
+            trades.add(createTrade(action, new TradeFields(body, leg, trades.size() + 1), originalSide));
         }
         return new Group(trades);
     }
@@ -130,24 +183,44 @@ final class ReportMapper {
         };
     }
 
-    private Trade createTrade(Action action, FieldList body, String idSuffix, Supplier<Execution> execution) {
+    private Trade createTrade(Action action, TradeFields trade, String originalSide) {
+        FieldList body = trade.body();
         LocalDate tradeDate = getTradeDate(body);
-        FillId id = new FillId(tradeDate, settings.source, formatFillId(body, Tags.EXEC_ID, idSuffix));
+        // Nothing refers to a cancel, whose shortened ExecID could equal its original's.
+        String executionId =
+                action == Action.CANCEL ? body.getText(Tags.EXEC_ID) : shortenId(body.getText(Tags.EXEC_ID));
+        FillId id = createId(trade, tradeDate, executionId, body.findText(Tags.SIDE));
         if (action == Action.FILL) {
-            return new Fill(id, execution.get());
+            return new Fill(id, createExecution(trade));
         }
-        LocalDate originalDate =
-                body.hasTag(settings.originalTradeDateTag) ? body.getDate(settings.originalTradeDateTag) : tradeDate;
-        FillId originalId = new FillId(originalDate, settings.source, formatFillId(body, Tags.EXEC_REF_ID, idSuffix));
-        return action == Action.CANCEL ? new Cancel(id, originalId) : new Correction(id, originalId, execution.get());
+        boolean isDateAssumed = !body.hasTag(settings.originalTradeDateTag);
+        LocalDate originalDate = isDateAssumed ? tradeDate : body.getDate(settings.originalTradeDateTag);
+        FillId originalId = createId(trade, originalDate, shortenId(body.getText(Tags.EXEC_REF_ID)), originalSide);
+        if (action == Action.CORRECT) {
+            return new Correction(id, originalId, createExecution(trade), isDateAssumed);
+        }
+        int accountId = body.hasTag(settings.accountTag) ? names.getAccountId(body, settings.accountTag) : 0;
+        int instrumentId = trade.terms().hasTag(getKey(trade).symbolTag()) ? getInstrumentId(trade) : 0;
+        return new Cancel(id, originalId, accountId, instrumentId, isDateAssumed);
     }
 
-    private String formatFillId(FieldList body, int executionIdTag, String suffix) {
-        StringJoiner text = new StringJoiner(":", "", suffix);
+    private String shortenId(String executionId) {
+        return executionId.substring(Math.max(0, executionId.length() - settings.executionIdLength));
+    }
+
+    private FillId createId(TradeFields trade, LocalDate date, String executionId, String side) {
+        StringJoiner text = new StringJoiner(":", "", trade.isLeg() ? "#" + trade.legNumber() : "");
         for (int tag : settings.fillIdTags) {
-            text.add(body.getText(tag == Tags.EXEC_ID ? executionIdTag : tag));
+            if (tag == Tags.EXEC_ID) {
+                text.add(executionId);
+            } else {
+                text.add(
+                        tag == Tags.SIDE && !side.isEmpty()
+                                ? side
+                                : trade.body().getText(tag));
+            }
         }
-        return text.toString();
+        return new FillId(date, settings.source, text.toString());
     }
 
     private LocalDate getTradeDate(FieldList body) {
@@ -157,10 +230,68 @@ final class ReportMapper {
                 : LocalDate.ofInstant(body.getTimestamp(Tags.TRANSACT_TIME), zone);
     }
 
-    private Execution createExecution(FieldList body, int instrumentId, BigDecimal quantity, BigDecimal price) {
+    private InstrumentKey getKey(TradeFields trade) {
+        return trade.isLeg() ? settings.legKey : settings.instrumentKey;
+    }
+
+    private int getInstrumentId(TradeFields trade) {
+        return names.getInstrumentId(trade.terms(), getKey(trade), trade.isLeg());
+    }
+
+    private Execution createExecution(TradeFields trade) {
+        FieldList body = trade.body();
+        FieldList terms = trade.terms();
+        int instrumentId = getInstrumentId(trade);
+        if (settings.checksCurrency) {
+            names.checkCurrency(terms, trade.isLeg() ? Tags.LEG_CURRENCY : Tags.CURRENCY, instrumentId);
+        }
+        if (!PRICE_TYPES.contains(body.findText(Tags.PRICE_TYPE))) {
+            throw body.createError(Tags.PRICE_TYPE, "is neither a price per unit nor a percentage");
+        }
+        BigDecimal quantity =
+                trade.isLeg() ? getLegQuantity(body, terms) : getSignedQuantity(body, Tags.SIDE, Tags.LAST_QTY);
+        BigDecimal price = terms.getDecimal(trade.isLeg() ? Tags.LEG_LAST_PX : Tags.LAST_PX);
         Instant time = body.hasTag(Tags.TRANSACT_TIME) ? body.getTimestamp(Tags.TRANSACT_TIME) : Instant.EPOCH;
-        long timeMicros = EpochMicros.fromInstant(time);
-        return new Execution(names.getAccountId(body, settings.accountTag), instrumentId, quantity, price, timeMicros);
+        return new Execution(
+                names.getAccountId(body, settings.accountTag),
+                instrumentId,
+                quantity,
+                price,
+                EpochMicros.fromInstant(time));
+    }
+
+    /** LegQty is the leg's quantity in the order, which is the executed one only if this report fills the whole order. */
+    private BigDecimal getLegQuantity(FieldList body, FieldList leg) {
+        int tag = settings.legQuantityTag.orElse(leg.hasTag(Tags.LEG_LAST_QTY) ? Tags.LEG_LAST_QTY : Tags.LEG_QTY);
+        if (settings.legQuantityTag.isEmpty() && tag == Tags.LEG_QTY && isPartialFill(body)) {
+            throw leg.createError(tag, "may be the order's quantity in a partial fill; set RuthvenLegQuantityTag");
+        }
+        BigDecimal quantity = getSignedQuantity(leg, Tags.LEG_SIDE, tag);
+        return areLegsReversed(body) ? quantity.negate() : quantity;
+    }
+
+    private static boolean isPartialFill(FieldList body) {
+        return body.findText(Tags.ORD_STATUS).equals(PARTIALLY_FILLED)
+                || body.findText(Tags.EXEC_TYPE).equals(PARTIALLY_FILLED)
+                || (body.hasTag(Tags.LEAVES_QTY)
+                        && body.getDecimal(Tags.LEAVES_QTY).signum() != 0)
+                || Stream.of(Tags.ORDER_QTY, Tags.CUM_QTY)
+                        .filter(body::hasTag)
+                        .anyMatch(tag -> body.getDecimal(tag).compareTo(body.getDecimal(Tags.LAST_QTY)) != 0);
+    }
+
+    private boolean areLegsReversed(FieldList body) {
+        String side = body.findText(Tags.SIDE);
+        if (settings.legSideMode == LegSideMode.EXECUTED
+                || side.isEmpty()
+                || side.equals(SIDE_AS_DEFINED)
+                || BUY_SIDES.contains(side)) {
+            return false;
+        }
+        if (side.equals(SIDE_OPPOSITE) || (settings.legSideMode == LegSideMode.DEFINED && SELL_SIDES.contains(side))) {
+            return true;
+        }
+        throw body.createError(Tags.SIDE, "does not say whether LegSide is the executed side; set RuthvenLegSides");
     }
 
     private static BigDecimal getSignedQuantity(FieldList fields, int sideTag, int quantityTag) {
@@ -168,10 +299,13 @@ final class ReportMapper {
         if (quantity.signum() <= 0) {
             throw fields.createError(quantityTag, "is not a positive quantity");
         }
-        return switch (fields.getText(sideTag)) {
-            case "1", "3" -> quantity; // Buy, buy minus.
-            case "2", "4", "5", "6" -> quantity.negate(); // Sell, sell plus, sell short, sell short exempt.
-            default -> throw fields.createError(sideTag, "is neither a buy nor a sell");
-        };
+        String side = fields.getText(sideTag);
+        if (BUY_SIDES.contains(side)) {
+            return quantity;
+        }
+        if (SELL_SIDES.contains(side)) {
+            return quantity.negate();
+        }
+        throw fields.createError(sideTag, "is neither a buy nor a sell");
     }
 }

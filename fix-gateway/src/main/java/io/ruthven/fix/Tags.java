@@ -1,25 +1,41 @@
 package io.ruthven.fix;
 
-/** Application tags of FIX 4.2 and 4.4, under their names in the specification. */
+/** Tags of FIX 4.2 and later, under their names in the specification. */
 final class Tags {
     static final int ACCOUNT = 1;
+    static final int CHECK_SUM = 10;
+    static final int CUM_QTY = 14;
+    static final int CURRENCY = 15;
     static final int EXEC_ID = 17;
     static final int EXEC_REF_ID = 19;
     static final int EXEC_TRANS_TYPE = 20;
     static final int LAST_PX = 31;
     static final int LAST_QTY = 32;
     static final int MSG_TYPE = 35;
+    static final int ORDER_ID = 37;
+    static final int ORDER_QTY = 38;
+    static final int ORD_STATUS = 39;
+    static final int SECURITY_ID = 48;
     static final int SIDE = 54;
     static final int SYMBOL = 55;
     static final int TRANSACT_TIME = 60;
     static final int TRADE_DATE = 75;
     static final int EXEC_TYPE = 150;
+    static final int LEAVES_QTY = 151;
+    static final int SECURITY_TYPE = 167;
+    static final int STRIKE_PRICE = 202;
+    static final int XML_DATA = 213;
+    static final int PRICE_TYPE = 423;
     static final int MULTI_LEG_REPORTING_TYPE = 442;
+    static final int CFI_CODE = 461;
     static final int NO_LEGS = 555;
+    static final int LEG_CURRENCY = 556;
     static final int LEG_SYMBOL = 600;
     static final int LEG_SIDE = 624;
     static final int LEG_LAST_PX = 637;
     static final int LEG_QTY = 687;
+    static final int ORIG_TRADE_DATE = 1125;
+    static final int LEG_LAST_QTY = 1418;
 
     private Tags() {}
 }

@@ -1,7 +1,10 @@
 /**
- * Books the execution reports of one FIX drop-copy session. The QuickFIX/J session thread queues reports; the
- * thread that runs the gateway maps and submits them, awaits their results and then
- * persists the inbound sequence number.
+ * Books the execution reports of one FIX drop-copy session. Each report of a logged-on connection is booked or stored,
+ * and each range of messages that never arrived is stored as a gap.
+ *
+ * <p>The connection's I/O thread queues reports, and QuickFIX/J's session thread counts their headers. The thread that
+ * runs the gateway passes batches to the booking thread, or to the backlog, and then persists the inbound sequence
+ * number. A refresh thread follows reference data and pending amendments.
  */
 @NullMarked
 package io.ruthven.fix;

@@ -1,143 +1,205 @@
 package io.ruthven.fix;
 
 import static io.ruthven.fix.GatewayFixture.PURCHASE;
+import static io.ruthven.fix.GatewayFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.nio.charset.StandardCharsets;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Scanner;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Plays the venue byte by byte against an initiating gateway, and decides when the cluster answers. */
+/** Plays the venue byte by byte against an initiating gateway. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FixSessionTest {
-    private static final String SENDING_TIME = "20260303-14:30:00";
-
-    private final GatewayFixture cluster = new GatewayFixture();
+    private final GatewayFixture manualCluster = new GatewayFixture();
+    private final ModelCluster cluster = new ModelCluster();
 
     @TempDir
     Path directory;
 
     @Test
-    void restartRequestsEveryReportWithoutAResult() throws Exception {
-        try (Connection venue = new Connection(1)) {
-            venue.sendMessage("8", 2, "17=E1|150=F|" + PURCHASE);
-            cluster.takeSubmission().result().complete(Result.ofUnknown(Reason.NO_QUORUM));
-            cluster.takeSubmission().result().complete(Result.ofApplied(1));
+    void restartBooksEveryReportWithoutAResult() throws Exception {
+        try (ScriptedVenue venue = new ScriptedVenue(directory, manualCluster).acceptLogon(1)) {
+            venue.sendFill(2, "E1");
+            manualCluster.takeSubmission().result().complete(Result.ofUnknown(Reason.NO_QUORUM));
+            manualCluster.takeSubmission().result().complete(Result.ofApplied(1));
             venue.awaitDelivery(3);
+            waitUntil(() -> openStore().countBacklog() == 0);
         }
-        Connection failing = new Connection(4);
-        failing.sendMessage("8", 5, "17=E2|150=F|" + PURCHASE);
-        GatewayFixture.Submission unanswered = cluster.takeSubmission();
-        cluster.answerNextSubmission(Result.ofApplied(2));
-        failing.sendMessage("8", 6, "17=E3|150=F|" + PURCHASE);
+        ScriptedVenue failing = new ScriptedVenue(directory, manualCluster).acceptLogon(4);
+        failing.sendFill(5, "E2");
+        GatewayFixture.Submission unanswered = manualCluster.takeSubmission();
+        manualCluster.answerNextSubmission(Result.ofApplied(2));
+        failing.sendFill(6, "E3");
         failing.awaitDelivery(7);
         unanswered.result().complete(Result.ofUnknown(Reason.CLIENT_CLOSED));
+        assertThat(failing.readField(35)).isEqualTo("5");
         assertThatThrownBy(failing::close).hasMessageContaining("has not acknowledged");
 
-        try (Connection venue = new Connection(8)) {
-            // The logon with number 4 may or may not have been committed.
-            assertThat(venue.readField(7)).isIn("4", "5");
+        try (ScriptedVenue venue = startSession(8)) {
+            venue.awaitDelivery(9);
+            awaitBookings("E2:1", "E3:1");
         }
     }
 
     @Test
     void unbookedReportsAreKeptAndReplayed() throws Exception {
-        try (Connection venue = new Connection(1)) {
+        try (ScriptedVenue venue = new ScriptedVenue(directory, manualCluster).acceptLogon(1)) {
             venue.sendMessage("8", 2, "17=E1|150=F|453=2|448=A|448=B|" + PURCHASE.replace("IBM", "NEW"));
+            // The session layer rejects PossDupFlag without OrigSendingTime.
             venue.sendMessage("8", 3, "43=Y|17=E2|150=F|" + PURCHASE);
-            venue.sendMessage("8", 4, "17=E3|150=F|" + PURCHASE);
-            cluster.takeSubmission().result().complete(Result.ofUnknown(Reason.DATE_CLOSED));
+            venue.sendFill(4, "E3");
+            manualCluster.takeSubmission().result().complete(Result.ofRejected(Reason.UNKNOWN_ACCOUNT));
+            manualCluster.takeSubmission().result().complete(Result.ofUnknown(Reason.DATE_CLOSED));
             venue.awaitDelivery(5);
+            waitUntil(() -> openStore().listUnbooked().size() == 3);
         }
         Files.writeString(directory.resolve("symbols.csv"), "symbol,instrument_id\nNEW,11\n");
-        UnbookedStore store = new UnbookedStore(GatewayFixture.loadSettings(directory, "RuthvenSymbolMap=symbols.csv"));
-        assertThat(readReasons(store))
-                .hasSize(3)
-                .contains("tag 55 value \"NEW\" names no instrument", "unknown: the trade date is closed")
-                .anyMatch(reason -> reason.contains("session layer"));
+        GatewayStore store = new GatewayStore(GatewayFixture.loadSettings(directory, "RuthvenSymbolMap=symbols.csv"));
+        assertThat(store.listUnbooked())
+                .extracting(StoredReport::reason)
+                .containsExactlyInAnyOrder(
+                        "tag 55 value \"NEW\" names no instrument",
+                        "rejected: the account is not defined",
+                        "unknown: the trade date is closed");
 
-        FutureTask<ReportCounts> replay = new FutureTask<>(() -> store.replayReports(cluster));
+        FutureTask<ReportCounts> replay = new FutureTask<>(() -> store.replayReports(manualCluster));
         new Thread(replay).start();
         for (Result result :
                 List.of(Result.ofApplied(1), Result.ofDuplicate(1), Result.ofRejected(Reason.ZERO_QUANTITY))) {
-            cluster.takeSubmission().result().complete(result);
+            manualCluster.takeSubmission().result().complete(result);
         }
         assertThat(replay.get()).isEqualTo(new ReportCounts(1, 1, 0, 1));
-        assertThat(readReasons(store)).containsExactly("rejected: the quantity is zero");
+        assertThat(store.listUnbooked())
+                .extracting(StoredReport::reason)
+                .containsExactly("rejected: the quantity is zero");
     }
 
-    private static List<String> readReasons(UnbookedStore store) throws IOException {
-        List<String> reasons = new ArrayList<>();
-        store.readReports((message, reason) -> reasons.add(reason));
-        return reasons;
+    @Test
+    void gapFillKeepsReceivedReportsAndRecordsOnlyUnseenNumbers() throws Exception {
+        try (ScriptedVenue venue = startSession(2)) {
+            venue.sendFill(1, "E1");
+            venue.sendMessage("4", 2, "43=Y|123=Y|36=3|");
+            venue.sendFill(4, "E2");
+            venue.sendMessage("4", 3, "43=Y|123=Y|36=5|");
+            venue.awaitDelivery(5);
+            awaitBookings("E1:1", "E2:1");
+        }
+        assertThat(openStore().listGaps()).singleElement().asString().contains("messages 3 to 4", "gap fill");
     }
 
-    /** One run of the gateway, logged on. */
-    private final class Connection implements AutoCloseable {
-        private final FixGateway gateway;
-        private final FutureTask<Void> run;
-        private final Socket socket;
-        private final Scanner input;
+    @Test
+    void unannouncedResetIsRequestedFromTheStart() throws Exception {
+        try (ScriptedVenue venue = startSession(1)) {
+            venue.sendFill(2, "E1");
+            venue.awaitDelivery(3);
+        }
+        try (ScriptedVenue venue = startSession(2)) {
+            venue.awaitDisconnect();
+            assertThat(venue.acceptLogon(3).readField(7)).isEqualTo("1");
+        }
+        assertThat(openStore().listGaps()).singleElement().asString().contains("messages from 4", "too low");
+    }
 
-        Connection(int logonSequenceNumber) throws IOException {
-            try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                gateway = new FixGateway(
-                        GatewayFixture.loadSettings(
-                                directory,
-                                "ConnectionType=initiator",
-                                "HeartBtInt=30",
-                                "SocketConnectHost=127.0.0.1",
-                                "SocketConnectPort=" + listener.getLocalPort()),
-                        cluster);
-                run = new FutureTask<>(() -> {
-                    gateway.run();
-                    return null;
-                });
-                new Thread(run).start();
-                socket = listener.accept();
+    @ParameterizedTest
+    @CsvSource({"5,0", "0,1"})
+    void resetIsAGapUnlessTheVenueLoggedOut(String lastMessageType, int expectedGapCount) throws Exception {
+        try (ScriptedVenue venue = startSession(1)) {
+            venue.sendMessage(lastMessageType, 2, "");
+            if (lastMessageType.equals("5")) {
+                venue.awaitDisconnect();
+                venue.acceptConnection();
             }
-            input = new Scanner(socket.getInputStream(), StandardCharsets.ISO_8859_1);
-            assertThat(readField(35)).isEqualTo("A");
-            sendMessage("A", logonSequenceNumber, "98=0|108=30|");
+            venue.sendMessage("A", 1, "98=0|108=30|141=Y|");
+            venue.awaitDelivery(2);
         }
+        assertThat(openStore().listGaps()).hasSize(expectedGapCount);
+    }
 
-        void sendMessage(String type, int sequenceNumber, String fields) throws IOException {
-            String header = "35=%s|34=%d|49=VENUE|56=FIRM|52=%s|".formatted(type, sequenceNumber, SENDING_TIME);
-            socket.getOutputStream()
-                    .write(GatewayFixture.frameMessage(header + fields).getBytes(StandardCharsets.ISO_8859_1));
+    @Test
+    void nothingIsBookedWithoutAnAcceptedLogon() throws Exception {
+        String fill = "35=8|34=2|49=VENUE|56=FIRM|17=E1|150=F|" + PURCHASE;
+        try (ScriptedVenue venue = new ScriptedVenue(directory, cluster)) {
+            venue.acceptConnection();
+            venue.sendFrames(fill);
+            venue.awaitDisconnect();
+            venue.acceptConnection();
+            venue.sendFrames("35=A|34=1|49=OTHER|56=FIRM|98=0|108=30|", fill);
+            venue.awaitDisconnect();
         }
+        assertThat(cluster.bookings).isEmpty();
+        assertThat(openStore().listUnbooked()).isEmpty();
+        assertThat(openStore().countBacklog()).isZero();
+    }
 
-        /** Sends a test request, whose answer shows that the session has processed all earlier messages. */
-        void awaitDelivery(int sequenceNumber) throws IOException {
-            sendMessage("1", sequenceNumber, "112=probe|");
-            assertThat(readField(112)).isEqualTo("probe");
+    @Test
+    void dataFieldsAndInvalidFieldsDoNotStopTheSession() throws Exception {
+        try (ScriptedVenue venue = startSession(1)) {
+            venue.sendMessage("8", 2, "354=6|355=|34=9||17=E1|150=F|" + PURCHASE);
+            venue.sendMessage("8", 3, "17=E2|150=F|58=a|b|" + PURCHASE);
+            venue.awaitDelivery(4);
+            waitUntil(() -> openStore().listUnbooked().size() == 1);
+            awaitBookings("E1:1");
         }
+    }
 
-        String readField(int tag) {
-            assertThat(input.findWithinHorizon("\\x01" + tag + "=([^\\x01]*)\\x01", 0))
-                    .isNotNull();
-            return input.match().group(1);
+    @Test
+    void restoreStopsTheGatewayAndItsRestartRequestsEverything() throws Exception {
+        ScriptedVenue first = startSession(1);
+        first.sendFill(2, "E1");
+        first.awaitDelivery(3);
+        awaitBookings("E1:1");
+        cluster.restoreEmptyBackup();
+        assertThat(first.readField(35)).isEqualTo("5");
+        assertThatThrownBy(first::close).hasMessageContaining("lacks history");
+        cluster.replaceClient();
+        try (ScriptedVenue venue = startSession(4)) {
+            assertThat(venue.readField(7)).isEqualTo("1");
         }
+        assertThat(openStore().listGaps()).singleElement().asString().contains("restored");
+    }
 
-        @Override
-        public void close() throws Exception {
-            socket.close();
-            gateway.requestStop();
-            run.get();
+    @Test
+    void followsReassignedSymbolsAndResolvedAmendments() throws Exception {
+        try (ScriptedVenue venue = startSession(1)) {
+            cluster.instruments = List.of(new Instrument(11, "IBM", BigDecimal.ONE));
+            venue.sendMessage("8", 2, "17=C1|19=E1|150=H|54=1|75=20260303|");
+            waitUntil(() -> openStore().listUnbooked().size() == 1);
+            venue.sendFill(3, "E1");
+            waitUntil(() -> openStore().listUnbooked().isEmpty());
+            venue.sendFill(4, "E2");
+            awaitBookings("C1:1", "E1:1", "E2:1");
         }
+        assertThat(((Fill) cluster.bookings.get(GatewayFixture.createId("E2:1")))
+                        .execution()
+                        .instrumentId())
+                .isEqualTo(11);
+    }
+
+    private ScriptedVenue startSession(int logonNumber) throws IOException {
+        return new ScriptedVenue(directory, cluster).acceptLogon(logonNumber);
+    }
+
+    private void awaitBookings(String... ids) throws Exception {
+        waitUntil(() -> cluster.bookings.size() >= ids.length);
+        assertThat(cluster.bookings.keySet()).extracting(FillId::text).containsExactlyInAnyOrder(ids);
+    }
+
+    private GatewayStore openStore() throws IOException {
+        return new GatewayStore(GatewayFixture.loadSettings(directory));
     }
 }

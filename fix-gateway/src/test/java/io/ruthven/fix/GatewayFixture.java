@@ -1,16 +1,23 @@
 package io.ruthven.fix;
 
+import io.ruthven.client.HistoryToken;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Result;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import quickfix.MessageUtils;
@@ -42,10 +49,37 @@ final class GatewayFixture implements Cluster {
                 Files.writeString(directory.resolve("session.cfg"), text + String.join("\n", lines) + "\n"));
     }
 
+    static GatewaySettings loadInitiatorSettings(Path directory, int port, String... lines) throws IOException {
+        return loadSettings(
+                directory,
+                "ConnectionType=initiator",
+                "HeartBtInt=30",
+                "ReconnectInterval=1",
+                "SocketConnectHost=127.0.0.1",
+                "SocketConnectPort=" + port,
+                String.join("\n", lines));
+    }
+
+    static FillId createId(String text) {
+        return new FillId(LocalDate.of(2026, 3, 3), 7, text);
+    }
+
+    static int findFreePort() throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return listener.getLocalPort();
+        }
+    }
+
+    static void waitUntil(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(20);
+        }
+    }
+
     /** Adds the length and checksum to fields that are separated by vertical bars. */
     static String frameMessage(String fields) {
         String text = ("8=FIX.4.4|9=" + fields.length() + "|" + fields).replace('|', '\001');
-        return text + "10=%03d\001".formatted(MessageUtils.checksum(text));
+        return text + "10=%03d\001".formatted(MessageUtils.checksum(text + "10="));
     }
 
     void answerNextSubmission(Result result) {
@@ -61,6 +95,21 @@ final class GatewayFixture implements Cluster {
         Submission submission = new Submission(command, nextResult.getAndSet(new CompletableFuture<>()));
         submissions.add(submission);
         return submission.result();
+    }
+
+    @Override
+    public CompletableFuture<Optional<Command>> findBooking(FillId id) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    @Override
+    public HistoryToken getHistoryToken() {
+        return null;
+    }
+
+    @Override
+    public boolean containsHistory(HistoryToken token) {
+        return true;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.ruthven.fix;
 
 import static io.ruthven.fix.GatewayFixture.PURCHASE;
+import static io.ruthven.fix.GatewayFixture.createId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,11 +14,16 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReportMapperTest {
     private static final LocalDate DATE = LocalDate.of(2026, 3, 3);
@@ -35,11 +41,11 @@ class ReportMapperTest {
         }
         for (String type : List.of("20=1|150=2|", "150=H|")) {
             assertThat(mapReport("17=E2|19=E1|54=1|75=20260303|" + type))
-                    .isEqualTo(new Cancel(createId("E2:1"), createId("E1:1")));
+                    .isEqualTo(new Cancel(createId("E2:1"), createId("E1:1"), 0, 0, true));
         }
         for (String type : List.of("20=2|150=1|", "150=G|")) {
             assertThat(mapReport("17=E2|19=E1|" + type + PURCHASE))
-                    .isEqualTo(new Correction(createId("E2:1"), createId("E1:1"), EXECUTION));
+                    .isEqualTo(new Correction(createId("E2:1"), createId("E1:1"), EXECUTION, true));
         }
         for (String type : List.of("20=3|150=2|", "150=I|", "150=0|", "150=4|")) {
             assertThat(mapReport("17=E1|" + type + PURCHASE)).isNull();
@@ -62,7 +68,8 @@ class ReportMapperTest {
                 "RuthvenTradeDateZone=America/New_York",
                 "RuthvenOriginalTradeDateTag=1125");
 
-        assertThat(cancel).isEqualTo(new Cancel(createId("IBM:E2"), new FillId(DATE.minusDays(1), 7, "IBM:E1")));
+        assertThat(cancel)
+                .isEqualTo(new Cancel(createId("IBM:E2"), new FillId(DATE.minusDays(1), 7, "IBM:E1"), 0, 10, false));
     }
 
     @Test
@@ -99,22 +106,90 @@ class ReportMapperTest {
 
     @Test
     void settingsErrorsNameTheKey() {
-        for (String line : List.of("RuthvenSorce=1", "RuthvenSource=0", "RuthvenFillIdTags=37", "ResetOnLogon=Y")) {
+        for (String line : List.of(
+                "RuthvenSorce=1",
+                "RuthvenSource=0",
+                "RuthvenFillIdTags=37",
+                "ResetOnLogon=Y",
+                "ValidateSequenceNumbers=N",
+                "CheckCompID=N",
+                "SocketUseSSL=yes",
+                "RuthvenExecIdLength=9")) {
             assertThatThrownBy(() -> GatewayFixture.loadSettings(directory, line))
                     .isInstanceOf(ConfigException.class)
                     .hasMessageContaining(line.substring(0, line.indexOf('=')));
         }
     }
 
-    private Command mapReport(String body, String... settingLines) throws Exception {
-        GatewaySettings settings = GatewayFixture.loadSettings(directory, settingLines);
-        Cluster cluster = new GatewayFixture();
-        return new ReportMapper(
-                        settings, NameDirectory.load(settings, cluster.fetchAccounts(), cluster.fetchInstruments()))
-                .mapReport(GatewayFixture.frameMessage("35=8|" + body));
+    @Test
+    void qualifiersArePartOfTheInstrumentKey() throws Exception {
+        String fill = "17=E1|150=F|" + PURCHASE;
+        String option = fill + "202=180.00|201=0|200=202603|167=OPT|";
+        Files.writeString(
+                directory.resolve("symbols.csv"), "symbol,instrument_id\nIBM|167=OPT|200=202603|201=0|202=180,11\n");
+
+        assertThatThrownBy(() -> mapReport(fill + "65=PRL|")).hasMessageContaining("IBM|65=PRL");
+        assertThatThrownBy(() -> mapReport(option)).hasMessageContaining("names no instrument");
+        assertThat(((Fill) mapReport(option, "RuthvenSymbolMap=symbols.csv"))
+                        .execution()
+                        .instrumentId())
+                .isEqualTo(11);
+        assertThat(mapReport(fill + "167=CS|461=ESXXXX|202=0.0|15=USD|")).isEqualTo(mapReport(fill));
+        assertThat(mapReport(option, "RuthvenInstrumentTags=none")).isEqualTo(mapReport(fill));
     }
 
-    private static FillId createId(String text) {
-        return new FillId(DATE, 7, text);
+    @ParameterizedTest
+    @ValueSource(strings = {"15=GBp", "423=9", "32=1E3"})
+    void refusesOtherUnits(String field) {
+        assertThatThrownBy(() -> mapReport("17=E1|150=F|" + field + "|" + PURCHASE))
+                .hasMessageContaining(field.replace("=", " value \""));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "54=B,,,100",
+        "54=C,,,-100",
+        "54=2,,defined,-100",
+        "54=2,,executed,100",
+        "54=1|38=200,1418=5|,,5",
+        "54=2,,,",
+        "54=1|38=200,,,"
+    })
+    void legsHaveTheExecutedSideAndQuantity(String fields, String legFields, String sideMode, BigDecimal expected)
+            throws Exception {
+        String report = "17=S1|150=F|442=3|" + fields + "|" + PURCHASE + "555=1|600=IBM|624=1|687=100|637=1|"
+                + Objects.toString(legFields, "");
+        String[] lines = {"RuthvenMultileg=group", sideMode == null ? "" : "RuthvenLegSides=" + sideMode};
+        if (expected == null) {
+            assertThatThrownBy(() -> mapReport(report, lines)).hasMessageContaining("set RuthvenLeg");
+        } else {
+            Fill leg = (Fill) ((Group) mapReport(report, lines)).members().get(0);
+            assertThat(leg.execution().quantity()).isEqualByComparingTo(expected);
+        }
+    }
+
+    @Test
+    void cancelsAWrappedReportByItsShortenedId() throws Exception {
+        String[] lines = {"RuthvenExecIdLength=9", "RuthvenFillIdTags=17,37"};
+        String data = "<RTRF>" + GatewayFixture.frameMessage("35=8|17=70001:M:42TN0000017|37=O1|20=0|150=2|" + PURCHASE)
+                + "</RTRF>";
+        FillId id = createId("TN0000017:O1");
+
+        assertThat(mapMessage("35=n|212=" + data.length() + "|213=" + data + "|", lines))
+                .isEqualTo(new Fill(id, EXECUTION));
+        assertThat(mapReport("17=43TN0000017|19=TN0000017|37=O1|20=1|150=H|" + PURCHASE, lines))
+                .isEqualTo(new Cancel(createId("43TN0000017:O1"), id, 1, 10, true));
+    }
+
+    private Command mapReport(String body, String... settingLines) throws Exception {
+        return mapMessage("35=8|" + body, settingLines);
+    }
+
+    private Command mapMessage(String fields, String... settingLines) throws Exception {
+        GatewaySettings settings = GatewayFixture.loadSettings(directory, settingLines);
+        return new ReportMapper(settings, new NameCache(settings, new GatewayFixture()).getNames())
+                .mapReport(GatewayFixture.frameMessage(fields)).stream()
+                        .findFirst()
+                        .orElse(null);
     }
 }

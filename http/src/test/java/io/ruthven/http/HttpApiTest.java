@@ -199,7 +199,7 @@ class HttpApiTest {
         gateway.postJson(1, "/v1/fills", formatBody(formatFill("f", 3, ""))).getJson();
         String metrics = reader.sendRequest(cluster.waitForLeader(), "/metrics").body();
         assertThat(metrics).contains("ruthven_leader 1", "ruthven_ready 1");
-        assertThat(Pattern.compile("ruthven_(?!\\w*certificate)\\w+")
+        assertThat(Pattern.compile("ruthven_(?!fix_|\\w*certificate)\\w+")
                         .matcher(Files.readString(Path.of("../deploy/alerts.yml")))
                         .results())
                 .isNotEmpty()

@@ -57,6 +57,14 @@ class AuthorizationTest {
                 Arguments.of(createRead(new Query.Fill(new byte[] {1})), List.of(Role.READER)),
                 Arguments.of(
                         createRead(new Query.History(1, 1, HistoryFilter.ofRows(0, 0, false))), List.of(Role.READER)),
+                Arguments.of(
+                        createRead(new Query.Fill(
+                                CLUSTER.createFill(GATEWAY_SOURCE).id().toBytes())),
+                        List.of(Role.GATEWAY, Role.READER)),
+                Arguments.of(
+                        createRead(new Query.Fill(
+                                CLUSTER.createFill(GATEWAY_SOURCE + 1).id().toBytes())),
+                        List.of(Role.READER)),
                 Arguments.of(new Request.GetCutPart(1, 0), List.of(Role.READER)),
                 Arguments.of(new Request.GetCutManifest(1), List.of(Role.READER)),
                 Arguments.of(new Request.ListFiles(0), List.of(Role.REPLICA)),

@@ -4,13 +4,13 @@ import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Logger;
 
 /** Moves a logger's writes to a thread of their own, so that a busy disk or a full pipe cannot delay a heartbeat. */
-final class LogQueue implements AutoCloseable {
+public final class LogQueue implements AutoCloseable {
     /** Further events are dropped while the output is blocked. */
     static final int MAX_EVENTS = 8192;
 
     private final AsyncAppender queue = new AsyncAppender();
 
-    LogQueue(Logger logger) {
+    public LogQueue(Logger logger) {
         queue.setContext(logger.getLoggerContext());
         queue.setName("log-queue");
         queue.setQueueSize(MAX_EVENTS);

@@ -6,24 +6,55 @@ import io.ruthven.cli.Main;
 import io.ruthven.cli.local.LocalReplica;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.SourceStatistics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Kills the gateway process and the leader while a QuickFIX/J counterparty streams reports. */
 @Timeout(180)
 class FixGatewayProcessTest {
     private static final int ROUND_COUNT = 3;
     private static final int FILLS_PER_ROUND = 6000;
+
+    private static final Pattern GAP_RANGE = Pattern.compile("messages (?:from )?(\\d+)(?: to (\\d+))? of .*");
+
+    private enum SessionEvent {
+        DISCONNECT,
+        GAP_FILL,
+        ANNOUNCED_RESET,
+        UNANNOUNCED_RESET
+    }
+
+    private enum Failure {
+        NONE,
+        GATEWAY_CRASH,
+        LEADER_CRASH,
+        OUTAGE_AND_GATEWAY_CRASH
+    }
+
+    /** The sequence numbers of the current round's reports, by ExecID. */
+    private final Map<String, Integer> sentReports = new HashMap<>();
+
+    private int reportCount;
 
     @TempDir
     Path directory;
@@ -47,13 +78,7 @@ class FixGatewayProcessTest {
                 RuthvenClient client =
                         RuthvenClient.connect(fixture.getCluster().getConfigFile());
                 Venue venue = new Venue(version, venueRole, getFixPort(client))) {
-            fixture.loadCsv("accounts", "account_id,name\n1,alpha\n").assertExitStatus(0);
-            fixture.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,IBM,1\n")
-                    .assertExitStatus(0);
-            Path settings = Files.writeString(
-                    directory.resolve("session.cfg"),
-                    Venue.formatSettings(version, gatewayRole, getFixPort(client), "FIRM", "VENUE")
-                            + "FileStorePath=store\nRuthvenSource=7\n");
+            Path settings = prepareSession(fixture, version, gatewayRole, getFixPort(client));
             for (int round = 0; round < ROUND_COUNT; round++) {
                 startGateway(fixture, settings, venue);
                 LocalReplica leader =
@@ -85,6 +110,134 @@ class FixGatewayProcessTest {
                             .asInt())
                     .isOne();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1})
+    void everyReportIsBookedOnceOrUnbookedOrInAGap(long seed) throws Exception {
+        Random random = new Random(seed);
+        List<SessionEvent> events = Arrays.asList(SessionEvent.values());
+        List<Failure> failures = Arrays.asList(Failure.values());
+        Collections.shuffle(events, random);
+        Collections.shuffle(failures, random);
+        try (ClusterFixture fixture = ClusterFixture.start(directory);
+                RuthvenClient client =
+                        RuthvenClient.connect(fixture.getCluster().getConfigFile());
+                Venue venue = new Venue("FIX.4.4", "initiator", getFixPort(client))) {
+            Path settings = prepareSession(fixture, "FIX.4.4", "acceptor", getFixPort(client));
+            startGateway(fixture, settings, venue);
+            for (int round = 0; round < events.size(); round++) {
+                injectFaults(fixture, venue, events.get(round), failures.get(round), random);
+                if (!gateway.isAlive()) {
+                    startGateway(fixture, settings, venue);
+                }
+                venue.awaitDelivery();
+                // Batches are booked in order, so every earlier report has an outcome once this one has.
+                String lastId = "last-" + round;
+                venue.sendReport(createFields("FIX.4.4", lastId, 1), false);
+                waitUntil(() -> isBooked(client, lastId));
+                expectedBookingCount++;
+                accountForReports(fixture, settings, client, events.get(round) != SessionEvent.DISCONNECT);
+            }
+        }
+    }
+
+    private void injectFaults(ClusterFixture fixture, Venue venue, SessionEvent event, Failure failure, Random random)
+            throws Exception {
+        LocalReplica leader =
+                fixture.getCluster().getReplica(fixture.getCluster().waitForLeader());
+        List<LocalReplica> paused = failure == Failure.OUTAGE_AND_GATEWAY_CRASH
+                ? List.of(leader, fixture.getCluster().getReplica(leader.getId() % 3 + 1))
+                : List.of();
+        sendBurst(venue, random);
+        paused.forEach(LocalReplica::pause);
+        sendBurst(venue, random);
+        Thread.sleep(random.nextInt(paused.isEmpty() ? 20 : 2000));
+        switch (failure) {
+            case NONE -> {}
+            case LEADER_CRASH -> leader.kill();
+            case GATEWAY_CRASH, OUTAGE_AND_GATEWAY_CRASH -> killGateway();
+        }
+        sendBurst(venue, random);
+        venue.dropConnection();
+        sendBurst(venue, random);
+        switch (event) {
+            case DISCONNECT -> {}
+            case GAP_FILL -> {
+                sentReports.put("discarded", venue.getNextSequenceNumber());
+                venue.discardReports(1);
+            }
+            case ANNOUNCED_RESET, UNANNOUNCED_RESET -> venue.resetSequence(event == SessionEvent.ANNOUNCED_RESET);
+        }
+        if (event != SessionEvent.ANNOUNCED_RESET) {
+            sendBurst(venue, random);
+        }
+        paused.forEach(LocalReplica::resume);
+        if (failure == Failure.LEADER_CRASH) {
+            leader.start();
+            fixture.getCluster().waitUntilActive();
+        }
+    }
+
+    /** One report in 50 names an undefined instrument. */
+    private void sendBurst(Venue venue, Random random) {
+        for (int remaining = 1 + random.nextInt(200); remaining > 0; remaining--) {
+            String executionId = "R" + reportCount++;
+            Map<Integer, String> fields = createFields("FIX.4.4", executionId, 1);
+            fields.put(55, random.nextInt(50) == 0 ? "KO" : "IBM");
+            sentReports.put(executionId, venue.getNextSequenceNumber());
+            venue.sendReport(fields, false);
+        }
+    }
+
+    /** Dismisses the gaps afterwards, so that they cannot account for a later round's reports. */
+    private void accountForReports(
+            ClusterFixture fixture, Path settings, RuthvenClient client, boolean allowsMissedReports) {
+        JsonNode store = fixture.runJson("fix-gateway", "--settings", settings, "--list-unbooked");
+        String unbooked = store.get("reports").toString();
+        sentReports.forEach((executionId, sequenceNumber) -> {
+            if (isBooked(client, executionId)) {
+                expectedBookingCount++;
+            } else if (!unbooked.contains("|17=" + executionId + "|")) {
+                assertThat(allowsMissedReports)
+                        .as("the venue could have resent %s", executionId)
+                        .isTrue();
+                assertThat(store.get("gaps").values())
+                        .as("gaps that cover %s, number %d", executionId, sequenceNumber)
+                        .anyMatch(gap -> coversNumber(gap, sequenceNumber));
+            }
+        });
+        assertThat(countBookings(client)).isEqualTo(expectedBookingCount);
+        sentReports.clear();
+        store.get("gaps").values().stream()
+                .map(gap -> gap.get("id").asString())
+                .distinct()
+                .forEach(id -> fixture.runJson("fix-gateway", "--settings", settings, "--dismiss", id));
+    }
+
+    private static boolean coversNumber(JsonNode gap, int sequenceNumber) {
+        Matcher range = GAP_RANGE.matcher(gap.get("missed").asString());
+        return range.matches()
+                && Integer.parseInt(range.group(1)) <= sequenceNumber
+                && (range.group(2) == null || sequenceNumber <= Integer.parseInt(range.group(2)));
+    }
+
+    private static boolean isBooked(RuthvenClient client, String executionId) {
+        return client.getHistoryClient()
+                .findFill(new FillId(LocalDate.of(2026, 3, 3), 7, executionId + ":1"))
+                .join()
+                .isPresent();
+    }
+
+    private Path prepareSession(ClusterFixture fixture, String version, String gatewayRole, int port)
+            throws IOException {
+        fixture.loadCsv("accounts", "account_id,name\n1,alpha\n").assertExitStatus(0);
+        fixture.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,IBM,1\n")
+                .assertExitStatus(0);
+        return Files.writeString(
+                directory.resolve("session.cfg"),
+                Venue.formatSettings(version, gatewayRole, port, "FIRM", "VENUE")
+                        + "FileStorePath=store\nRuthvenSource=7\n");
     }
 
     /** Pauses the leader first, so that the gateway dies holding reports that the cluster has not committed. */

@@ -1,6 +1,11 @@
 package io.ruthven.cli.fix;
 
+import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.Connector;
@@ -9,30 +14,49 @@ import quickfix.MemoryStoreFactory;
 import quickfix.Message;
 import quickfix.ScreenLogFactory;
 import quickfix.Session;
+import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.SocketAcceptor;
 import quickfix.SocketInitiator;
+import quickfix.field.HeartBtInt;
 import quickfix.field.MsgType;
 import quickfix.field.PossResend;
+import quickfix.field.ResetSeqNumFlag;
+import quickfix.field.TestReqID;
 
 /** A QuickFIX/J counterparty on a loopback socket. It stores what it sends and resends it on request. */
 final class Venue implements AutoCloseable {
     private final Connector connector;
     private final Session session;
+    private final AtomicBoolean announcesReset = new AtomicBoolean();
+    private final Set<String> answeredProbes = ConcurrentHashMap.newKeySet();
 
     Venue(String beginString, String connectionType, int port) throws ConfigError {
         String text = formatSettings(beginString, connectionType, port, "VENUE", "FIRM");
         SessionSettings settings = new SessionSettings(text.lines().toList());
         ScreenLogFactory logs = new ScreenLogFactory(false, false, false);
+        ApplicationAdapter application = new ApplicationAdapter() {
+            @Override
+            public void toAdmin(Message message, SessionID sessionId) {
+                if (message.isSetField(HeartBtInt.FIELD) && announcesReset.get()) {
+                    message.setBoolean(ResetSeqNumFlag.FIELD, true);
+                }
+            }
+
+            @Override
+            public void fromAdmin(Message message, SessionID sessionId) {
+                message.getOptionalString(TestReqID.FIELD).ifPresent(answeredProbes::add);
+            }
+
+            @Override
+            public void onLogon(SessionID sessionId) {
+                announcesReset.set(false);
+            }
+        };
         connector = connectionType.equals("acceptor")
-                ? new SocketAcceptor(
-                        new ApplicationAdapter(), new MemoryStoreFactory(), settings, logs, new DefaultMessageFactory())
+                ? new SocketAcceptor(application, new MemoryStoreFactory(), settings, logs, new DefaultMessageFactory())
                 : new SocketInitiator(
-                        new ApplicationAdapter(),
-                        new MemoryStoreFactory(),
-                        settings,
-                        logs,
-                        new DefaultMessageFactory());
+                        application, new MemoryStoreFactory(), settings, logs, new DefaultMessageFactory());
         connector.start();
         session = Session.lookupSession(connector.getSessions().get(0));
     }
@@ -57,6 +81,36 @@ final class Venue implements AutoCloseable {
 
     boolean isLoggedOn() {
         return session.isLoggedOn();
+    }
+
+    /** Returns once the gateway has answered a test request, which it does only without an open gap. */
+    void awaitDelivery() throws InterruptedException {
+        String probe = UUID.randomUUID().toString();
+        while (!answeredProbes.contains(probe)) {
+            if (isLoggedOn()) {
+                session.generateTestRequest(probe);
+            }
+            Thread.sleep(100);
+        }
+    }
+
+    int getNextSequenceNumber() {
+        return session.getExpectedSenderNum();
+    }
+
+    void dropConnection() throws IOException {
+        session.disconnect("test", false);
+    }
+
+    /** Uses sequence numbers for reports that are neither sent nor stored, so that a gap fill replaces them. */
+    void discardReports(int count) throws IOException {
+        session.setNextSenderMsgSeqNum(getNextSequenceNumber() + count);
+    }
+
+    /** Forgets every stored report and starts at 1, with or without ResetSeqNumFlag in the next Logon. */
+    void resetSequence(boolean isAnnounced) throws IOException {
+        announcesReset.set(isAnnounced);
+        session.getStore().reset();
     }
 
     /** Sends an execution report, or only stores it while the gateway is disconnected. */

@@ -2,7 +2,10 @@ package io.ruthven.server.session;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.CommandType.Category;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.Request;
@@ -16,12 +19,13 @@ public final class AccessRules {
     private AccessRules() {}
 
     /** A submission is always allowed; {@link #allowsCategory} then decides for each of its commands. */
-    public static boolean allowsRequest(Role role, Request request) {
+    public static boolean allowsRequest(Principal principal, Request request) {
+        Role role = principal.role();
         if (role == Role.ADMINISTRATOR || request instanceof Request.Submit || request instanceof Request.GetStatus) {
             return true;
         }
         if (request instanceof Request.Read read) {
-            return role == Role.READER || (role == Role.GATEWAY && isGatewayQuery(read.query()));
+            return role == Role.READER || (role == Role.GATEWAY && isGatewayQuery(principal, read.query()));
         }
         if (request instanceof Request.GetCutPart || request instanceof Request.GetCutManifest) {
             return role == Role.READER;
@@ -52,7 +56,15 @@ public final class AccessRules {
         return new Response.Answer(answer.watermark(), true, writer.toByteArray());
     }
 
-    private static boolean isGatewayQuery(Query query) {
+    private static boolean isGatewayQuery(Principal gateway, Query query) {
+        if (query instanceof Query.Fill fill) {
+            try {
+                return gateway.maySubmitFor(
+                        FillId.decode(new ByteReader(fill.identity())).source());
+            } catch (MalformedDataException | InvalidCommandException e) {
+                return false;
+            }
+        }
         return query instanceof Query.Empty
                 || query instanceof Query.Sources
                 || query instanceof Query.Lookup

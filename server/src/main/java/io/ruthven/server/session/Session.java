@@ -166,7 +166,7 @@ final class Session implements ConnectionHandler {
                     });
             addSubmissionCost(cost);
             owner.toSequencer.execute(() -> sequencer.addSubmission(submission));
-        } else if (AccessRules.allowsRequest(principal.role(), request)) {
+        } else if (AccessRules.allowsRequest(principal, request)) {
             routeRequest(
                     request,
                     (response, onCopied) -> owner.loop.execute(() -> onResponse(requestId, cost, response, onCopied)));

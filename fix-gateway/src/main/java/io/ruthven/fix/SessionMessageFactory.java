@@ -8,10 +8,9 @@ import quickfix.MessageFactory;
 import quickfix.field.MsgType;
 
 /**
- * Creates messages that accept repeated tags, so that repeating groups, a venue's own included, need no data dictionary.
- * QuickFIX/J would otherwise reject the whole report.
+ * Creates messages that accept repeated tags, so that a Logon with repeating groups needs no data dictionary.
  */
-final class ReportFactory implements MessageFactory {
+final class SessionMessageFactory implements MessageFactory {
     private static final class RepeatedTagMessage extends Message {
         private static final long serialVersionUID = 1;
 

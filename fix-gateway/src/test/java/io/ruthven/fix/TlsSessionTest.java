@@ -1,6 +1,7 @@
 package io.ruthven.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.BufferedOutputStream;
 import java.io.FilterInputStream;
@@ -18,19 +19,19 @@ import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Scanner;
-import java.util.concurrent.FutureTask;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Logons over mutual TLS. Each is sent in one write with the end of the handshake, which TLS 1.3 allows. */
+/** Logons over TLS. The venue sends its own in one write with the end of the handshake, which TLS 1.3 allows. */
 @Timeout(120)
-class TlsAcceptorTest {
+class TlsSessionTest {
     private static final String PASSWORD = "password";
 
     @TempDir
@@ -50,25 +51,53 @@ class TlsAcceptorTest {
     @CsvSource({"venue,VENUE,true", "foreign,VENUE,false", "venue,UNKNOWN,false"})
     void acceptsOnlyTheVenuesCertificateAndCompId(
             String keyStoreName, String compId, boolean isAccepted, @TempDir Path directory) throws Exception {
-        int port = findFreePort();
-        FixGateway gateway = new FixGateway(loadSettings(directory, port), new GatewayFixture());
-        FutureTask<Void> run = new FutureTask<>(() -> {
-            gateway.run();
-            return null;
-        });
-        new Thread(run).start();
-        try (Socket socket = createContext(keyStoreName)
-                .getSocketFactory()
-                .createSocket(connectWhenListening(port), "localhost", port, true)) {
+        int port = GatewayFixture.findFreePort();
+        RunningGateway gateway = RunningGateway.start(loadSettings(directory, port), new GatewayFixture());
+        try (gateway;
+                Socket socket = createContext(keyStoreName)
+                        .getSocketFactory()
+                        .createSocket(connectWhenListening(port), "localhost", port, true)) {
             socket.setSoTimeout(60_000);
             String logon = "35=A|34=1|49=" + compId + "|52=20260303-14:30:00|56=FIRM|98=0|108=30|";
             socket.getOutputStream().write(GatewayFixture.frameMessage(logon).getBytes(StandardCharsets.ISO_8859_1));
             Scanner input = new Scanner(socket.getInputStream(), StandardCharsets.ISO_8859_1);
             assertThat(input.findWithinHorizon("\00135=A\001", 0) != null).isEqualTo(isAccepted);
-        } finally {
-            gateway.requestStop();
-            run.get();
         }
+    }
+
+    /** The certificates name the host "test", so they match only if the host name check is off. */
+    @ParameterizedTest
+    @CsvSource({"venue,false,true", "venue,true,false", "foreign,false,false", ",true,false"})
+    void initiatorVerifiesTheVenue(
+            String trustStoreName, boolean checksHost, boolean isAccepted, @TempDir Path directory) throws Exception {
+        try (ServerSocket listener = createContext("venue")
+                .getServerSocketFactory()
+                .createServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            RunningGateway gateway = RunningGateway.start(
+                    GatewayFixture.loadInitiatorSettings(
+                            directory,
+                            listener.getLocalPort(),
+                            "SocketUseSSL=Y",
+                            trustStoreName == null
+                                    ? "SocketConnectHost=localhost"
+                                    : "SocketTrustStore=" + keyDirectory.resolve(trustStoreName)
+                                            + "\nSocketTrustStorePassword=" + PASSWORD,
+                            checksHost ? "" : "RuthvenCheckHostName=N"),
+                    new GatewayFixture());
+            try (gateway;
+                    Socket socket = listener.accept()) {
+                Scanner input = new Scanner(socket.getInputStream(), StandardCharsets.ISO_8859_1);
+                assertThat(input.findWithinHorizon("\00135=A\001", 0) != null).isEqualTo(isAccepted);
+            }
+        }
+    }
+
+    @Test
+    void refusesAMissingTrustStore(@TempDir Path directory) throws Exception {
+        GatewaySettings settings = GatewayFixture.loadInitiatorSettings(
+                directory, GatewayFixture.findFreePort(), "SocketUseSSL=Y", "SocketTrustStore=missing.p12");
+        assertThatThrownBy(new FixGateway(settings, new GatewayFixture())::run)
+                .hasMessageContainingAll("SocketTrustStore", "missing.p12");
     }
 
     private static GatewaySettings loadSettings(Path directory, int port) throws IOException {
@@ -81,12 +110,6 @@ class TlsAcceptorTest {
                 "SocketKeyStorePassword=" + PASSWORD,
                 "SocketTrustStore=" + keyDirectory.resolve("venue"),
                 "SocketTrustStorePassword=" + PASSWORD);
-    }
-
-    private static int findFreePort() throws IOException {
-        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return listener.getLocalPort();
-        }
     }
 
     private static Socket connectWhenListening(int port) throws IOException, InterruptedException {

@@ -1,0 +1,126 @@
+package io.ruthven.fix;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.apache.mina.core.filterchain.IoFilterAdapter;
+import org.apache.mina.core.session.IoSession;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quickfix.MessageUtils;
+import quickfix.field.MsgType;
+
+/**
+ * Takes reports off the connection, between QuickFIX/J's decoder and its session layer, which discards messages on gap
+ * fills, resets, disconnects and parse errors. The session layer receives only a report's header, and only after the
+ * report is queued, so the inbound sequence number never passes a report that the gateway does not have.
+ */
+final class ReportFilter extends IoFilterAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(ReportFilter.class);
+
+    private final Map<IoSession, Connection> connections = new ConcurrentHashMap<>();
+    private final Consumer<ReceivedReport> reportConsumer;
+
+    ReportFilter(Consumer<ReceivedReport> reportConsumer) {
+        this.reportConsumer = reportConsumer;
+    }
+
+    @Override
+    public void messageReceived(NextFilter next, IoSession session, Object decoded) {
+        String message = (String) decoded;
+        SessionHeader header = SessionHeader.parse(message);
+        if (header.messageType().equals(MsgType.LOGON)) {
+            connections.computeIfAbsent(session, key -> new Connection()).addLogon(message, header.sequenceNumber());
+        }
+        Connection connection = connections.get(session);
+        if (connection != null) {
+            connection.countMessage(header.sequenceNumber());
+            boolean isReport = !MessageUtils.isAdminMessage(header.messageType());
+            if (isReport) {
+                connection.addReport(new ReceivedReport(header.sequenceNumber(), message));
+            }
+            next.messageReceived(session, isReport ? header.text() : message);
+        } else if (header.messageType().equals(MsgType.LOGOUT)) {
+            // Its text says why the venue refused the gateway's Logon.
+            next.messageReceived(session, message);
+        } else {
+            LOG.warn(
+                    "disconnecting {}: message type {} precedes Logon",
+                    session.getRemoteAddress(),
+                    header.messageType());
+            session.closeNow();
+        }
+    }
+
+    @Override
+    public void sessionClosed(NextFilter next, IoSession session) {
+        connections.remove(session);
+        next.sessionClosed(session);
+    }
+
+    /** Admits the reports of the connection that received {@code logon}. Returns null if it has closed. */
+    @Nullable
+    Connection acceptLogon(String logon) {
+        for (Connection connection : connections.values()) {
+            if (connection.tryAcceptLogon(logon)) {
+                return connection;
+            }
+        }
+        return null;
+    }
+
+    /** A connection that has sent a Logon. */
+    final class Connection {
+        /** Bounded by the session's queue, because the session layer either accepts the Logon or disconnects. */
+        private final List<ReceivedReport> reportsBeforeAcceptance = new ArrayList<>();
+
+        private volatile String logon = "";
+        private boolean isAccepted;
+
+        // The consecutive sequence numbers received since the Logon. Only the connection's I/O thread writes them.
+        private volatile int firstNumber;
+        private volatile int endNumber;
+
+        /** Returns whether this connection received every sequence number from {@code first} to {@code last}. */
+        boolean hasReceived(int first, int last) {
+            return first >= firstNumber && last < endNumber;
+        }
+
+        private void addLogon(String message, int sequenceNumber) {
+            logon = message;
+            firstNumber = sequenceNumber;
+            endNumber = sequenceNumber;
+        }
+
+        private void countMessage(int sequenceNumber) {
+            if (sequenceNumber == endNumber) {
+                endNumber = sequenceNumber + 1;
+            }
+        }
+
+        private synchronized void addReport(ReceivedReport report) {
+            if (isAccepted) {
+                reportConsumer.accept(report);
+            } else {
+                reportsBeforeAcceptance.add(report);
+            }
+        }
+
+        /** Compares references, because a refused connection can send the same text. */
+        @SuppressWarnings("ReferenceEquality")
+        private boolean tryAcceptLogon(String message) {
+            if (message != logon) {
+                return false;
+            }
+            synchronized (this) {
+                reportsBeforeAcceptance.forEach(reportConsumer);
+                reportsBeforeAcceptance.clear();
+                isAccepted = true;
+            }
+            return true;
+        }
+    }
+}

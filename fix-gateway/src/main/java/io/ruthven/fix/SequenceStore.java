@@ -1,0 +1,220 @@
+package io.ruthven.fix;
+
+import io.ruthven.client.HistoryToken;
+import io.ruthven.fix.SessionState.Phase;
+import java.util.ArrayList;
+import java.util.Calendar;
+import java.util.Collection;
+import java.util.Date;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quickfix.MessageStore;
+import quickfix.SessionSchedule;
+import quickfix.SystemTime;
+
+/**
+ * The session's sequence numbers. The inbound number advances in memory and reaches the file only in {@link #commit},
+ * so after a crash the session requests every report that was not durable. Whenever the number moves past messages that
+ * never arrived, a gap is recorded first. Outbound messages are all session-level, and are not stored.
+ */
+final class SequenceStore implements MessageStore {
+    private static final Logger LOG = LoggerFactory.getLogger(SequenceStore.class);
+    private static final long SCHEDULE_STEP_MS = TimeUnit.MINUTES.toMillis(1);
+
+    private final SessionStateFile file;
+    private final ReportPipeline pipeline;
+    private final ReportFiles gapFiles;
+    private final Cluster cluster;
+    private final SessionSchedule schedule;
+    private final AtomicInteger nextInbound;
+    private final BlockingQueue<StoredReport> newGaps = new LinkedBlockingQueue<>();
+    private volatile Phase phase;
+    private boolean hasFailed;
+
+    SequenceStore(
+            SessionStateFile file,
+            ReportPipeline pipeline,
+            ReportFiles gapFiles,
+            Cluster cluster,
+            SessionSchedule schedule) {
+        this.file = file;
+        this.pipeline = pipeline;
+        this.gapFiles = gapFiles;
+        this.cluster = cluster;
+        this.schedule = schedule;
+        SessionState state = file.getState();
+        nextInbound = new AtomicInteger(state.nextInbound());
+        // Without a schedule, any number of the venue's sessions may have passed while the gateway was down.
+        phase = state.phase() == Phase.COMPLETE && schedule.isNonStopSession() ? Phase.OPEN : state.phase();
+    }
+
+    /** Requests the whole sequence again if the cluster has lost results. Must precede the first {@link #commit}. */
+    synchronized void verifyHistory() {
+        HistoryToken history = file.getState().history();
+        if (history != null && !cluster.containsHistory(history)) {
+            addGap(
+                    "messages before the sequence of " + file.getState().creationTime(),
+                    "the cluster was restored or rolled back and lacks history " + history
+                            + "; only the current sequence is requested again");
+            persistGaps();
+            file.replaceState(state -> state.withInbound(phase == Phase.UNUSED ? phase : Phase.OPEN, 1)
+                    .withHistory(cluster.getHistoryToken()));
+            loadInbound();
+        }
+    }
+
+    /** Persists the current inbound sequence number once the reports and gaps below it are durable. */
+    synchronized void commit() {
+        commitReports(false);
+    }
+
+    /** Also makes the reports behind an open gap durable, because the session will not reach them. */
+    synchronized void commitAll() {
+        commitReports(true);
+    }
+
+    private void commitReports(boolean includesEarlyReports) {
+        if (hasFailed) {
+            throw new IllegalStateException("the sequence number cannot advance past reports that could not be stored");
+        }
+        // A report or gap is queued before the session counts it, so the batch covers everything below this number.
+        Phase currentPhase = phase;
+        int sequenceNumber = nextInbound.get();
+        hasFailed = true;
+        pipeline.persistBatch(includesEarlyReports ? Integer.MAX_VALUE : sequenceNumber);
+        persistGaps();
+        file.advanceState(
+                state -> state.withInbound(currentPhase, sequenceNumber).withHistory(cluster.getHistoryToken()));
+        hasFailed = false;
+    }
+
+    Phase getPhase() {
+        return phase;
+    }
+
+    synchronized void markOpen() {
+        phase = Phase.OPEN;
+        file.replaceState(state -> state.withInbound(Phase.OPEN, state.nextInbound()));
+    }
+
+    void markComplete() {
+        phase = Phase.COMPLETE;
+    }
+
+    void recordGap(int first, int last, String cause) {
+        addGap(describeRange(first + " to " + last), cause);
+    }
+
+    /** Follows a reset that the venue did not announce: the next connection requests its new sequence from 1. */
+    synchronized void rewindInbound(String cause) {
+        addGap(describeRange("from " + nextInbound.get()), cause);
+        commitAll();
+        file.replaceState(state -> SessionState.createInitial(state.history()).withOutbound(state.nextOutbound()));
+        loadInbound();
+    }
+
+    /** Commits first, because reports of the previous sequence cannot be requested again. */
+    @Override
+    public synchronized void reset() {
+        String range = describeRange("from " + nextInbound.get());
+        if (phase == Phase.OPEN) {
+            addGap(range, "the sequence numbers were reset without a final Logout from the venue");
+        } else if (hasSkippedSession()) {
+            addGap(range, "a scheduled session passed without a Logon");
+        }
+        commitAll();
+        file.replaceState(state -> SessionState.createInitial(state.history()));
+        loadInbound();
+    }
+
+    /** Does nothing, because the file's lock excludes other writers. */
+    @Override
+    public void refresh() {}
+
+    @Override
+    public int getNextTargetMsgSeqNum() {
+        return nextInbound.get();
+    }
+
+    @Override
+    public void setNextTargetMsgSeqNum(int next) {
+        nextInbound.set(next);
+    }
+
+    @Override
+    public void incrNextTargetMsgSeqNum() {
+        nextInbound.incrementAndGet();
+    }
+
+    @Override
+    public boolean set(int sequenceNumber, String message) {
+        return true;
+    }
+
+    @Override
+    public void get(int first, int last, Collection<String> messages) {}
+
+    @Override
+    public int getNextSenderMsgSeqNum() {
+        return file.getState().nextOutbound();
+    }
+
+    @Override
+    public void setNextSenderMsgSeqNum(int next) {
+        file.replaceState(state -> state.withOutbound(next));
+    }
+
+    @Override
+    public void incrNextSenderMsgSeqNum() {
+        file.replaceState(state -> state.withOutbound(state.nextOutbound() + 1));
+    }
+
+    @Override
+    public Date getCreationTime() {
+        return Date.from(file.getState().creationTime());
+    }
+
+    @Override
+    public Calendar getCreationTimeCalendar() {
+        return SystemTime.getUtcCalendar(getCreationTime());
+    }
+
+    /** Returns whether a session of the schedule has ended, since this sequence began, in which it was not used. */
+    private boolean hasSkippedSession() {
+        Calendar start = getCreationTimeCalendar();
+        Calendar now = SystemTime.getUtcCalendar();
+        for (long timeMs = start.getTimeInMillis(); timeMs < now.getTimeInMillis(); timeMs += SCHEDULE_STEP_MS) {
+            Calendar time = SystemTime.getUtcCalendar(timeMs);
+            boolean isInEndedSession = schedule.isSameSession(time, time) && !schedule.isSameSession(time, now);
+            if (isInEndedSession && (phase == Phase.UNUSED || !schedule.isSameSession(time, start))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void loadInbound() {
+        phase = file.getState().phase();
+        nextInbound.set(file.getState().nextInbound());
+    }
+
+    private String describeRange(String numbers) {
+        return "messages " + numbers + " of the sequence of " + file.getState().creationTime();
+    }
+
+    private void addGap(String range, String cause) {
+        LOG.error("reports may have been missed in {}: {}", range, cause);
+        newGaps.add(new StoredReport(range, cause));
+    }
+
+    private void persistGaps() {
+        List<StoredReport> gaps = new ArrayList<>();
+        newGaps.drainTo(gaps);
+        gapFiles.addReports(gaps);
+    }
+}

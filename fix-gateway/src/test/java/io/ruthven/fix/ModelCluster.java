@@ -1,0 +1,83 @@
+package io.ruthven.fix;
+
+import io.ruthven.client.HistoryToken;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A cluster in memory that books each identity once, and that a test can stop or restore. */
+final class ModelCluster implements Cluster {
+    final Map<FillId, Booking> bookings = new ConcurrentHashMap<>();
+    volatile List<Instrument> instruments = new GatewayFixture().fetchInstruments();
+    volatile boolean isAvailable = true;
+    volatile int version = 2;
+    private volatile UUID clusterId = UUID.randomUUID();
+
+    private volatile UUID pinnedClusterId = clusterId;
+
+    /** A client keeps the cluster ID of its first contact. */
+    void replaceClient() {
+        pinnedClusterId = clusterId;
+    }
+
+    void restoreEmptyBackup() {
+        bookings.clear();
+        clusterId = UUID.randomUUID();
+    }
+
+    @Override
+    public CompletableFuture<Result> submit(Command command) {
+        return CompletableFuture.completedFuture(
+                isAvailable ? applyBooking((Booking) command) : Result.ofUnknown(Reason.NO_QUORUM));
+    }
+
+    @Override
+    public List<Account> fetchAccounts() {
+        return new GatewayFixture().fetchAccounts();
+    }
+
+    @Override
+    public List<Instrument> fetchInstruments() {
+        return instruments;
+    }
+
+    @Override
+    public CompletableFuture<Optional<Command>> findBooking(FillId id) {
+        return CompletableFuture.completedFuture(Optional.ofNullable(bookings.get(id)));
+    }
+
+    @Override
+    public HistoryToken getHistoryToken() {
+        return new HistoryToken(pinnedClusterId, 1, 1);
+    }
+
+    @Override
+    public boolean containsHistory(HistoryToken token) {
+        return token.clusterId().equals(clusterId);
+    }
+
+    private Result applyBooking(Booking booking) {
+        if (booking.getMinVersion() > version) {
+            return Result.ofRejected(Reason.VERSION_NOT_ACTIVE);
+        }
+        Booking first = bookings.putIfAbsent(booking.id(), booking);
+        if (first != null && !first.hasSameContents(booking)) {
+            return Result.ofConflict(1);
+        }
+        boolean isPending = booking instanceof Amendment amendment && !bookings.containsKey(amendment.originalId());
+        return new Result(
+                first == null ? Status.APPLIED : Status.DUPLICATE, 1, isPending ? Reason.PENDING : Reason.NONE);
+    }
+}
