@@ -33,7 +33,8 @@ final class CommandRegistry {
             Map.entry("risk", "risk.RiskCommand"),
             Map.entry("server", "cluster.ServerCommand"),
             Map.entry("status", "cluster.StatusCommand"),
-            Map.entry("transfer-leadership", "cluster.TransferLeadershipCommand"));
+            Map.entry("transfer-leadership", "cluster.TransferLeadershipCommand"),
+            Map.entry("reset-log-time", "cluster.ResetLogTimeCommand"));
 
     private CommandRegistry() {}
 

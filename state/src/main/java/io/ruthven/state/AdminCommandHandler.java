@@ -72,6 +72,7 @@ final class AdminCommandHandler {
                 selectResult(ledger.dismissPending(((DismissPending) command).amendmentId()), Reason.PENDING_NOT_FOUND);
             case GENESIS -> applyAction(() -> applyGenesis((Genesis) command));
             case CHECKPOINT -> applyAction(this::addCheckpoint);
+            case RESET_LOG_TIME -> applyAction(this::resetLogTime);
             case CHECKSUM_REPORT -> addReport((ChecksumReport) command);
             default -> throw new IllegalArgumentException(command.getType() + " is a booking");
         };
@@ -192,6 +193,11 @@ final class AdminCommandHandler {
 
     private Result applyUnlessDecided(Command command, @Nullable Result decided) {
         return decided != null ? decided : applyAction(() -> replayCommand(command));
+    }
+
+    private void resetLogTime() {
+        log.resetTime();
+        state.getLedger().limitSourceTimestamps(log.getTimestampMicros());
     }
 
     private Result addReport(ChecksumReport report) {

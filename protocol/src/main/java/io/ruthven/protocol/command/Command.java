@@ -22,6 +22,7 @@ public sealed interface Command
                 CloseDates,
                 DismissPending,
                 Genesis,
+                ResetLogTime,
                 Checkpoint,
                 ChecksumReport {
     CommandType getType();

@@ -33,11 +33,11 @@ public enum CommandType {
     DELIVERING_EXPIRY(25, Category.ADMINISTRATION, 2),
     REVERSAL(26, Category.ADMINISTRATION, 2),
     RETIREMENT(27, Category.ADMINISTRATION, 2),
-
     COMMIT_DATED_MARKS(40, Category.ADMINISTRATION, 2),
     RESTORE_MARKS(41, Category.INTERNAL, 2),
     DELETE_HISTORY(42, Category.ADMINISTRATION, 2),
-    FREEZE_DATES(50, Category.ADMINISTRATION, 2);
+    FREEZE_DATES(50, Category.ADMINISTRATION, 2),
+    RESET_LOG_TIME(55, Category.ADMINISTRATION, 2);
 
     /** The unit of authorization. */
     public enum Category {
@@ -101,13 +101,11 @@ public enum CommandType {
             case FILL, CANCEL, CORRECTION, GROUP, OPENING_POSITION, ADJUSTMENT, TRANSFER, EXPIRY, SPLIT -> true;
             case CHECKED_CANCEL, CHECKED_CORRECTION, DELIVERING_EXPIRY, REVERSAL -> true;
             case RETIREMENT -> false;
-
             case CREATE_CUT, RELEASE_CUT, SET_RETENTION, PIN_END_OF_DAY, FREEZE_DATES, CLOSE_DATES, DISMISS_PENDING ->
                 false;
             case PUT_INSTRUMENT, PUT_ACCOUNT, MARKS_CHUNK, COMMIT_MARKS, COMMIT_DATED_MARKS -> true;
             case RESTORE_MARKS, DELETE_HISTORY -> false;
-
-            case GENESIS, CHECKPOINT, CHECKSUM_REPORT -> false;
+            case GENESIS, RESET_LOG_TIME, CHECKPOINT, CHECKSUM_REPORT -> false;
         };
     }
 
@@ -149,6 +147,7 @@ public enum CommandType {
             case DISMISS_PENDING -> DismissPending.decodeBody(reader);
             case GENESIS -> Genesis.decodeBody(reader);
             case CHECKPOINT -> new Checkpoint();
+            case RESET_LOG_TIME -> new ResetLogTime();
             case CHECKSUM_REPORT -> ChecksumReport.decodeBody(reader);
         });
     }

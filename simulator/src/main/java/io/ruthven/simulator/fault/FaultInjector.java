@@ -102,6 +102,7 @@ public final class FaultInjector {
             case THREAD_STALL -> scheduler.drawElement(process.getThreads()).stallFor(durationNs);
             case BLOCKED_FSYNC -> process.stallThreads("log", durationNs);
             case CLOCK_JUMP -> drawProcess(target).jumpClock(random.nextLong(-MAX_CLOCK_JUMP_NS, MAX_CLOCK_JUMP_NS));
+            case CLOCK_STEP -> drawProcess(target).stepWallClock(Duration.ofDays(random.nextInt(-400, 400)));
             case MINORITY_PARTITION -> injected = networkFaults.isolateMinority(target, durationNs);
             case ONE_WAY_PARTITION -> networkFaults.blockOneDirection(target, durationNs);
             case RANDOM_PARTITION -> networkFaults.blockRandomLinks(durationNs);

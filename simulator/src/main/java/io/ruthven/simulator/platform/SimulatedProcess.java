@@ -3,6 +3,7 @@ package io.ruthven.simulator.platform;
 import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -109,6 +110,11 @@ public final class SimulatedProcess implements Platform, Clock {
     public void jumpClock(long deltaNs) {
         epochOffsetMicros += deltaNs / 1000;
         monotonicOffsetNs += Math.max(0, deltaNs);
+    }
+
+    /** Moves only the wall clock, as an operator or a time daemon does. */
+    public void stepWallClock(Duration delta) {
+        epochOffsetMicros += delta.toNanos() / 1000;
     }
 
     /** Resets each open connection with probability 1/2. The frames in flight on it are lost. */

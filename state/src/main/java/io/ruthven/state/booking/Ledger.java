@@ -183,6 +183,11 @@ public final class Ledger {
         return context.counters().getStatistics();
     }
 
+    /** After a reset of log time, keeps a source's last fill from lying in the future, which would hide its silence. */
+    public void limitSourceTimestamps(long maxMicros) {
+        context.counters().limitTimestamps(maxMicros);
+    }
+
     /** Repeats the effect of a recorded fill without allocation. Returns false if it must be decoded. */
     boolean tryReplayFill(FillList fills, int index, long position, long timestampMicros) {
         return fastPath.tryReplayFill(fills, index, position, timestampMicros);

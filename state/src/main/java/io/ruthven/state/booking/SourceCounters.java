@@ -134,6 +134,10 @@ final class SourceCounters {
                 .toList();
     }
 
+    void limitTimestamps(long maxMicros) {
+        counters.forEach(counter -> counter.lastTimestampMicros = Math.min(counter.lastTimestampMicros, maxMicros));
+    }
+
     void removeDatesBefore(int epochDay) {
         List<Counter> remaining = counters.stream()
                 .filter(counter -> counter.epochDay >= epochDay)

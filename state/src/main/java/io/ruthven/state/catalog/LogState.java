@@ -5,15 +5,22 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.state.collection.PersistentMap;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The position, time and term of the command being applied, and the cluster's genesis. */
 public final class LogState {
     private record TermStart(long position, long term) {}
 
+    /** At {@code position}, log time went back from {@code fromMicros} to {@code toMicros}. */
+    public record TimeReset(long position, long fromMicros, long toMicros) {}
+
     private long position;
     private long timestampMicros;
+    private long leaderTimeMicros;
+    private List<TimeReset> timeResets = List.of();
     private long term;
     private long termStartPosition;
     private PersistentMap<Long, TermStart> termStarts = new PersistentMap<>();
@@ -21,6 +28,7 @@ public final class LogState {
 
     /** Starts a log entry. Log time never decreases, even if a new leader's clock is behind. */
     public void beginEntry(long entryTerm, long entryTimestampMicros) {
+        leaderTimeMicros = entryTimestampMicros;
         timestampMicros = Math.max(timestampMicros, entryTimestampMicros);
         if (entryTerm != term) {
             addTermStart(new TermStart(position + 1, entryTerm));
@@ -35,6 +43,21 @@ public final class LogState {
     public void seekCommand(long commandPosition, long commandTimestampMicros) {
         position = commandPosition;
         timestampMicros = commandTimestampMicros;
+        leaderTimeMicros = commandTimestampMicros;
+    }
+
+    /** Lowers log time to the time that the leader gave the current entry. */
+    public void resetTime() {
+        if (leaderTimeMicros < timestampMicros) {
+            TimeReset reset = new TimeReset(position, timestampMicros, leaderTimeMicros);
+            timeResets = Stream.concat(timeResets.stream(), Stream.of(reset)).toList();
+            timestampMicros = leaderTimeMicros;
+        }
+    }
+
+    /** Returns the resets in position order. A time within the range of one names more than one position. */
+    public List<TimeReset> getTimeResets() {
+        return timeResets;
     }
 
     public long getPosition() {
@@ -74,6 +97,7 @@ public final class LogState {
         LogState copy = new LogState();
         copy.position = position;
         copy.timestampMicros = timestampMicros;
+        copy.timeResets = timeResets;
         copy.term = term;
         copy.termStartPosition = termStartPosition;
         copy.termStarts = termStarts;
@@ -87,6 +111,13 @@ public final class LogState {
         writer.writeList(
                 termStarts.values(),
                 (start, output) -> output.writeVarLong(start.position()).writeVarLong(start.term()));
+        if (getVersion() > 1) {
+            writer.writeList(
+                    timeResets,
+                    (reset, output) -> output.writeVarLong(reset.position())
+                            .writeLong(reset.fromMicros())
+                            .writeLong(reset.toMicros()));
+        }
     }
 
     static LogState decode(ByteReader reader) {
@@ -96,6 +127,10 @@ public final class LogState {
         log.timestampMicros = reader.readLong();
         reader.readList(input -> new TermStart(input.readVarLong(), input.readVarLong()))
                 .forEach(log::addTermStart);
+        if (log.getVersion() > 1) {
+            log.timeResets =
+                    reader.readList(input -> new TimeReset(input.readVarLong(), input.readLong(), input.readLong()));
+        }
         return log;
     }
 
