@@ -56,4 +56,52 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- The Javadoc of the supported API; docs/gateway-guide.md lists its packages. -->
+    <profile>
+      <id>javadoc</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.11.2</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar</goal>
+                </goals>
+              </execution>
+            </executions>
+            <configuration>
+              <sourcepath>src/main/java:../protocol/src/main/java</sourcepath>
+              <sourceFileIncludes>
+                <include>io/ruthven/client/*.java</include>
+                <include>io/ruthven/client/cut/*.java</include>
+                <include>io/ruthven/client/history/*.java</include>
+                <include>io/ruthven/client/config/ClusterConfig.java</include>
+                <include>io/ruthven/client/config/ConfigException.java</include>
+                <include>io/ruthven/protocol/command/*.java</include>
+                <include>io/ruthven/protocol/cut/*.java</include>
+                <include>io/ruthven/protocol/history/*.java</include>
+                <include>io/ruthven/protocol/number/*.java</include>
+                <include>io/ruthven/protocol/ByteWriter.java</include>
+                <include>io/ruthven/protocol/MalformedDataException.java</include>
+                <include>io/ruthven/protocol/wire/*.java</include>
+              </sourceFileIncludes>
+              <doclint>none</doclint>
+              <detectOfflineLinks>false</detectOfflineLinks>
+              <notimestamp>true</notimestamp>
+              <jarOutputDirectory>${project.basedir}/../target</jarOutputDirectory>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -1,5 +1,6 @@
 """Failover and security against three replica processes with mutual TLS."""
 
+import multiprocessing
 import signal
 from collections.abc import Iterator
 from decimal import Decimal
@@ -78,6 +79,44 @@ def test_refuses_certificate_of_another_replica(cluster: LocalCluster) -> None:
     misdirected.write_text(misdirected.read_text().replace("replica.1", "replica.2"))
     with Client(misdirected) as client:
         assert client.read_positions(3).rows == []
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_forked_processes_read_their_own_accounts(cluster: LocalCluster) -> None:
+    account_ids = range(11, 15)
+    cluster.load_csv("accounts", "account_id,name", [f"{number},fork{number}" for number in account_ids])
+    cluster.load_fills(f"fork{number},{number},1,{number},1" for number in account_ids)
+    with Client(cluster.config_file) as client:
+
+        def read_repeatedly(account_id: int) -> None:
+            for _ in range(20):
+                assert [row.quantity for row in client.read_positions(account_id).rows] == [account_id]
+
+        read_repeatedly(11)
+        context = multiprocessing.get_context("fork")
+        children = [context.Process(target=read_repeatedly, args=(number,)) for number in account_ids]
+        for child in children:
+            child.start()
+        read_repeatedly(11)
+        for child in children:
+            child.join()
+        assert [child.exitcode for child in children] == [0] * len(children)
+
+
+def test_download_identifies_and_checks_the_history(cluster: LocalCluster) -> None:
+    with Client(cluster.config_file) as creator, Client(cluster.config_file) as reader:
+        cut = reader.get_cut(creator.create_cut().position)
+        cluster_id, position, term = str(reader.history_token).split(":")
+    assert int(position) >= cut.position
+    with Client(cluster.config_file, history_token=reader.history_token) as client:
+        assert client.get_cut(cut.position).checksum == cut.checksum
+    errors_by_token = {
+        f"{cluster_id}:{position}:{int(term) + 1}": "history_conflict",
+        f"{uuid4()}:{position}:{term}": "wrong_cluster",
+    }
+    for token, error in errors_by_token.items():
+        with Client(cluster.config_file, history_token=token) as client, pytest.raises(RequestError, match=error):
+            client.get_cut(cut.position)
 
 
 def test_reports_unknown_cut_and_wrong_cluster(cluster: LocalCluster) -> None:

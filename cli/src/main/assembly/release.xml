@@ -20,6 +20,13 @@
         <exclude>deploy/alerts-test.yml</exclude>
       </excludes>
     </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../target</directory>
+      <outputDirectory>client</outputDirectory>
+      <includes>
+        <include>ruthven-client-${project.version}-javadoc.jar</include>
+      </includes>
+    </fileSet>
   </fileSets>
   <files>
     <file>

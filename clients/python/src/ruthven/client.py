@@ -87,8 +87,6 @@ class Client:
         body = {"request_id": request_id or str(uuid4()), "marks_version": marks_version or ""}
         with self._lock:
             created = self._request_json("/v1/cuts", {}, body)
-            # The leader's link carries the fills.
-            self._bulk.avoid_replica(created.get("leader_id", 0))
             return self.get_cut(created["position"], checksum=created["checksum"])
 
     def get_cut(self, position: int, *, checksum: str | None = None) -> Cut:
@@ -117,10 +115,14 @@ class Client:
 
     def _request_json(self, path: str, parameters: dict[str, object], body: dict[str, str] | None = None) -> Any:
         with self._lock:
-            url = self._format_url(path, parameters)
-            answer = self._session.send_request(url, body, lambda response: json.loads(response.body))
-            self._extend_history(answer["cluster_id"], answer["position"], answer.get("term", 0))
-            return answer
+            return self._session.send_request(self._format_url(path, parameters), body, self._parse_answer)
+
+    def _parse_answer(self, response: Response) -> Any:
+        answer = json.loads(response.body)
+        self._extend_history(answer["cluster_id"], answer["position"], answer.get("term", 0))
+        # The leader's link carries the fills.
+        self._bulk.avoid_replica(int(response.headers.get("Ruthven-Leader-Id", 0)))
+        return answer
 
     def _extend_history(self, cluster_id: str, position: int, term: int) -> None:
         """Ignores a position without a term, which identifies no history."""

@@ -17,6 +17,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SubmissionTest {
@@ -240,6 +241,20 @@ class SubmissionTest {
         cluster.advanceMs(0);
         assertThat(results)
                 .containsExactly("1 UNKNOWN CLIENT_CLOSED", "2 UNKNOWN CLIENT_CLOSED", "3 UNKNOWN CLIENT_CLOSED");
+    }
+
+    @Test
+    void runsCapacityCallbackOnceAResultHasFreedCapacity() {
+        Stream.of("a", "b", "c")
+                .forEach(id -> assertThat(client.submit(createFill(id))).isNotDone());
+        Call call = leader.takeCall();
+        client.runWhenCapacityAvailable(
+                () -> assertThat(client.submit(createFill("d"))).isNotDone());
+        assertThat(leader.hasCall()).isFalse();
+
+        call.sendResults(3, Result.ofApplied(1), Result.ofApplied(2), Result.ofApplied(3));
+
+        assertThat(leader.takeCall().decodeCommands()).containsExactly(createFill("d"));
     }
 
     @Test

@@ -29,13 +29,7 @@ final class CutEndpoints {
     private static final int MAX_CONCURRENT_DOWNLOADS = 32;
 
     record CreatedBody(
-            UUID clusterId,
-            long position,
-            String requestId,
-            long rowCount,
-            String checksum,
-            long byteCount,
-            int leaderId) {}
+            UUID clusterId, long position, String requestId, long rowCount, String checksum, long byteCount) {}
 
     record ListBody(UUID clusterId, long position, long retainedCount, List<CutBody> cuts) {}
 
@@ -76,14 +70,14 @@ final class CutEndpoints {
                             + result.reason().getDescription());
         }
         CutManifest manifest = fetchManifest(call, result.position());
+        call.setHeader("Ruthven-Leader-Id", Integer.toString(call.getStatus().leaderId()));
         call.sendJson(new CreatedBody(
                 call.getClusterId(),
                 result.position(),
                 command.requestId(),
                 manifest.getRowCount(),
                 manifest.getChecksum(),
-                manifest.getFileLength(),
-                call.getStatus().leaderId()));
+                manifest.getFileLength()));
     }
 
     static void listCuts(ApiCall call) throws IOException {

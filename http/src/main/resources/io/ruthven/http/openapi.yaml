@@ -124,6 +124,8 @@ paths:
       responses:
         "200":
           description: The confirmed cut
+          headers:
+            Ruthven-Leader-Id: {description: Download from another replica if possible, schema: {type: integer}}
           content: {application/json: {schema: {$ref: "#/components/schemas/CreatedCut"}}}
         "307": {$ref: "#/components/responses/NotLeader"}
         default: {$ref: "#/components/responses/Error"}
@@ -304,4 +306,3 @@ components:
         row_count: {$ref: "#/components/schemas/Count"}
         checksum: {type: string}
         byte_count: {$ref: "#/components/schemas/Count"}
-        leader_id: {type: integer, description: Download from another replica if possible.}

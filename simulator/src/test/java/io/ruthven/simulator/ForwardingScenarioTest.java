@@ -87,6 +87,26 @@ class ForwardingScenarioTest extends ThreeReplicaFixture {
         assertThat(rejections).map(cluster::awaitResult).containsOnly(Result.ofRejected(Reason.UNKNOWN_ACCOUNT));
     }
 
+    @Test
+    void clientLeavesAFollowerWhoseForwardingIsSilent() {
+        scenario.commitFills(1);
+        scenario.separateClientFromLeader(true, true);
+        List<String> forwarders = new ArrayList<>();
+        scenario.interceptSubmissions((frame, socket) -> {
+            if (frame.recipientHost().equals(a.getHost())) {
+                forwarders.add(frame.senderHost());
+            }
+            if (forwarders.indexOf(frame.senderHost()) != 0) {
+                socket.accept(frame.bytes());
+            }
+        });
+        CompletableFuture<Result> result = scenario.client.submitCommand(scenario.createFill());
+
+        cluster.runFor(Duration.ofMillis(500));
+
+        assertThat(result).isCompletedWithValueMatching(Result::isSuccess);
+    }
+
     /** F32. */
     @Test
     void delayedRouteNeitherReordersNorDisplacesItsSuccessor() {

@@ -1,7 +1,12 @@
 package io.ruthven.protocol.cut;
 
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.number.Decimals;
 import io.ruthven.protocol.number.Int128;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Iterates over all rows of a {@link Cut} in key order, on one thread. */
 public final class RowCursor {
@@ -13,6 +18,7 @@ public final class RowCursor {
     private int nextChunkIndex;
     private int row = -1;
     private long key;
+    private final Map<Integer, Instrument> instruments = new HashMap<>();
 
     RowCursor(Cut cut) {
         this.cut = cut;
@@ -46,6 +52,29 @@ public final class RowCursor {
 
     public int getInstrumentId() {
         return rows.getInstrumentId(row);
+    }
+
+    /** Returns the row's instrument. The first call decodes all instruments of the cut. */
+    public Instrument getInstrument() {
+        if (instruments.isEmpty()) {
+            cut.decodeInstruments().forEach(instrument -> instruments.put(instrument.id(), instrument));
+        }
+        Instrument instrument = instruments.get(getInstrumentId());
+        if (instrument == null) {
+            throw new MalformedDataException("the cut does not define instrument " + getInstrumentId());
+        }
+        return instrument;
+    }
+
+    /** Returns the exact quantity, without trailing fractional zeros. */
+    public BigDecimal getDecimalQuantity() {
+        return Decimals.normalize(
+                BigDecimal.valueOf(getQuantity(), getInstrument().quantityScale()));
+    }
+
+    /** Returns the exact cash in the instrument's currency, without trailing fractional zeros. */
+    public BigDecimal getDecimalCash() {
+        return getCash().toBigDecimal(getInstrument().getCashScale());
     }
 
     /** Returns the quantity at the instrument's quantity scale. */

@@ -140,7 +140,10 @@ final class Admission {
                 || !fence.tryAdmit(batch)) {
             return false;
         }
-        batch.restoreResults(applier.getState());
+        if (!batch.tryRestoreResults(applier.getState())) {
+            batch.submission.fail(new Failure(ErrorCode.UNAVAILABLE, "the leader cannot read the history of a retry"));
+            return true;
+        }
         queue.addUsedBytes(proposals.getOpenEntryNumber(), batch.length);
         lastSubmitterBytes = batch.length + (queue == lastSubmitter ? lastSubmitterBytes : 0);
         lastSubmitter = queue;

@@ -2,8 +2,11 @@ package io.ruthven.server.sequencer;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
@@ -14,6 +17,7 @@ import io.ruthven.state.booking.BatchParser;
 import io.ruthven.state.booking.PreparedBatch;
 import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.client.SequenceRange;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -106,8 +110,11 @@ final class SubmittedBatch {
         return repeatCheck != null && repeatCheck.isDone();
     }
 
-    /** Gives each resent command its first result. Requires that the client's earlier attempts have been applied. */
-    void restoreResults(StateMachine state) {
+    /**
+     * Gives each resent command its first result. Requires that the client's earlier attempts have been applied.
+     * Returns false if a failed lookup may have hidden that a command is a duplicate.
+     */
+    boolean tryRestoreResults(StateMachine state) {
         ClientSequence sequence = submission.request.sequence();
         isSequenceLogged = sequence.isPresent() && state.getVersion() >= ClientCatalog.MIN_VERSION;
         long first = sequence.first() + startIndex;
@@ -116,10 +123,26 @@ final class SubmittedBatch {
             Result result = commands.hasEarlyResult(index)
                     ? null
                     : state.getClients().findResult(sequence.clientId(), first + index);
-            if (result != null) {
-                commands.setEarlyResult(index, result);
+            if (result == null
+                    || (result.reason() == Reason.OUT_OF_ORDER && hasClosedDate(commands.getCommand(index), state))) {
+                continue;
             }
+            if (result.reason() == Reason.OUT_OF_ORDER
+                    && Objects.requireNonNull(repeatCheck).isCompletedExceptionally()) {
+                return false;
+            }
+            commands.setEarlyResult(index, result);
         }
+        return true;
+    }
+
+    /** Whether such a booking gets its result early depends on the leader's index. It cannot apply, so it may be logged. */
+    private static boolean hasClosedDate(@Nullable Command command, StateMachine state) {
+        if (command instanceof Group group) {
+            return group.members().stream().anyMatch(member -> hasClosedDate(member, state));
+        }
+        return command instanceof Booking booking
+                && booking.id().tradeDate().isBefore(state.getSummary().firstOpenDate());
     }
 
     /** Describes the logged commands, which start at {@code entryIndex} of their entry, and returns their count. */

@@ -25,6 +25,7 @@ final class Forwarder {
     private @Nullable RequestConnection attemptRoute;
 
     private long attempt = -1;
+    private long observedFrameCount;
 
     Forwarder(SessionLoop owner, Principal principal) {
         this.owner = owner;
@@ -56,6 +57,13 @@ final class Forwarder {
                                         ErrorCode.UNAVAILABLE,
                                         "the outcome is unknown; forwarding to " + failure.message())
                                 : response));
+    }
+
+    /** Returns whether the current attempt is forwarded, and the leader has sent nothing since the previous call. */
+    boolean pollSilence() {
+        long previousCount = observedFrameCount;
+        observedFrameCount = attemptRoute == null ? 0 : attemptRoute.getReceivedFrameCount();
+        return attemptRoute != null && observedFrameCount == previousCount;
     }
 
     /** Fails the forwarded submissions once their leader is in doubt. */

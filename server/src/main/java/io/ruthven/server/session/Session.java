@@ -128,7 +128,7 @@ final class Session implements ConnectionHandler {
 
     /** Lets a client whose submissions have waited for a whole interval tell a slow commit from a lost link. */
     void sendHeartbeatIfDue() {
-        if (isHeartbeatDue) {
+        if (isHeartbeatDue && (forwarder == null || !forwarder.pollSilence())) {
             sendResponse(Frame.NOTICE_ID, owner.getNotice());
         }
         isHeartbeatDue = submissionCost > 0 && connection.getUnsentBytes() < MAX_UNSENT_BYTES;

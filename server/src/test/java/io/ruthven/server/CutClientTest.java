@@ -1,0 +1,70 @@
+package io.ruthven.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.cut.CutClient;
+import io.ruthven.client.cut.CutFailedException;
+import io.ruthven.client.cut.DownloadProgress;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.RowCursor;
+import io.ruthven.server.sequencer.ReplicaListener;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class CutClientTest {
+    @AutoClose
+    private static final InProcessCluster CLUSTER = new InProcessCluster(ReplicaListener.NONE);
+
+    @AutoClose
+    private final RuthvenClient client = CLUSTER.openClient(InProcessCluster.READER);
+
+    @Test
+    void reportsProgressUpToTheLastPart() {
+        List<DownloadProgress> reports = new CopyOnWriteArrayList<>();
+        client.getCutClient().setProgressListener(reports::add);
+
+        try (Cut cut = client.getCutClient().createCut("progress", "").join()) {
+            int partCount = cut.getManifest().getPartCount();
+            assertThat(reports).endsWith(new DownloadProgress(cut.getPosition(), partCount, partCount));
+        }
+    }
+
+    @Test
+    void cursorScalesQuantityAndCash() {
+        CLUSTER.applyCommand(CLUSTER.createFill(1));
+
+        try (Cut cut = client.getCutClient().createCut("scaled", "").join()) {
+            RowCursor cursor = cut.openCursor();
+            assertThat(cursor.advance()).isTrue();
+            assertThat(cursor.getDecimalQuantity()).isEqualTo("1");
+            assertThat(cursor.getDecimalCash()).isEqualTo("-10");
+        }
+    }
+
+    @Test
+    void failureCarriesThePosition() {
+        assertThatThrownBy(client.getCutClient().getCut(1)::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        CutFailedException.class,
+                        failure -> assertThat(failure.getPosition()).isEqualTo(1));
+    }
+
+    @Test
+    void furtherInstancesStartNoThread() {
+        new CutClient(client, 2).close();
+        Set<Thread> existing = Thread.getAllStackTraces().keySet();
+
+        new CutClient(client, 2).close();
+
+        assertThat(Thread.getAllStackTraces().keySet())
+                .filteredOn(thread -> thread.getName().startsWith("cut-"))
+                .isNotEmpty()
+                .isSubsetOf(existing);
+    }
+}
