@@ -55,3 +55,15 @@ suffix to ExecID in the gateway would have to be as durable as the fills, so the
 QuickFIX/J's file store has no checksum, and its reset recreates files without syncing their directory. The replacement
 is one file with two checksummed slots: one `fdatasync` per batch, where a rename would take two syncs. A reset writes both
 slots, because falling back to a higher inbound number would skip reports.
+
+## Rate
+
+`benchmarks/fix-gateway` without its baseline, three alternating runs of each version against its own cluster, on a busy
+shared machine (load average 9 to 42). Thousands of reports/s in the two rounds after the warm-up:
+
+| Version | Run 1 | Run 2 | Run 3 | Median |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 194, 213 | 164, 190 | 177, 125 | 184 |
+| This design | 133, 223 | 214, 216 | 215, 217 | 215 |
+
+The noise is larger than the difference, so this shows no slowdown rather than a gain.
