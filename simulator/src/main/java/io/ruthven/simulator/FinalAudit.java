@@ -56,9 +56,12 @@ public final class FinalAudit {
             throw new AssertionError("no progress: a read failed at " + replica);
         }
         ReferenceModel model = cluster.getModel();
-        if (cluster.awaitResult(client.readHistory(model.getArchivedPosition() + 1, model.getPosition()))
+        if (cluster.awaitResult(client.readHistory(model.getDeletablePosition() + 1, model.getPosition()))
                 .isEmpty()) {
             throw new AssertionError("no progress: the fill history is unavailable at " + replica);
+        }
+        if (cluster.awaitResult(client.listCuts()).isEmpty()) {
+            throw new AssertionError("no progress: the list of cuts is unavailable at " + replica);
         }
         for (long position : model.getCutPositions()) {
             if (cluster.awaitResult(client.fetchCut(position)).isEmpty() && !model.mayBeExpired(position)) {

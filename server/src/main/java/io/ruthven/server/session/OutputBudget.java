@@ -82,6 +82,7 @@ final class OutputBudget {
                         output.connection.describePeer(),
                         output.unsentBytes);
                 output.closer.run();
+                recordOutput(output);
             }
         }
     }

@@ -39,7 +39,7 @@ final class CutRebuilder {
     private static final long POSITIONS_RETENTION_NS = TimeUnit.MINUTES.toNanos(1);
 
     // The upper ends of the ranges in docs/sizing.md.
-    private static final int TABLE_BYTES_PER_ROW = 62;
+    private static final int TABLE_BYTES_PER_ROW = 66;
     private static final int CUT_BYTES_PER_ROW = 12;
 
     private final StoreEnvironment environment;

@@ -260,7 +260,7 @@ class StateStoreTest {
     void deletesCheckpointsOfReleasedCuts() {
         long lastPosition = peer.checkpointChecksums.lastKey();
         peer.applyCommands(new CloseDates(LocalDate.of(2026, 3, 2), lastPosition, "", true).toBytes());
-        peer.state.stateMachine().beginEntry(1, 2_000_000);
+        peer.state.stateMachine().beginEntry(1, StoreFixture.START_MICROS + 2_000_000);
         peer.applyCommands(new SetRetention(1).toBytes());
         peer.cutChecksums.keySet().forEach(position -> peer.applyCommands(new ReleaseCut(position).toBytes()));
         peer.applyThrough(50);

@@ -52,6 +52,9 @@ final class StoreFixture implements StoreHost, StateListener {
     /** After the reference data, each round of the script has fills, a cut at offset 5, and last a pinned checkpoint. */
     static final int ROUND_LENGTH = 10;
 
+    /** After the trade date, whose end of day would otherwise be in the future. */
+    static final long START_MICROS = 1_800_000_000_000_000L;
+
     private static final int FILLS_PER_ENTRY = 50;
 
     final MemoryDirectory directory;
@@ -131,7 +134,7 @@ final class StoreFixture implements StoreHost, StateListener {
 
     List<Status> applyCommands(byte[] commands) {
         List<Status> statuses = new ArrayList<>();
-        state.stateMachine().beginEntry(1, appliedIndex);
+        state.stateMachine().beginEntry(1, START_MICROS + appliedIndex);
         state.stateMachine()
                 .apply(commands, 0, commands.length, "test", (status, position, reason) -> statuses.add(status));
         return statuses;

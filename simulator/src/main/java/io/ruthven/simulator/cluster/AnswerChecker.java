@@ -2,6 +2,7 @@ package io.ruthven.simulator.cluster;
 
 import io.ruthven.client.Versioned;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -104,6 +105,20 @@ final class AnswerChecker {
                     "two downloads of cut " + position + " differ at byte " + Arrays.mismatch(firstFile, file));
         }
         trace.countEvent(firstFile == null ? Counter.CUT_VERIFIED : Counter.CUT_FETCHED_AGAIN);
+    }
+
+    /** The list has each retained cut up to its position once, in order, and nothing that is not a cut. */
+    void checkCutList(Versioned<List<CutInfo>> answer) {
+        List<Long> actual = answer.value().stream().map(CutInfo::position).toList();
+        List<Long> expected = model.getCutPositions().stream()
+                .filter(position -> position <= answer.position())
+                .filter(position -> !model.mayBeExpired(position) || actual.contains(position))
+                .toList();
+        if (!actual.equals(expected)) {
+            throw new AssertionError(
+                    "wrong cuts at position " + answer.position() + ": expected " + expected + ", found " + actual);
+        }
+        trace.countEvent(Counter.CUT_LIST_VERIFIED);
     }
 
     /** The row changes in the history must explain the difference between the portfolios at its two ends. */

@@ -7,6 +7,7 @@ import io.ruthven.client.Versioned;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -153,6 +154,10 @@ public final class SimulatedClient {
                 getCutClient().getCut(position),
                 failure -> checker.checkCutFailure(position, failure),
                 cut -> checker.checkCut(position, cut));
+    }
+
+    public CompletableFuture<Optional<Versioned<List<CutInfo>>>> listCuts() {
+        return trackCall(client.listCuts(), checker::checkFailure, checker::checkCutList);
     }
 
     /** Reads the first page of the fill history in an inclusive range of committed positions. */

@@ -47,6 +47,8 @@ public final class SimulatedReplica {
     private boolean damageDetected;
 
     /** How often the current process may still reload an earlier state: once for each flipped bit that it can read. */
+    private @Nullable Replica replica;
+
     private int allowedReloadCount;
 
     SimulatedReplica(SimulatedCluster cluster, int id) {
@@ -103,6 +105,11 @@ public final class SimulatedReplica {
         if (!process.isRunning()) {
             startProcess();
         }
+    }
+
+    /** Tells the running process whether its heap is nearly full. */
+    public void setMemoryLow(boolean isLow) {
+        Objects.requireNonNull(replica).setMemoryLow(isLow);
     }
 
     /** Kills the process. Its unsynced writes stay in the page cache. */
@@ -163,7 +170,7 @@ public final class SimulatedReplica {
         allowedReloadCount = flippedBits.size();
         process = new SimulatedProcess(cluster.getNetwork(), getHost(), this::onFatalError);
         try {
-            Replica unused = new Replica(
+            replica = new Replica(
                     id,
                     cluster.createConfig(getHost()),
                     cluster.createSettings().withMaxStateMachineVersion(maxStateMachineVersion),

@@ -3,8 +3,10 @@ package io.ruthven.simulator.model;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommitDatedMarks;
 import io.ruthven.protocol.command.CommitMarks;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.FreezeDates;
@@ -53,7 +55,11 @@ public final class ReferenceModel {
     private long closurePosition;
     private long archivedPosition;
     private String latestMarksVersion = "";
+    private boolean hasUndatedMarks;
     private boolean hasRetentionPeriod;
+    private long deletedPosition;
+    private long version1DeletedPosition;
+    private boolean hasFrozenDates;
     private boolean hasStartedAtVersion1;
 
     public long getPosition() {
@@ -61,8 +67,8 @@ public final class ReferenceModel {
     }
 
     /** Returns the position above which the fill history must be retained. */
-    public long getArchivedPosition() {
-        return archivedPosition;
+    public long getDeletablePosition() {
+        return Math.max(deletedPosition, hasRetentionPeriod ? archivedPosition : version1DeletedPosition);
     }
 
     public List<Row> getRowsAt(long rowsPosition) {
@@ -91,7 +97,8 @@ public final class ReferenceModel {
     }
 
     public boolean mayBeExpired(long cutPosition) {
-        return releasedCuts.contains(cutPosition) || (hasRetentionPeriod && !pinnedCuts.contains(cutPosition));
+        return releasedCuts.contains(cutPosition)
+                || ((hasRetentionPeriod || cutPosition < deletedPosition) && !pinnedCuts.contains(cutPosition));
     }
 
     /** Applies the command at the next log position. */
@@ -110,6 +117,9 @@ public final class ReferenceModel {
         }
         if (result.reason() == Reason.VERSION_NOT_ACTIVE) {
             return hasStartedAtVersion1 && command.getMinVersion() > 1;
+        }
+        if (result.reason() == Reason.HISTORY_NOT_ARCHIVED && hasFrozenDates) {
+            return true; // A freeze lowers the archived position to a first booking, which the model does not track.
         }
         List<Result> candidates = new ArrayList<>(loggedResults.getOrDefault(command, List.of()));
         // The leader answers a repeated booking without logging it again.
@@ -138,7 +148,7 @@ public final class ReferenceModel {
         if (command instanceof Booking || command instanceof Group) {
             return applyBookings(getBookings(command));
         } else if (command instanceof CreateCut cut) {
-            return createCut(cut.requestId(), latestMarksVersion);
+            return createCut(cut.requestId(), cut.marksVersion().isEmpty() ? latestMarksVersion : cut.marksVersion());
         } else if (command instanceof PinEndOfDay pin) {
             return pinEndOfDay(pin);
         } else if (command instanceof FreezeDates freeze) {
@@ -148,7 +158,9 @@ public final class ReferenceModel {
         } else if (command instanceof MarksChunk chunk) {
             return stageMarks(chunk.version());
         } else if (command instanceof CommitMarks commit) {
-            return commitMarks(commit.version());
+            return commitMarks(commit.version(), false);
+        } else if (command instanceof CommitDatedMarks dated) {
+            return commitMarks(dated.commit().version(), dated.asOf() != null);
         }
         return applySimpleCommand(command) ? Result.ofApplied(position) : REJECTED;
     }
@@ -178,6 +190,11 @@ public final class ReferenceModel {
             hasRetentionPeriod |= retention.periodSeconds() > 0;
         } else if (command instanceof DismissPending dismissal) {
             return bookingModel.dismissPending(dismissal.amendmentId());
+        } else if (command instanceof DeleteHistory deletion) {
+            if (deletion.position() > archivedPosition) {
+                return false;
+            }
+            deletedPosition = Math.max(deletedPosition, deletion.position());
         } else if (command instanceof ReleaseCut release) {
             releasedCuts.add(release.position());
             return marksVersionsByCut.containsKey(release.position());
@@ -194,8 +211,8 @@ public final class ReferenceModel {
         return Result.ofApplied(position);
     }
 
-    /** The workload's versions have one chunk each. */
-    private Result commitMarks(String version) {
+    /** The workload's versions have one chunk each. Its dated ones have one as-of time, before every log time. */
+    private Result commitMarks(String version, boolean isDated) {
         if (!stagedMarksVersions.remove(version) && !marksPositions.containsKey(version)) {
             return REJECTED;
         }
@@ -203,7 +220,10 @@ public final class ReferenceModel {
         if (committed != null) {
             return Result.ofDuplicate(committed);
         }
-        latestMarksVersion = version;
+        if (!isDated || !hasUndatedMarks) {
+            latestMarksVersion = version;
+        }
+        hasUndatedMarks |= !isDated;
         return Result.ofApplied(position);
     }
 
@@ -248,6 +268,7 @@ public final class ReferenceModel {
             return REJECTED;
         }
         book.firstOpenDate = tradeDate;
+        hasFrozenDates = true;
         closurePosition = position;
         return Result.ofApplied(position);
     }
@@ -266,13 +287,20 @@ public final class ReferenceModel {
         book.firstOpenDate = Collections.max(List.of(book.firstOpenDate, close.tradeDate()));
         closurePosition = position;
         archivedPosition = Math.max(archivedPosition, close.archivedPosition());
-        Map.Entry<LocalDate, Long> previousEndOfDay = endOfDayCuts.lowerEntry(close.tradeDate());
+        if (book.isVersion1()) {
+            version1DeletedPosition = archivedPosition;
+            unloadVersion1Marks(close.tradeDate());
+        }
+        return Result.ofApplied(position);
+    }
+
+    private void unloadVersion1Marks(LocalDate tradeDate) {
+        Map.Entry<LocalDate, Long> previousEndOfDay = endOfDayCuts.lowerEntry(tradeDate);
         if (previousEndOfDay != null) {
             marksPositions
                     .entrySet()
                     .removeIf(version -> version.getValue() < previousEndOfDay.getValue()
                             && !version.getKey().equals(latestMarksVersion));
         }
-        return Result.ofApplied(position);
     }
 }

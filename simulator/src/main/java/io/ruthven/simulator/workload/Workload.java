@@ -5,7 +5,10 @@ import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommitDatedMarks;
+import io.ruthven.protocol.command.CommitMarks;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.PinEndOfDay;
@@ -18,7 +21,9 @@ import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.platform.Scheduler;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -158,11 +163,25 @@ public final class Workload {
     }
 
     private void startAdministration(SimulatedClient client) {
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(11)) {
             case 0, 1 -> generator.createMarks().forEach(client::submitCommand);
             case 2 -> client.submitCommand(random.nextInt(5) == 0 ? new SetRetention(1) : new Checkpoint());
             case 3, 4 -> drawCutPosition().ifPresent(position -> client.submitCommand(new ReleaseCut(position)));
+            case 5 -> loadDatedMarksAcrossCheckpoint(client);
+            case 6 -> drawCutPosition().ifPresent(position -> client.submitCommand(new DeleteHistory(position)));
+            case 7 -> client.listCuts();
             default -> runEndOfDay(client);
+        }
+    }
+
+    private void loadDatedMarksAcrossCheckpoint(SimulatedClient client) {
+        for (Command command : generator.createMarks()) {
+            if (command instanceof CommitMarks commit) {
+                client.submitCommand(new Checkpoint());
+                client.submitCommand(new CommitDatedMarks(commit, "", Instant.EPOCH.atOffset(ZoneOffset.UTC)));
+            } else {
+                client.submitCommand(command);
+            }
         }
     }
 

@@ -217,7 +217,8 @@ public final class CutCatalog {
     /** Removes the cuts that need not stay in memory, and returns their entries for the next {@link #setStored}. */
     Stream<CatalogEntry> evictEntries(ClosedDates closedDates) {
         CutCatalog previous = copy();
-        Predicate<CutInfo> isRecent = selectRecentCuts(closedDates);
+        // Another thread consumes the stream later, so it may read only the copy.
+        Predicate<CutInfo> isRecent = previous.selectRecentCuts(closedDates);
         assignMaps(new CutCatalog());
         previous.recentEntries.values().stream()
                 .filter(entry -> isRecent.test(entry.cut()))

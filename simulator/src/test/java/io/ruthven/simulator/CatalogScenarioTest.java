@@ -1,0 +1,135 @@
+package io.ruthven.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.CloseDates;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.DeleteHistory;
+import io.ruthven.protocol.command.Mark;
+import io.ruthven.protocol.command.MarksVersion;
+import io.ruthven.protocol.command.PinEndOfDay;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.storage.sealed.SealedFileNames;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Retention, the catalog file and the restoration of marks under faults. A leads at first. */
+class CatalogScenarioTest extends ThreeReplicaFixture {
+    @Test
+    void supersededChainOfMarksIsRestoredThroughALeaderFailure() {
+        loadMark("v0", "", 1, 100);
+        for (int index = 1; index < 60; index++) {
+            loadMark("v" + index, "v" + (index - 1), 2, index);
+        }
+        cluster.runUntil(
+                "the catalog file",
+                () -> !a.getDisk().listFiles(SealedFileNames.CATALOG).isEmpty());
+        assertThat(takeCut("v3")).containsExactly(createMark(1, 100), createMark(2, 3));
+
+        a.kill();
+        loadMark("branch", "v7", 1, 101);
+        a.start();
+
+        assertThat(takeCut("")).containsExactly(createMark(1, 101), createMark(2, 7));
+    }
+
+    @Test
+    void storedRequestIdsSurviveADamagedCatalogAndAReplacedDisk() {
+        List<Long> positions = takeCuts("cut", 60);
+        scenario.submitCommand(new Checkpoint());
+        cluster.runFor(Duration.ofSeconds(1));
+        a.kill();
+        a.getDisk().listFiles(SealedFileNames.CATALOG).forEach(name -> a.flipBit(name, 100));
+        assertThat(a.hasBadDisk()).isTrue();
+        takeCuts("later", 40);
+        a.start();
+        cluster.awaitHealthyReplicas();
+        b.eraseDisk();
+        b.start();
+        cluster.awaitHealthyReplicas();
+
+        assertThat(takeCuts("cut", 60)).isEqualTo(positions);
+    }
+
+    /** F36 and F44: C learns of the deletion late, and B loses power during it. */
+    @Test
+    void everyReplicaDeletesTheSameHistory() {
+        LocalDate tradeDate = scenario.commitFills(5).get(0).id().tradeDate();
+        long intradayCut = takeCuts("cut", 1).get(0);
+        long firstPin = runEndOfDay(tradeDate);
+        runEndOfDay(tradeDate.plusDays(1));
+        scenario.workload.getGenerator().advanceTradeDate();
+        String segmentName = SealedFileNames.formatName(SealedFileNames.HISTORY, firstPin);
+        scenario.submitCommand(new Checkpoint());
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.getReplicas()).allMatch(replica -> replica.getDisk().hasFile(segmentName));
+
+        cluster.isolateReplicas(List.of(c));
+        assertThat(scenario.submitCommand(new DeleteHistory(firstPin)).isSuccess())
+                .isTrue();
+        b.losePower();
+        b.start();
+        cluster.getNetwork().healPartition();
+
+        cluster.runUntil(
+                "the deletion",
+                () -> cluster.getReplicas().stream()
+                        .noneMatch(replica -> replica.getDisk().hasFile(segmentName)));
+        assertThat(cluster.awaitResult(scenario.client.fetchCut(intradayCut))).isEmpty();
+        assertThat(cluster.awaitResult(scenario.client.fetchCut(firstPin))).isPresent();
+    }
+
+    @Test
+    void fullMemoryRefusesFillsAndAllowsCuts() {
+        cluster.getReplicas().forEach(replica -> replica.setMemoryLow(true));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(scenario.submitCommand(scenario.createFill())).isEqualTo(Result.ofUnknown(Reason.MEMORY_FULL));
+        assertThat(takeCut("")).isEmpty();
+
+        cluster.getReplicas().forEach(replica -> replica.setMemoryLow(false));
+        scenario.commitFills(1);
+    }
+
+    private long runEndOfDay(LocalDate tradeDate) {
+        long position = scenario.submitCommand(
+                        new PinEndOfDay(tradeDate, "eod-" + tradeDate, "", CreateCut.FORMAT_VERSION, false, true))
+                .position();
+        assertThat(scenario.submitCommand(new CloseDates(tradeDate, position, "", true))
+                        .isSuccess())
+                .isTrue();
+        return position;
+    }
+
+    private List<Long> takeCuts(String prefix, int cutCount) {
+        return IntStream.range(0, cutCount)
+                .mapToObj(index -> scenario.submitCommand(new CreateCut(prefix + index, ""))
+                        .position())
+                .toList();
+    }
+
+    private List<Mark> takeCut(String marksVersion) {
+        Result result = scenario.submitCommand(new CreateCut("cut-" + marksVersion, marksVersion));
+        return cluster.awaitResult(scenario.client.fetchCut(result.position()))
+                .orElseThrow()
+                .decodeMarks();
+    }
+
+    private void loadMark(String name, String baseVersion, int instrumentId, int price) {
+        for (Command command : MarksVersion.of(name, List.of(createMark(instrumentId, price)), List.of())
+                .toCommands(baseVersion, null)) {
+            assertThat(scenario.submitCommand(command).isSuccess()).isTrue();
+        }
+    }
+
+    private static Mark createMark(int instrumentId, int price) {
+        return new Mark(instrumentId, BigDecimal.valueOf(price));
+    }
+}
