@@ -38,7 +38,7 @@ import picocli.CommandLine.Option;
         name = "positions",
         description = {
             "Book opening positions from CSV, a .cut file or the directory of an end-of-day extract.",
-            "Columns: account_id, instrument_id, quantity, cash; optional reason.",
+            "Columns: account_id, instrument_id, quantity, cash; optional reason, and booking_id to replace a reversed one.",
             "A cut also defines those of its instruments and accounts that the cluster lacks."
         })
 final class LoadPositionsCommand extends CsvLoadCommand {
@@ -77,7 +77,8 @@ final class LoadPositionsCommand extends CsvLoadCommand {
         CsvField quantity = input.getField(QUANTITY);
         CsvField cash = input.getField(CASH);
         CsvField reason = input.getField(BackOfficeCommands.REASON);
-        Map<Long, Long> lineNumbersByRowKey = new HashMap<>();
+        CsvField bookingId = input.getField(CsvColumn.ofText("booking_id"));
+Map<Long, Long> lineNumbersByRowKey = new HashMap<>();
         return () -> {
             int accountId = resolver.getAccountId(account);
             int instrumentId = resolver.getInstrumentId(instrument);
@@ -88,8 +89,7 @@ final class LoadPositionsCommand extends CsvLoadCommand {
                 throw instrument.createError(
                         "line " + firstLineNumber + " opens the same account and instrument; sum the two rows");
             }
-            return createOpening(
-                    accountId,
+            return createOpening(bookingId.isEmpty() ? formatId(accountId, instrumentId) : bookingId.getIdText(), accountId,
                     instrumentId,
                     quantity.getDecimal(),
                     cash.getDecimal(),
@@ -104,8 +104,7 @@ final class LoadPositionsCommand extends CsvLoadCommand {
         for (long rowNumber = 1; rows.advance(); rowNumber++) {
             Instrument instrument = Objects.requireNonNull(
                     instruments.get(rows.getInstrumentId()), "the cut has a row of an undefined instrument");
-            OpeningPosition opening = createOpening(
-                    rows.getAccountId(),
+            OpeningPosition opening = createOpening(formatId(rows.getAccountId(), instrument.id()), rows.getAccountId(),
                     instrument.id(),
                     BigDecimal.valueOf(rows.getQuantity(), instrument.quantityScale()),
                     rows.getCash().toBigDecimal(instrument.getCashScale()),
@@ -114,9 +113,10 @@ final class LoadPositionsCommand extends CsvLoadCommand {
         }
     }
 
-    private OpeningPosition createOpening(
-            int accountId, int instrumentId, BigDecimal quantity, BigDecimal cash, String reason) {
-        FillId id = FillId.ofBackOffice(tradeDate, "opening:" + accountId + ":" + instrumentId);
+    private OpeningPosition createOpening(String idText, int accountId, int instrumentId, BigDecimal quantity, BigDecimal cash, String reason) {
+        FillId id = FillId.ofBackOffice(tradeDate, idText);
         return new OpeningPosition(id, accountId, instrumentId, quantity, cash, reason);
     }
+
+private static String formatId(int accountId, int instrumentId) { return "opening:" + accountId + ":" + instrumentId; }
 }

@@ -27,10 +27,12 @@ final class OrderChecker {
                 && submissionCounts.getOrDefault(command, 0) == 1
                 && model.isValidResult(command, Result.ofApplied(result.position()));
         if (result.status() == Status.APPLIED || isOwnRetry) {
-            Long previous = lastPositionsByClient.put(client, result.position());
-            if (previous != null && previous >= result.position()) {
+            // A definition has no identity, so its retry applies again, after the commands that followed it.
+long position = submissionCounts.getOrDefault(command, 0) == 1 ? model.getFirstAppliedPosition(command) : result.position();
+Long previous = lastPositionsByClient.put(client, position);
+            if (previous != null && previous >= position) {
                 throw new AssertionError("submission order: " + command + " of " + client + " has position "
-                        + result.position() + ", but an earlier command has " + previous);
+                        + position + ", but an earlier command has " + previous);
             }
         }
     }
