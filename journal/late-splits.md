@@ -50,3 +50,7 @@ activation reads those records whose dates are open, because only these are cert
 A digest of the history and checkpoints of 200 random logs, computed by 0.1.0, differed under version 1. Pending amendments
 were now attached in date order. Results and positions were equal, but their link records were written in another order,
 which would have made a mixed cluster's files differ. No model test could have seen that.
+
+The first simulated upgrade after checkpoints began to be thinned out stopped a replica for divergence. The checkpoint
+that follows the activation had been dropped as redundant, so a rebuilt cut replayed across the activation, lacked the
+imported splits, and converted its marks differently. That checkpoint is now kept.

@@ -78,7 +78,7 @@ final class LoadPositionsCommand extends CsvLoadCommand {
         CsvField cash = input.getField(CASH);
         CsvField reason = input.getField(BackOfficeCommands.REASON);
         CsvField bookingId = input.getField(CsvColumn.ofText("booking_id"));
-Map<Long, Long> lineNumbersByRowKey = new HashMap<>();
+        Map<Long, Long> lineNumbersByRowKey = new HashMap<>();
         return () -> {
             int accountId = resolver.getAccountId(account);
             int instrumentId = resolver.getInstrumentId(instrument);
@@ -89,7 +89,9 @@ Map<Long, Long> lineNumbersByRowKey = new HashMap<>();
                 throw instrument.createError(
                         "line " + firstLineNumber + " opens the same account and instrument; sum the two rows");
             }
-            return createOpening(bookingId.isEmpty() ? formatId(accountId, instrumentId) : bookingId.getIdText(), accountId,
+            return createOpening(
+                    bookingId.isEmpty() ? formatId(accountId, instrumentId) : bookingId.getIdText(),
+                    accountId,
                     instrumentId,
                     quantity.getDecimal(),
                     cash.getDecimal(),
@@ -104,7 +106,9 @@ Map<Long, Long> lineNumbersByRowKey = new HashMap<>();
         for (long rowNumber = 1; rows.advance(); rowNumber++) {
             Instrument instrument = Objects.requireNonNull(
                     instruments.get(rows.getInstrumentId()), "the cut has a row of an undefined instrument");
-            OpeningPosition opening = createOpening(formatId(rows.getAccountId(), instrument.id()), rows.getAccountId(),
+            OpeningPosition opening = createOpening(
+                    formatId(rows.getAccountId(), instrument.id()),
+                    rows.getAccountId(),
                     instrument.id(),
                     BigDecimal.valueOf(rows.getQuantity(), instrument.quantityScale()),
                     rows.getCash().toBigDecimal(instrument.getCashScale()),
@@ -113,10 +117,13 @@ Map<Long, Long> lineNumbersByRowKey = new HashMap<>();
         }
     }
 
-    private OpeningPosition createOpening(String idText, int accountId, int instrumentId, BigDecimal quantity, BigDecimal cash, String reason) {
+    private OpeningPosition createOpening(
+            String idText, int accountId, int instrumentId, BigDecimal quantity, BigDecimal cash, String reason) {
         FillId id = FillId.ofBackOffice(tradeDate, idText);
         return new OpeningPosition(id, accountId, instrumentId, quantity, cash, reason);
     }
 
-private static String formatId(int accountId, int instrumentId) { return "opening:" + accountId + ":" + instrumentId; }
+    private static String formatId(int accountId, int instrumentId) {
+        return "opening:" + accountId + ":" + instrumentId;
+    }
 }

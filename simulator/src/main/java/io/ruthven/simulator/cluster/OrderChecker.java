@@ -28,11 +28,13 @@ final class OrderChecker {
                 && model.isValidResult(command, Result.ofApplied(result.position()));
         if (result.status() == Status.APPLIED || isOwnRetry) {
             // A definition has no identity, so its retry applies again, after the commands that followed it.
-long position = submissionCounts.getOrDefault(command, 0) == 1 ? model.getFirstAppliedPosition(command) : result.position();
-Long previous = lastPositionsByClient.put(client, position);
+            long position = submissionCounts.getOrDefault(command, 0) == 1
+                    ? model.getFirstAppliedPosition(command)
+                    : result.position();
+            Long previous = lastPositionsByClient.put(client, position);
             if (previous != null && previous >= position) {
-                throw new AssertionError("submission order: " + command + " of " + client + " has position "
-                        + position + ", but an earlier command has " + previous);
+                throw new AssertionError("submission order: " + command + " of " + client + " has position " + position
+                        + ", but an earlier command has " + previous);
             }
         }
     }

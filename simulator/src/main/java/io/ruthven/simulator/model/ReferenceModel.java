@@ -130,10 +130,15 @@ public final class ReferenceModel {
     }
 
     /** Returns the position at which a logged {@code command} first took effect. */
-public long getFirstAppliedPosition(Command command) {
-return loggedResults.getOrDefault(command, List.of()).stream().filter(result -> result.status() == Status.APPLIED).findFirst().orElseThrow().position(); }
+    public long getFirstAppliedPosition(Command command) {
+        return loggedResults.getOrDefault(command, List.of()).stream()
+                .filter(result -> result.status() == Status.APPLIED)
+                .findFirst()
+                .orElseThrow()
+                .position();
+    }
 
-public String describeResults(Command command) {
+    public String describeResults(Command command) {
         return "logged as " + loggedResults.get(command) + ", as a repeat "
                 + bookingModel.findRepeatResult(getBookings(command));
     }

@@ -35,10 +35,14 @@ final class ActionRules {
 
     /** Implements {@link Ledger#planAhead}. */
     CompletableFuture<Void> planAhead(BackOfficeBooking booking, Executor workers) {
-CompletableFuture<?> originalCached = booking instanceof Reversal reversal ? context.recorder().findBookingAsync(reversal.originalId()) : CompletableFuture.allOf();
-return originalCached.thenCompose(unused -> startPlanning(booking, workers)); }
+        CompletableFuture<?> originalCached = booking instanceof Reversal reversal
+                ? context.recorder().findBookingAsync(reversal.originalId())
+                : CompletableFuture.allOf();
+        return originalCached.thenCompose(unused -> startPlanning(booking, workers));
+    }
 
-private CompletableFuture<Void> startPlanning(BackOfficeBooking booking, Executor workers) { long position = context.getPosition() + 1;
+    private CompletableFuture<Void> startPlanning(BackOfficeBooking booking, Executor workers) {
+        long position = context.getPosition() + 1;
         Function<List<DatedRows>, BulkChanges> planner = createPlanner(booking, position);
         CompletableFuture<List<DatedRows>> read = booking instanceof CorporateAction action
                 ? context.positions().readInstrumentRows(action.instrumentId())

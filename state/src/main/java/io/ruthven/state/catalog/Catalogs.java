@@ -121,7 +121,7 @@ public final class Catalogs {
     /** Converts what version 1 recorded. Called once, when the log activates version 2. */
     public void upgradeToVersion2() {
         marks.upgradeToVersion2();
-        checkpoints.upgradeToVersion2(log.getTimestampMicros(), cuts);
+        checkpoints.upgradeToVersion2(log.getPosition(), log.getTimestampMicros(), cuts);
     }
 
     /** Releases a cut, which may already be released. Returns false if no cut was taken at {@code position}. */

@@ -73,6 +73,9 @@ public final class CheckpointCatalog {
 
     private long oldestPosition;
 
+    /** The checkpoint that follows an upgrade. A replay cannot repeat the upgrade, which reads earlier history. */
+    private long upgradeCheckpointPosition;
+
     /** Returns the position of the checkpoint from which the state at {@code position} is rebuilt. */
     public long getBaseCheckpoint(long position) {
         RetainedCheckpoint checkpoint = checkpoints.getFloor(position);
@@ -173,7 +176,8 @@ public final class CheckpointCatalog {
     }
 
     /** Version 1 did not record the times of checkpoints, so their retention periods start at {@code nowMicros}. */
-    void upgradeToVersion2(long nowMicros, CutCatalog cuts) {
+    void upgradeToVersion2(long genesisPosition, long nowMicros, CutCatalog cuts) {
+        upgradeCheckpointPosition = genesisPosition + 1;
         checkpoints.values().forEach(checkpoint -> retainCheckpoint(checkpoint.position(), nowMicros, cuts));
     }
 
@@ -220,13 +224,14 @@ public final class CheckpointCatalog {
         copy.segments = segments;
         copy.deletionPosition = deletionPosition;
         copy.oldestPosition = oldestPosition;
+        copy.upgradeCheckpointPosition = upgradeCheckpointPosition;
         return copy;
     }
 
     void encode(ByteWriter writer, int version) {
         writer.writeList(entries.values(), Entry::encode);
         if (version > 1) {
-            writer.writeVarLong(deletionPosition).writeVarLong(oldestPosition);
+            writer.writeVarLong(deletionPosition).writeVarLong(oldestPosition).writeVarLong(upgradeCheckpointPosition);
             writer.writeList(checkpoints.values(), RetainedCheckpoint::encode);
             writer.writeList(
                     segments.values(),
@@ -241,6 +246,7 @@ public final class CheckpointCatalog {
         if (version > 1) {
             catalog.deletionPosition = reader.readVarLong();
             catalog.oldestPosition = reader.readVarLong();
+            catalog.upgradeCheckpointPosition = reader.readVarLong();
             reader.readList(RetainedCheckpoint::decode).forEach(catalog::putCheckpoint);
             reader.readList(input -> new HistorySegment(input.readVarLong(), input.readVarLong()))
                     .forEach(catalog::putSegment);
@@ -253,6 +259,7 @@ public final class CheckpointCatalog {
         return checkpoint != null
                 && !checkpoint.isPinned()
                 && position != oldestPosition
+                && position != upgradeCheckpointPosition
                 && position / RETAINED_CHECKPOINT_INTERVAL
                         == getBaseCheckpoint(position - 1) / RETAINED_CHECKPOINT_INTERVAL;
     }

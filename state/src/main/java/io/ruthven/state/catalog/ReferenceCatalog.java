@@ -1,13 +1,13 @@
 package io.ruthven.state.catalog;
 
-import io.ruthven.protocol.command.BookedAction;
-import io.ruthven.protocol.MalformedDataException;
-import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Split;
 import io.ruthven.state.collection.PackedMap;
 import io.ruthven.state.collection.PersistentMap;
 import java.util.Collection;
@@ -177,7 +177,12 @@ public final class ReferenceCatalog {
         }
         if (version > 1) {
             catalog.actions = ActionCatalog.decode(reader);
-for (BookedAction<Split> split : catalog.actions.getAllSplits()) { if (!catalog.hasInstrument(split.action().instrumentId())) { throw new MalformedDataException("split of unknown instrument " + split.action().instrumentId()); } }
+            for (BookedAction<Split> split : catalog.actions.getAllSplits()) {
+                if (!catalog.hasInstrument(split.action().instrumentId())) {
+                    throw new MalformedDataException(
+                            "split of unknown instrument " + split.action().instrumentId());
+                }
+            }
             catalog.retiredIds = catalog.retiredIds.readValues(reader, IdBlock::index);
             catalog.principals = List.copyOf(reader.readList(ByteReader::readString));
         }
