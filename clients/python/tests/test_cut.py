@@ -20,7 +20,7 @@ from ruthven import Account, Client, CorruptCutError, Cut, Instrument
 from ruthven._columns import Instruments
 from ruthven._int128 import DecimalColumn, FactorTable, Int128Array, Product
 
-DECIMAL_COLUMNS = ("quantity", "cash", "mark", "profit")
+DECIMAL_COLUMNS = ("quantity", "cash", "mark", "profit", "multiplier")
 INSTRUMENT_HEADER = "instrument_id,symbol,multiplier,price_scale,quantity_scale"
 
 
@@ -54,7 +54,7 @@ def cuts(cluster: LocalCluster) -> dict[str, Cut]:
         return {"empty": empty, "ordinary": ordinary, "extreme": client.create_cut()}
 
 
-@pytest.mark.parametrize(("name", "precision"), [("empty", 38), ("ordinary", 38), ("extreme", 76)])
+@pytest.mark.parametrize(("name", "precision"), [("empty", 37), ("ordinary", 37), ("extreme", 76)])
 def test_table_equals_java_export(
     cluster: LocalCluster, cuts: dict[str, Cut], tmp_path: Path, name: str, precision: int
 ) -> None:
@@ -85,7 +85,7 @@ def test_pandas_and_polars_keep_every_value(cuts: dict[str, Cut]) -> None:
 def test_widening_keeps_earlier_and_later_rows() -> None:
     factors = [-7, 10**40, -(10**30), 5]
     ones = Int128Array.from_zigzag(np.array([2], np.uint64))
-    column = DecimalColumn(len(factors), 0)
+    column = DecimalColumn(len(factors), 18, 0)
     for index in range(len(factors)):
         column.store_sums(slice(index, index + 1), [Product(ones, FactorTable(factors), np.array([index]))])
     assert column.to_array().to_pylist() == factors
@@ -177,7 +177,7 @@ def test_sum_of_products_equals_python_integers() -> None:
 
     for _ in range(5000):
         pairs = [(draw_integer(), draw_integer() >> 8) for _ in range(2)]
-        column = DecimalColumn(1, 0)
+        column = DecimalColumn(1, 18, 0)
         column.store_sums(slice(0, 1), [create_product(*pair) for pair in pairs])
         total = column.to_array()
         total.validate(full=True)

@@ -1,4 +1,4 @@
-"""Decodes the instruments and marks of a cut one field at a time, for all entries at once."""
+"""Decodes the accounts, instruments and marks of a cut one field at a time, for all entries at once."""
 
 from collections.abc import Sequence
 from decimal import Decimal
@@ -14,6 +14,7 @@ from ruthven._reader import EXACT
 from ruthven.errors import CorruptCutError
 from ruthven.records import Instrument
 
+_MAX_SCALE = 18
 _FieldType = Literal["varint", "string"]
 
 
@@ -43,14 +44,25 @@ class Instruments(NamedTuple):
             symbols=reader.read_strings(),
             currencies=reader.read_strings(),
             multipliers=reader.read_decimals(),
-            price_scales=reader.read_integers(),
-            quantity_scales=reader.read_integers(),
+            price_scales=reader.read_scales(),
+            quantity_scales=reader.read_scales(),
         )
 
     def to_list(self) -> list[Instrument]:
         names = self.symbols.to_pylist(), self.currencies.to_pylist()
         scales = self.price_scales.tolist(), self.quantity_scales.tolist()
         return list(map(Instrument, self.ids.tolist(), *names, self.multipliers.to_list(), *scales))
+
+
+class Accounts(NamedTuple):
+    ids: Indices
+    names: pa.Array
+    desks: pa.Array
+
+    @classmethod
+    def from_entries(cls, data: bytes, entry_count: int) -> Self:
+        reader = _ColumnReader(data, entry_count, ["varint", "string", "string"])
+        return cls(reader.read_integers(), reader.read_strings(), reader.read_strings())
 
 
 class Marks(NamedTuple):
@@ -83,8 +95,14 @@ class _ColumnReader:
     def read_integers(self) -> Indices:
         return self._read_varints().view(np.int64)
 
+    def read_scales(self) -> Indices:
+        scales = self._read_varints()
+        if scales.max(initial=0) > _MAX_SCALE:
+            raise CorruptCutError(f"scale {scales.max()} exceeds {_MAX_SCALE}")
+        return scales.view(np.int64)
+
     def read_decimals(self) -> Decimals:
-        scales = self.read_integers()
+        scales = self.read_scales()
         return Decimals(Int128Array.from_zigzag(self._read_varints()).low.view(np.int64), scales)
 
     def read_strings(self) -> pa.Array:
@@ -94,7 +112,13 @@ class _ColumnReader:
         # The ranges between the boundaries are alternately other fields and a string.
         buffers = [None, pa.py_buffer(boundaries), pa.py_buffer(self._bytes)]
         ranges = pa.Array.from_buffers(pa.binary(), len(boundaries) - 1, buffers)
-        return pc.take(ranges, wrap_values(pa.int64(), np.arange(1, len(ranges), 2, dtype=np.int64))).cast(pa.string())
+        try:
+            ranges.validate(full=True)
+            return pc.take(ranges, wrap_values(pa.int64(), np.arange(1, len(ranges), 2, dtype=np.int64))).cast(
+                pa.string()
+            )
+        except pa.ArrowInvalid as error:
+            raise CorruptCutError(f"a name is malformed: {error}") from None
 
     def _read_varints(self) -> Words:
         values = np.zeros(len(self._offsets), np.uint64)

@@ -16,8 +16,9 @@ NARROW_PRECISION = 38
 WIDE_PRECISION = 76
 
 # The margin covers the rounding error of the floating-point bound.
-_NARROW_LIMIT = 0.999 * 10.0**NARROW_PRECISION
-_WORD_LIMIT = 0.999 * 2.0**63
+_MARGIN = 0.999
+_NARROW_LIMIT = _MARGIN * 10.0**NARROW_PRECISION
+_WORD_LIMIT = _MARGIN * 2.0**63
 _HALF_BITS = np.uint64(32)
 _HALF_MASK = np.uint64(2**32 - 1)
 _ONE = np.uint64(1)
@@ -81,9 +82,10 @@ class Product(NamedTuple):
 
 
 class DecimalColumn:
-    """The buffer of an Arrow column: decimal128 while every value is certain to fit, else decimal256."""
+    """The buffer of an Arrow column. It keeps ``precision`` while every value is certain to fit, else 38 or 76."""
 
-    def __init__(self, row_count: int, scale: int) -> None:
+    def __init__(self, row_count: int, precision: int, scale: int) -> None:
+        self._precision = precision if scale <= precision else NARROW_PRECISION
         self.scale = scale
         self._is_wide = scale > NARROW_PRECISION
         self._words: Words = np.empty((row_count, 4 if self._is_wide else 2), np.uint64)
@@ -92,6 +94,8 @@ class DecimalColumn:
         """Sets the unscaled values of ``rows`` to the elementwise sum of ``products``."""
         first, *others = products
         bound = sum(map(Product.estimate_magnitudes, others), first.estimate_magnitudes()).max()
+        if bound >= _MARGIN * 10.0**self._precision:
+            self._precision = NARROW_PRECISION
         if bound >= _NARROW_LIMIT:
             self._widen_words()
             self._words[rows] = _split_words(sum(map(Product.compute_objects, others), first.compute_objects()))
@@ -112,7 +116,7 @@ class DecimalColumn:
     def to_array(self, is_valid: NDArray[np.bool_] | None = None) -> pa.Array:
         if self._is_wide:
             return wrap_values(pa.decimal256(WIDE_PRECISION, self.scale), self._words, is_valid)
-        return wrap_values(pa.decimal128(NARROW_PRECISION, self.scale), self._words, is_valid)
+        return wrap_values(pa.decimal128(self._precision, self.scale), self._words, is_valid)
 
     def _widen_words(self) -> None:
         if not self._is_wide:

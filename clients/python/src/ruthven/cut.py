@@ -1,18 +1,19 @@
 """A reader of the cut format, which docs/cut-format.md specifies."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from decimal import Decimal
 from enum import IntEnum
 from functools import cached_property
 from hashlib import sha256
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple, Self, TypeVar
 from uuid import UUID, uuid4
 
 import pyarrow as pa
 
-from ruthven._columns import Instruments, Marks
+from ruthven._columns import Accounts, Instruments, Marks
 from ruthven._reader import Reader
 from ruthven._rows import decode_rows
 from ruthven._table import TableBuilder
@@ -22,6 +23,7 @@ from ruthven.records import Account, ExchangeRate, Instrument, Source
 _MAGIC = b"RUTHVCUT"
 _FORMAT_VERSION = 1
 _DIGEST_BYTES = 32
+_MIN_ENTRY_BYTES = 3
 _Entry = TypeVar("_Entry")
 
 
@@ -33,10 +35,10 @@ class _Section(IntEnum):
     EXCHANGE_RATES = 5
     ROWS = 6
 
-    def split_entries(self, entry_count: int) -> list[int]:
-        """Returns the entry count of each part of this section."""
+    def split_entries(self, entry_count: int) -> Iterator[int]:
+        """Yields the entry count of each part of this section, lazily, because a damaged header may claim any."""
         capacity = 16_384 if self in (_Section.MARKS, _Section.ROWS) else 2_000
-        return [min(capacity, entry_count - start) for start in range(0, entry_count, capacity)]
+        return (min(capacity, entry_count - start) for start in range(0, entry_count, capacity))
 
 
 class _Part(NamedTuple):
@@ -85,7 +87,8 @@ class Cut:
 
     def to_table(self) -> pa.Table:
         """Returns the rows in key order, with exact decimals. ``profit`` is null if an open position has no mark."""
-        builder = TableBuilder(self._decode_instruments(), self._decode_marks(), self.row_count)
+        accounts = Accounts.from_entries(*self._join_parts(_Section.ACCOUNTS))
+        builder = TableBuilder(accounts, self._decode_instruments(), self._decode_marks(), self.row_count)
         for part in self._sections[_Section.ROWS]:
             builder.append_rows(decode_rows(*part))
         return builder.build_table()
@@ -155,13 +158,17 @@ def _verify_manifest(data: bytes) -> tuple[int, int, str, list[memoryview]]:
 
 
 def _verify_sections(parts: list[memoryview], entry_counts: dict[_Section, int]) -> dict[_Section, list[_Part]]:
-    expected = [(section, count) for section in _Section for count in section.split_entries(entry_counts[section])]
+    implied = ((section, count) for section in _Section for count in section.split_entries(entry_counts[section]))
+    expected = list(islice(implied, len(parts) + 1))
     if len(expected) != len(parts):
-        raise CorruptCutError(f"the header implies {len(expected)} section parts, found {len(parts)}")
+        raise CorruptCutError(f"the entry counts of the header do not match the {len(parts)} section parts")
     sections: dict[_Section, list[_Part]] = {section: [] for section in _Section}
     for (section, entry_count), part in zip(expected, parts, strict=True):
         reader = Reader(part)
         if (reader.read_unsigned(4), reader.read_unsigned(4)) != (section, entry_count):
             raise CorruptCutError(f"expected a part of section {section.name} with {entry_count} entries")
+        # Decoders allocate by entry count, so it must not exceed what the bytes can hold.
+        if entry_count * _MIN_ENTRY_BYTES > len(part) - reader.offset:
+            raise CorruptCutError(f"a part of {len(part)} bytes cannot hold {entry_count} entries")
         sections[section].append(_Part(reader.read_remainder(), entry_count))
     return sections

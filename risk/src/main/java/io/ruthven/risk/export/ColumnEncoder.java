@@ -9,7 +9,7 @@ import java.util.List;
  */
 abstract class ColumnEncoder {
     static final int PLAIN = 0;
-    static final int DELTA_BINARY_PACKED = 5;
+    
     static final int RLE_DICTIONARY = 8;
 
     private static final int RLE = 3;
@@ -18,11 +18,11 @@ abstract class ColumnEncoder {
     private static final int UNCOMPRESSED = 0;
 
     final ParquetColumn column;
-    final int encoding;
+    private final int encoding;
 
     private final ByteWriter contents = new ByteWriter();
     private final ByteWriter dictionaryPage = new ByteWriter();
-    private final ByteWriter dataPages = new ByteWriter();
+    private final ByteWriter dataPages = new ByteWriter(); private final ByteWriter levels = new ByteWriter(); private boolean isRunPresent = true; private int runLength;
 
     ColumnEncoder(ParquetColumn column, int encoding) {
         this.column = column;
@@ -32,13 +32,16 @@ abstract class ColumnEncoder {
     /** Writes and discards the values that were added since the last page. */
     abstract void drainValues(ByteWriter output);
 
-    void startRowGroup() {
+    final void startRowGroup() {
         dictionaryPage.clear();
         dataPages.clear();
     }
 
-    final void finishDataPage(int rowCount) {
-        contents.clear();
+    final void addDefinitionLevel(boolean isPresent) { if (isRunPresent != isPresent) { endRun(); isRunPresent = isPresent; } runLength++; }
+
+void finishRowGroup() {}
+
+final void finishDataPage(int rowCount) { contents.clear(); endRun(); if (column.isOptional()) { contents.writeInt(levels.getLength()).writeRaw(levels.getArray(), 0, levels.getLength()); } levels.clear();
         drainValues(contents);
         ThriftStruct header = new ThriftStruct()
                 .putInt(1, rowCount)
@@ -78,7 +81,9 @@ abstract class ColumnEncoder {
         return new ThriftStruct().putLong(2, 0).putStruct(3, metadata);
     }
 
-    private static ThriftStruct createPageHeader(int pageType, ByteWriter contents) {
+    private void endRun() { if (runLength > 0) { levels.writeVarLong((long) runLength << 1).writeBoolean(isRunPresent); runLength = 0; } }
+
+private static ThriftStruct createPageHeader(int pageType, ByteWriter contents) {
         return new ThriftStruct()
                 .putInt(1, pageType)
                 .putInt(2, contents.getLength())

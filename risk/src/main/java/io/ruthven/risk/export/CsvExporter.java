@@ -1,5 +1,7 @@
 package io.ruthven.risk.export;
 
+import java.util.List;
+import java.util.function.Function;
 import io.ruthven.csv.CsvOutput;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Instrument;
@@ -9,42 +11,32 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the rows of a cut as RFC 4180 CSV in UTF-8 with LF line ends. Text is formatted once per instrument. */
+/** Writes the rows of a cut as RFC 4180 CSV in UTF-8 with LF line ends.  */
 public final class CsvExporter {
-    private static final String HEADER = "account_id,instrument_id,symbol,currency,quantity,cash,mark,profit\n";
+    private static final String HEADER = "account_id,instrument_id,symbol,currency,quantity,cash,mark,profit,account_name,desk,multiplier\n";
 
     private final Cut cut;
     private final OutputStream output;
     private final Valuation valuation;
-    private final ByteWriter instrumentFields = new ByteWriter();
-    private final int[] instrumentOffsets;
+    private final FormattedFields accountIds;
+    private final FormattedFields instrumentFields;
+    private final FormattedFields accountFields;
+    private final FormattedFields multipliers;
 
     private CsvExporter(Cut cut, OutputStream output) {
         this.cut = cut;
         this.output = output;
         valuation = new Valuation(cut);
-        instrumentOffsets = new int[valuation.getInstruments().size() + 1];
-        for (int index = 1; index < instrumentOffsets.length; index++) {
-            byte[] fields = formatInstrument(valuation.getInstruments().get(index - 1));
-            instrumentOffsets[index] =
-                    instrumentFields.writeRaw(fields, 0, fields.length).getLength();
-        }
+        accountIds = new FormattedFields(valuation.getAccounts(), account -> Integer.toString(account.id()));
+        instrumentFields = new FormattedFields(valuation.getInstruments(), instrument -> "," + instrument.id() + "," + formatText(instrument.symbol()) + "," + formatText(instrument.currency()));
+        accountFields = new FormattedFields(valuation.getAccounts(), account -> "," + formatText(account.name()) + "," + formatText(account.desk()));
+        multipliers = new FormattedFields(valuation.getInstruments(), instrument -> "," + instrument.multiplier().toPlainString());
     }
 
     public static void exportCut(Cut cut, OutputStream output) throws IOException {
         CsvExporter exporter = new CsvExporter(cut, output);
         output.write(HEADER.getBytes(StandardCharsets.UTF_8));
         OrderedPipeline.processBlocks(cut.getChunkCount(), () -> exporter.new ChunkEncoder());
-    }
-
-    private static byte[] formatInstrument(Instrument instrument) {
-        return String.join(
-                        ",",
-                        "",
-                        Integer.toString(instrument.id()),
-                        formatText(instrument.symbol()),
-                        formatText(instrument.currency()))
-                .getBytes(StandardCharsets.UTF_8);
     }
 
     private static String formatText(String text) {
@@ -54,7 +46,23 @@ public final class CsvExporter {
         return needsQuotes ? '"' + escaped.replace("\"", "\"\"") + '"' : escaped;
     }
 
-    private final class ChunkEncoder implements OrderedPipeline.BlockEncoder {
+    /** Adjacent fields, formatted once per account or instrument rather than once per row. */
+private static final class FormattedFields {
+    private final ByteWriter bytes = new ByteWriter();
+    private final int[] offsets;
+
+    <T> FormattedFields(List<T> owners, Function<T, String> formatter) {
+        offsets = new int[owners.size() + 1];
+        for (int index = 0; index < owners.size(); index++) {
+            byte[] fields = formatter.apply(owners.get(index)).getBytes(StandardCharsets.UTF_8);
+            offsets[index + 1] = bytes.writeRaw(fields, 0, fields.length).getLength();
+        }
+    }
+
+    void writeFields(int index, ByteWriter output) { output.writeRaw(bytes.getArray(), offsets[index], offsets[index + 1] - offsets[index]); }
+}
+
+private final class ChunkEncoder implements OrderedPipeline.BlockEncoder {
         private final ValuedRow valued = new ValuedRow(valuation);
         private final ByteWriter text = new ByteWriter();
 
@@ -70,15 +78,11 @@ public final class CsvExporter {
         }
 
         private void encodeRow() {
-            MutableDecimal.writeText(text, valued.getAccountId(), 0);
-            int start = instrumentOffsets[valued.getInstrumentIndex()];
-            text.writeRaw(
-                    instrumentFields.getArray(), start, instrumentOffsets[valued.getInstrumentIndex() + 1] - start);
-            encodeField(valued.getQuantity());
+accountIds.writeFields(valued.getAccountIndex(), text); instrumentFields.writeFields(valued.getInstrumentIndex(), text);            encodeField(valued.getQuantity());
             encodeField(valued.getCash());
             encodeField(valued.findMark());
             encodeField(valued.findProfit());
-            text.writeByte('\n');
+            accountFields.writeFields(valued.getAccountIndex(), text); multipliers.writeFields(valued.getInstrumentIndex(), text); text.writeByte('\n');
         }
 
         private void encodeField(@Nullable MutableDecimal value) {

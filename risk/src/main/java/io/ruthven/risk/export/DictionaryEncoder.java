@@ -1,70 +1,113 @@
 package io.ruthven.risk.export;
 
-import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.command.Instrument;
-import io.ruthven.protocol.cut.RowCodec;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import io.ruthven.protocol.cut.RowCodec;
+import io.ruthven.protocol.ByteWriter;
+import java.util.function.ObjIntConsumer;
+import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.function.ToIntFunction;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Function;
+import java.util.Map;
 
-/** Encodes a text field of the rows' instruments. A row group's dictionary holds only the texts that it uses. */
+/** Encodes a field of the rows' accounts or instruments. A row group's dictionary holds only the values that it uses. */
 final class DictionaryEncoder extends ColumnEncoder {
-    /** The distinct values of a field in UTF-8, and each instrument's index into them. Encoders share it. */
-    record Texts(byte[][] values, int[] codesByInstrument) {
-        static Texts of(List<Instrument> instruments, Function<Instrument, String> field) {
+    private static final int NULL_CODE = -1;
+    private static final int GROUP_SIZE = 8;
+
+    /** A column's distinct values in the plain encoding, and each account's or instrument's index into them. */
+    record Values(ParquetColumn column, byte[][] encodedValues, int[] codesByOwner) {
+        /** {@code encoder} writes the value of one owner, or nothing for null. */
+        static Values of(ParquetColumn column, int ownerCount, ObjIntConsumer<ByteWriter> encoder) {
             List<byte[]> values = new ArrayList<>();
-            Map<String, Integer> codesByText = new HashMap<>();
-            int[] codes = new int[instruments.size()];
-            for (int index = 0; index < codes.length; index++) {
-                String text = field.apply(instruments.get(index));
-                codes[index] = codesByText.computeIfAbsent(text, absent -> values.size());
-                if (codes[index] == values.size()) {
-                    values.add(text.getBytes(StandardCharsets.UTF_8));
-                }
+            Map<ByteBuffer, Integer> codesByValue = new HashMap<>(Map.of(ByteBuffer.allocate(0), NULL_CODE));
+            int[] codes = new int[ownerCount];
+            ByteWriter writer = new ByteWriter();
+            for (int owner = 0; owner < ownerCount; owner++) {
+                writer.clear();
+                encoder.accept(writer, owner);
+                byte[] value = writer.toByteArray();
+                codes[owner] = codesByValue.computeIfAbsent(ByteBuffer.wrap(value), absent -> values.size());
+                if (codes[owner] == values.size()) { values.add(value); }
             }
-            return new Texts(values.toArray(byte[][]::new), codes);
+            return new Values(column, values.toArray(byte[][]::new), codes);
+        }
+
+        static <T> Values ofIds(String name, List<T> owners, ToIntFunction<T> field) {
+            return of(ParquetColumn.ofRequired(name, ParquetColumn.Type.INT32), owners.size(), (writer, owner) -> writer.writeInt(field.applyAsInt(owners.get(owner))));
+        }
+
+        static <T> Values ofTexts(String name, List<T> owners, Function<T, String> field) {
+            return of(ParquetColumn.ofRequired(name, ParquetColumn.Type.STRING), owners.size(), (writer, owner) -> {
+                byte[] text = field.apply(owners.get(owner)).getBytes(StandardCharsets.UTF_8);
+                writer.writeInt(text.length).writeRaw(text, 0, text.length);
+            });
         }
     }
 
-    private final Texts texts;
-    private final IntegerBuffer rowEntries = new IntegerBuffer();
+    private final Values values;
     private final ByteWriter entries = new ByteWriter();
+    private final int[] pageEntries = new int[RowCodec.CHUNK_ROW_COUNT];
+    private int pageEntryCount;
 
     // A sparse set: a code has an entry only if the two arrays agree, so neither needs clearing.
     private final int[] entriesByCode;
-    private final int[] codesByEntry = new int[RowCodec.CHUNK_ROW_COUNT];
+    private final int[] codesByEntry;
     private int entryCount;
 
-    DictionaryEncoder(ParquetColumn column, Texts texts) {
-        super(column, RLE_DICTIONARY);
-        this.texts = texts;
-        entriesByCode = new int[texts.values().length];
+    DictionaryEncoder(Values values) {
+        super(values.column(), RLE_DICTIONARY);
+        this.values = values;
+        entriesByCode = new int[values.encodedValues().length];
+        codesByEntry = new int[entriesByCode.length];
     }
 
-    void addInstrument(int instrumentIndex) {
-        int code = texts.codesByInstrument()[instrumentIndex];
+    void addValueOf(int owner) {
+        int code = values.codesByOwner()[owner];
+        addDefinitionLevel(code != NULL_CODE);
+        if (code == NULL_CODE) { return; }
         int entry = entriesByCode[code];
         if (entry >= entryCount || codesByEntry[entry] != code) {
             entry = entryCount++;
             entriesByCode[code] = entry;
             codesByEntry[entry] = code;
-            byte[] text = texts.values()[code];
-            entries.writeInt(text.length).writeRaw(text, 0, text.length);
+            byte[] value = values.encodedValues()[code];
+            entries.writeRaw(value, 0, value.length);
         }
-        rowEntries.addValue(entry);
+        pageEntries[pageEntryCount++] = entry;
     }
 
-    void finishDictionary() {
+    @Override
+    void finishRowGroup() {
         writeDictionaryPage(entryCount, entries);
         entries.clear();
         entryCount = 0;
     }
 
+    /** Writes the bit width and one bit-packed run of the hybrid encoding, least significant bit first. */
     @Override
     void drainValues(ByteWriter output) {
-        rowEntries.writeDictionaryIndexes(entryCount, output);
+        int bitWidth = Integer.SIZE - Integer.numberOfLeadingZeros(entryCount);
+        int groupCount = (pageEntryCount + GROUP_SIZE - 1) / GROUP_SIZE;
+        Arrays.fill(pageEntries, pageEntryCount, groupCount * GROUP_SIZE, 0);
+        output.writeByte(bitWidth).writeVarLong((long) groupCount << 1 | 1);
+        int endOffset = output.getLength() + groupCount * bitWidth;
+        long word = 0;
+        int bitCount = 0;
+        for (int index = 0; index < groupCount * GROUP_SIZE; index++) {
+            long entry = pageEntries[index];
+            word |= entry << bitCount;
+            bitCount += bitWidth;
+            if (bitCount >= Long.SIZE) {
+                output.writeLong(word);
+                bitCount -= Long.SIZE;
+                word = entry >>> (bitWidth - bitCount);
+            }
+        }
+        output.writeLong(word).setLength(endOffset);
+        pageEntryCount = 0;
     }
 }

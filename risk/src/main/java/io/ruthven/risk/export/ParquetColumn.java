@@ -1,50 +1,83 @@
 package io.ruthven.risk.export;
 
-/** One column of a flat Parquet schema. {@code scale} applies to decimals only. */
-record ParquetColumn(String name, Type type, int scale, boolean isOptional) {
+import io.ruthven.protocol.number.Decimals;
+import io.ruthven.protocol.Bytes;
+import io.ruthven.protocol.number.Int128;
+import io.ruthven.protocol.ByteWriter;
+
+/** One column of a flat Parquet schema. {@code precision} and {@code scale} apply to decimals only. */
+record ParquetColumn(String name, Type type, int precision, int scale, boolean isOptional) {
     private static final int NOT_CONVERTED = -1;
+    private static final int MAX_PRECISION = 38;
+
+    /** The most digits that fit 12 bytes. */
+    private static final int MAX_SHORT_PRECISION = 28;
 
     /** The codes are those of {@code Type} and {@code ConvertedType} in parquet.thrift. */
     enum Type {
-        INT32(1, NOT_CONVERTED, 0),
-        STRING(6, 0, 0),
-        DECIMAL64(2, 5, 18),
-        DECIMAL128(7, 5, 38);
+        INT32(1, NOT_CONVERTED), STRING(6, 0), DECIMAL(7, 5);
 
         final int physicalCode;
         final int convertedCode;
-        final int precision;
 
-        Type(int physicalCode, int convertedCode, int precision) {
+        Type(int physicalCode, int convertedCode) {
             this.physicalCode = physicalCode;
             this.convertedCode = convertedCode;
-            this.precision = precision;
         }
     }
 
-    static ParquetColumn ofRequired(String name, Type type) {
-        return new ParquetColumn(name, type, 0, false);
+    static ParquetColumn ofRequired(String name, Type type) { return new ParquetColumn(name, type, 0, 0, false); }
+
+    static ParquetColumn ofDecimal(String name, int precision, int scale, boolean isOptional) { return new ParquetColumn(name, Type.DECIMAL, precision, scale, isOptional); }
+
+    /**
+     * Returns this decimal column if it holds values with these digit counts exactly, and otherwise the nearest one that
+     * does. Beyond 38 digits that is text, since readers round a wider decimal.
+     */
+    ParquetColumn widenFor(int integerDigitCount, int fractionDigitCount) {
+        if (integerDigitCount <= precision - scale && fractionDigitCount <= scale) {
+            return this;
+        }
+        if (integerDigitCount + fractionDigitCount > MAX_PRECISION) {
+            return new ParquetColumn(name, Type.STRING, 0, 0, isOptional);
+        }
+        return ofDecimal(name, MAX_PRECISION, Math.max(fractionDigitCount, Math.min(scale, MAX_PRECISION - integerDigitCount)), isOptional);
     }
 
-    /** Chooses the narrowest exact type. Beyond 38 digits it is text, since readers round a wider decimal. */
-    static ParquetColumn ofDecimal(String name, int integerDigitCount, int scale, boolean isOptional) {
-        int precision = integerDigitCount + scale;
-        if (precision > Type.DECIMAL128.precision) {
-            return new ParquetColumn(name, Type.STRING, 0, isOptional);
+    /** Appends {@code value} in the plain encoding of this column's type. */
+    void writeDecimal(MutableDecimal value, ByteWriter output) {
+        int exponent = scale - value.getScale();
+        if (type == Type.STRING) {
+            int start = output.writeInt(0).getLength();
+            value.writeText(output);
+            Bytes.putInt(output.getArray(), start - Integer.BYTES, output.getLength() - start);
+        } else if (value.isCompact() && exponent <= Decimals.MAX_SCALE) {
+            long factor = Decimals.getPowerOfTen(exponent);
+            writeBigEndian(Math.multiplyHigh(value.getUnscaled(), factor), value.getUnscaled() * factor, output);
+        } else {
+            Int128 unscaled = Int128.valueOf(value.toBigDecimal().setScale(scale).unscaledValue());
+            writeBigEndian(unscaled.high(), unscaled.low(), output);
         }
-        return new ParquetColumn(
-                name, precision > Type.DECIMAL64.precision ? Type.DECIMAL128 : Type.DECIMAL64, scale, isOptional);
     }
 
     ThriftStruct toSchemaElement() {
         ThriftStruct element = new ThriftStruct().putInt(1, type.physicalCode);
-        if (type == Type.DECIMAL128) {
-            element.putInt(2, 2 * Long.BYTES);
+        if (type == Type.DECIMAL) {
+            element.putInt(2, Long.BYTES + (precision <= MAX_SHORT_PRECISION ? Integer.BYTES : Long.BYTES));
         }
         element.putInt(3, isOptional ? 1 : 0).putString(4, name);
         if (type.convertedCode != NOT_CONVERTED) {
             element.putInt(6, type.convertedCode);
         }
-        return type.precision == 0 ? element : element.putInt(7, scale).putInt(8, type.precision);
+        return type == Type.DECIMAL ? element.putInt(7, scale).putInt(8, precision) : element;
+    }
+
+    private void writeBigEndian(long high, long low, ByteWriter output) {
+        if (precision <= MAX_SHORT_PRECISION) {
+            output.writeInt(Integer.reverseBytes((int) high));
+        } else {
+            output.writeLong(Long.reverseBytes(high));
+        }
+        output.writeLong(Long.reverseBytes(low));
     }
 }

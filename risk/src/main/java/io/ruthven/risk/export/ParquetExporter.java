@@ -1,5 +1,7 @@
 package io.ruthven.risk.export;
 
+import io.ruthven.protocol.command.Account;
+import io.ruthven.risk.export.DictionaryEncoder.Values;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
 import java.io.IOException;
@@ -8,23 +10,43 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the rows of a cut as Parquet, with the columns of the CSV export. A Parquet column has one scale, whereas each
- * instrument has its own, so a first pass finds the narrowest decimal type that holds every value exactly.
+ * Writes the rows of a cut as Parquet, with the columns of the CSV export. A query over several files converts them to
+ * the first one's types, so the types are fixed. A first pass finds the rare values that need a wider one.
  */
 public final class ParquetExporter {
-    /** Each row group repeats the dictionary of symbols, but is also the unit of parallelism. */
+    /** Each row group repeats the dictionaries, but is also the unit of parallelism. */
     private static final int CHUNKS_PER_ROW_GROUP = 4;
+
+    // Each has the 19 integer digits of a 64-bit number, and stays below 38 digits so that Arrow can add two columns.
+    private static final ParquetColumn QUANTITY = ParquetColumn.ofDecimal("quantity", 27, 8, false);
+    private static final ParquetColumn MULTIPLIER = ParquetColumn.ofDecimal("multiplier", 27, 8, false);
+    private static final ParquetColumn CASH = ParquetColumn.ofDecimal("cash", 37, 18, false);
+    private static final ParquetColumn MARK = ParquetColumn.ofDecimal("mark", 37, 18, true);
+    private static final ParquetColumn PROFIT = ParquetColumn.ofDecimal("profit", 37, 18, true);
 
     private final Cut cut;
     private final Valuation valuation;
-    private final DictionaryEncoder.Texts symbols;
-    private final DictionaryEncoder.Texts currencies;
+    private final ColumnWidths widths = new ColumnWidths();
+    private final Values accountIds;
+    private final Values accountNames;
+    private final Values desks;
+    private final Values instrumentIds;
+    private final Values symbols;
+    private final Values currencies;
+    private final Values marks;
+    private final Values multipliers;
 
     private ParquetExporter(Cut cut) {
         this.cut = cut;
         valuation = new Valuation(cut);
-        symbols = DictionaryEncoder.Texts.of(valuation.getInstruments(), Instrument::symbol);
-        currencies = DictionaryEncoder.Texts.of(valuation.getInstruments(), Instrument::currency);
+        accountIds = Values.ofIds("account_id", valuation.getAccounts(), Account::id);
+        accountNames = Values.ofTexts("account_name", valuation.getAccounts(), Account::name);
+        desks = Values.ofTexts("desk", valuation.getAccounts(), Account::desk);
+        instrumentIds = Values.ofIds("instrument_id", valuation.getInstruments(), Instrument::id);
+        symbols = Values.ofTexts("symbol", valuation.getInstruments(), Instrument::symbol);
+        currencies = Values.ofTexts("currency", valuation.getInstruments(), Instrument::currency);
+        marks = encodeInstrumentDecimals(MARK, valuation.marks);
+        multipliers = encodeInstrumentDecimals(MULTIPLIER, valuation.multipliers);
     }
 
     public static void exportCut(Cut cut, OutputStream output) throws IOException {
@@ -32,21 +54,24 @@ public final class ParquetExporter {
     }
 
     private void writeFile(OutputStream output) throws IOException {
-        ColumnWidths widths = new ColumnWidths();
         OrderedPipeline.processBlocks(cut.getChunkCount(), () -> new WidthScanner(widths));
-        List<ParquetColumn> columns = List.of(
-                ParquetColumn.ofRequired("account_id", ParquetColumn.Type.INT32),
-                ParquetColumn.ofRequired("instrument_id", ParquetColumn.Type.INT32),
-                ParquetColumn.ofRequired("symbol", ParquetColumn.Type.STRING),
-                ParquetColumn.ofRequired("currency", ParquetColumn.Type.STRING),
-                widths.quantity.toColumn("quantity", false),
-                widths.cash.toColumn("cash", false),
-                widths.mark.toColumn("mark", true),
-                widths.profit.toColumn("profit", true));
-        ParquetWriter writer = new ParquetWriter(output, columns);
+        ParquetWriter writer = new ParquetWriter(output);
         int groupCount = (cut.getChunkCount() + CHUNKS_PER_ROW_GROUP - 1) / CHUNKS_PER_ROW_GROUP;
-        OrderedPipeline.processBlocks(groupCount, () -> new RowGroupEncoder(columns, writer));
-        writer.writeFooter();
+        OrderedPipeline.processBlocks(groupCount, () -> new RowGroupEncoder(writer));
+        writer.writeFooter(new RowGroupEncoder(writer).listColumns());
+    }
+
+    private Values encodeInstrumentDecimals(ParquetColumn standardColumn, DecimalArray decimals) {
+        int instrumentCount = valuation.getInstruments().size();
+        MutableDecimal value = new MutableDecimal();
+        Width width = new Width();
+        for (int index = 0; index < instrumentCount; index++) {
+            width.includeValue(decimals.loadValue(index, value) ? value : null);
+        }
+        ParquetColumn column = width.widenColumn(standardColumn);
+        return Values.of(column, instrumentCount, (writer, index) -> {
+            if (decimals.loadValue(index, value)) { column.writeDecimal(value, writer); }
+        });
     }
 
     /** The most digits on each side of the decimal point in a set of values. */
@@ -64,8 +89,7 @@ public final class ParquetExporter {
             includeDigits(other.integerDigitCount, other.scale);
         }
 
-        ParquetColumn toColumn(String name, boolean isOptional) {
-            return ParquetColumn.ofDecimal(name, integerDigitCount, scale, isOptional);
+        ParquetColumn widenColumn(ParquetColumn standardColumn) { return standardColumn.widenFor(integerDigitCount, scale);
         }
 
         private void includeDigits(int otherIntegerDigitCount, int otherScale) {
@@ -118,29 +142,23 @@ public final class ParquetExporter {
     private final class RowGroupEncoder implements OrderedPipeline.BlockEncoder {
         private final ParquetWriter writer;
         private final ValuedRow valued = new ValuedRow(valuation);
-        private final NumberEncoder accountId;
-        private final NumberEncoder instrumentId;
-        private final DictionaryEncoder symbol;
-        private final DictionaryEncoder currency;
-        private final NumberEncoder quantity;
-        private final NumberEncoder cash;
-        private final NumberEncoder mark;
-        private final NumberEncoder profit;
-        private final List<ColumnEncoder> encoders;
-        private int rowCount;
+private final DictionaryEncoder accountId = new DictionaryEncoder(accountIds);
+private final DictionaryEncoder instrumentId = new DictionaryEncoder(instrumentIds);
+private final DictionaryEncoder symbol = new DictionaryEncoder(symbols);
+private final DictionaryEncoder currency = new DictionaryEncoder(currencies);
+private final DecimalEncoder quantity = new DecimalEncoder(widths.quantity.widenColumn(QUANTITY));
+private final DecimalEncoder cash = new DecimalEncoder(widths.cash.widenColumn(CASH));
+private final DictionaryEncoder mark = new DictionaryEncoder(marks);
+private final DecimalEncoder profit = new DecimalEncoder(widths.profit.widenColumn(PROFIT));
+private final DictionaryEncoder accountName = new DictionaryEncoder(accountNames);
+private final DictionaryEncoder desk = new DictionaryEncoder(desks);
+private final DictionaryEncoder multiplier = new DictionaryEncoder(multipliers);
+private final List<ColumnEncoder> encoders = List.of(accountId, instrumentId, symbol, currency, quantity, cash, mark, profit, accountName, desk, multiplier);
+private int rowCount;
 
-        RowGroupEncoder(List<ParquetColumn> columns, ParquetWriter writer) {
-            this.writer = writer;
-            accountId = new NumberEncoder(columns.get(0));
-            instrumentId = new NumberEncoder(columns.get(1));
-            symbol = new DictionaryEncoder(columns.get(2), symbols);
-            currency = new DictionaryEncoder(columns.get(3), currencies);
-            quantity = new NumberEncoder(columns.get(4));
-            cash = new NumberEncoder(columns.get(5));
-            mark = new NumberEncoder(columns.get(6));
-            profit = new NumberEncoder(columns.get(7));
-            encoders = List.of(accountId, instrumentId, symbol, currency, quantity, cash, mark, profit);
-        }
+RowGroupEncoder(ParquetWriter writer) { this.writer = writer; }
+
+List<ParquetColumn> listColumns() { return encoders.stream().map(encoder -> encoder.column).toList(); }
 
         @Override
         public void encodeBlock(int groupIndex) {
@@ -152,8 +170,7 @@ public final class ParquetExporter {
                 encoders.forEach(encoder -> encoder.finishDataPage(chunkRowCount));
                 rowCount += chunkRowCount;
             }
-            symbol.finishDictionary();
-            currency.finishDictionary();
+            encoders.forEach(ColumnEncoder::finishRowGroup);
         }
 
         @Override
@@ -162,13 +179,10 @@ public final class ParquetExporter {
         }
 
         private void encodeRow() {
-            accountId.addId(valued.getAccountId());
-            instrumentId.addId(valued.getInstrumentId());
-            symbol.addInstrument(valued.getInstrumentIndex());
-            currency.addInstrument(valued.getInstrumentIndex());
+            int account = valued.getAccountIndex(); accountId.addValueOf(account); accountName.addValueOf(account); desk.addValueOf(account); int instrument = valued.getInstrumentIndex(); instrumentId.addValueOf(instrument); symbol.addValueOf(instrument); currency.addValueOf(instrument); mark.addValueOf(instrument); multiplier.addValueOf(instrument);
             quantity.addDecimal(valued.getQuantity());
             cash.addDecimal(valued.getCash());
-            mark.addDecimal(valued.findMark());
+            
             profit.addDecimal(valued.findProfit());
         }
     }

@@ -15,14 +15,14 @@ final class ParquetWriter {
     private static final int FORMAT_VERSION = 1;
 
     private final OutputStream output;
-    private final List<ParquetColumn> columns;
+    
     private final List<ThriftStruct> rowGroups = new ArrayList<>();
     private long fileOffset;
     private long totalRowCount;
 
-    ParquetWriter(OutputStream output, List<ParquetColumn> columns) throws IOException {
+    ParquetWriter(OutputStream output) throws IOException {
         this.output = output;
-        this.columns = columns;
+        
         writeBytes(new ByteWriter().writeInt(MAGIC));
     }
 
@@ -42,7 +42,7 @@ final class ParquetWriter {
         totalRowCount += rowCount;
     }
 
-    void writeFooter() throws IOException {
+    void writeFooter(List<ParquetColumn> columns) throws IOException {
         List<ThriftStruct> schema = new ArrayList<>();
         schema.add(new ThriftStruct().putString(4, "schema").putInt(5, columns.size()));
         columns.forEach(column -> schema.add(column.toSchemaElement()));

@@ -1,0 +1,22 @@
+package io.ruthven.risk.export;
+
+import io.ruthven.protocol.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes a decimal that differs from row to row. Values are plain, because fastparquet misreads wide deltas. */
+final class DecimalEncoder extends ColumnEncoder {
+    private final ByteWriter values = new ByteWriter();
+
+    DecimalEncoder(ParquetColumn column) { super(column, PLAIN); }
+
+    void addDecimal(@Nullable MutableDecimal value) {
+        addDefinitionLevel(value != null);
+        if (value != null) { column.writeDecimal(value, values); }
+    }
+
+    @Override
+    void drainValues(ByteWriter output) {
+        output.writeRaw(values.getArray(), 0, values.getLength());
+        values.clear();
+    }
+}
