@@ -11,6 +11,7 @@ import io.ruthven.risk.report.RiskReport;
 import io.ruthven.risk.report.RiskSettings;
 import io.ruthven.risk.scenario.MarketData;
 import io.ruthven.risk.scenario.MarketDataFiles;
+import io.ruthven.risk.scenario.SplitHistory;
 import io.ruthven.state.cut.CutRenderer;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.cut.RenderedCut;
@@ -47,7 +48,7 @@ public final class RiskBenchmark {
         System.out.println(cut.getRowCount() + " rows, " + Runtime.getRuntime().availableProcessors() + " cores");
         while (System.in.read() == '\n') {
             long startNs = System.nanoTime();
-            RiskReport report = RiskCalculator.computeReport(cut, marketData, RiskSettings.DEFAULT);
+            RiskReport report = RiskCalculator.computeReport(cut, SplitHistory.EMPTY, marketData, RiskSettings.DEFAULT);
             long elapsedNs = System.nanoTime() - startNs;
             writeResults(directory.resolve("results.bin"), report);
             System.out.println(elapsedNs / 1e6);

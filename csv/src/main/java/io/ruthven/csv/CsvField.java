@@ -155,7 +155,12 @@ public final class CsvField implements InputField {
                 ascii = false;
             }
         }
-        return ascii ? text : Normalizer.normalize(text.replace('\u00a0', ' '), Normalizer.Form.NFC);
+        return ascii ? text : normalizeText(text);
+    }
+
+    /** Spells {@code text} as {@link #getText} would. */
+    public static String normalizeText(String text) {
+        return Normalizer.normalize(text.replace('\u00a0', ' '), Normalizer.Form.NFC);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.ruthven.cli.cut;
 
+import io.ruthven.eod.SplitSidecar;
 import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
@@ -46,7 +47,7 @@ final class OnlineCutCommands {
                 try (OutputStream output = file.openStream()) {
                     cut.writeTo(output);
                 }
-                file.commit();
+                SplitSidecar.saveSplits(client, cut, outputFile); file.commit();
                 printResult(CutCommand.describeCut(cut));
                 return ExitStatus.SUCCESS;
             }

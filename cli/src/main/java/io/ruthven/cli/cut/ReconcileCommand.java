@@ -1,5 +1,9 @@
 package io.ruthven.cli.cut;
 
+import io.ruthven.cli.framework.UsageException;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+import io.ruthven.eod.Extract;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.CsvFormatOptions;
 import io.ruthven.cli.framework.ExitStatus;
@@ -17,8 +21,9 @@ import picocli.CommandLine.Option;
 /** {@code ruthven reconcile}. */
 @Command(name = "reconcile", description = "List the breaks between a cut and a broker's positions; exit 1 if any.")
 public final class ReconcileCommand extends BaseCommand {
-    @Option(names = "--cut", required = true, paramLabel = "FILE", description = "The cut file.")
-    private Path cutFile;
+    @Option(names = "--cut", paramLabel = "FILE", description = "A cut file: every booking up to its position.") private @Nullable Path cutFile;
+
+@Option(names = "--eod", paramLabel = "DIR", description = "An end-of-day extract: the bookings up to its trade date.") private @Nullable Path endOfDayDirectory;
 
     @Option(
             names = "--positions",
@@ -36,7 +41,7 @@ public final class ReconcileCommand extends BaseCommand {
 
     @Override
     protected ExitStatus runCommand() throws IOException {
-        Cut cut = CutFile.readCut(cutFile);
+        Cut cut = readBook();
         BrokerStatement statement = BrokerStatement.readStatement(positionsFile, csvFormat.toCsvOptions(), cut);
         Reconciliation reconciliation = Reconciliation.reconcileCut(cut, statement, listedAccountsOnly);
         Iterable<JsonObject> breaks = () -> reconciliation.breaks().stream()
@@ -51,8 +56,13 @@ public final class ReconcileCommand extends BaseCommand {
         return ExitStatus.fromSuccess(reconciliation.breaks().isEmpty());
     }
 
-    private static JsonObject describeBreak(Reconciliation.Break item) {
-        return new JsonObject()
+    private Cut readBook() throws IOException {
+if (cutFile != null && endOfDayDirectory == null) { return CutFile.readCut(cutFile); }
+if (cutFile == null && endOfDayDirectory != null) { return Extract.readTradeDateView(endOfDayDirectory); }
+throw new UsageException("pass either --cut or --eod");
+}
+
+private static JsonObject describeBreak(Reconciliation.Break item) { JsonObject json = new JsonObject()
                 .put("kind", item.kind())
                 .put("account_id", item.accountId() == 0 ? null : item.accountId())
                 .put("account", item.account())
@@ -60,6 +70,6 @@ public final class ReconcileCommand extends BaseCommand {
                 .put("symbol", item.symbol())
                 .put("cut_quantity", item.cutQuantity())
                 .put("broker_quantity", item.brokerQuantity())
-                .put("difference", item.cutQuantity().subtract(item.brokerQuantity()));
+                .put("difference", item.cutQuantity().subtract(item.brokerQuantity())); BigDecimal brokerCash = item.brokerCash(); return brokerCash == null ? json : json.put("cut_cash", item.cutCash()).put("broker_cash", brokerCash).put("cash_difference", item.cutCash().subtract(brokerCash));
     }
 }

@@ -1,5 +1,7 @@
 package io.ruthven.cli.risk;
 
+import io.ruthven.risk.report.MissingInput;
+import java.util.TreeSet;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Account;
@@ -26,11 +28,13 @@ final class ReportJson {
     static final String MODEL_NOTE =
             "The model is linear: it has no gamma, vega or time decay unless --scenario-profits supplies them.";
 
-    private final RiskReport report;
+    private static final List<String> FIGURE_NAMES = List.of("profit", "profit_since_eod", "gross_exposure", "net_exposure", "var", "es");
+
+private final RiskReport report;
     private final EndOfDayBaseline baseline;
     private final @Nullable RiskReport previous;
-    private final Map<String, RiskFigures> previousDesks = new HashMap<>();
-    private final Map<Integer, RiskFigures> previousAccounts = new HashMap<>();
+    private final Map<String, @Nullable RiskFigures> previousDesks = new HashMap<>();
+    private final Map<Integer, @Nullable RiskFigures> previousAccounts = new HashMap<>();
 
     /** {@code previous} is a report in the same currency to show the changes against. */
     ReportJson(RiskReport report, EndOfDayBaseline baseline, @Nullable RiskReport previous) {
@@ -45,7 +49,8 @@ final class ReportJson {
     }
 
     JsonObject toJson() {
-        JsonObject json = describeInputs(report, baseline);
+        JsonObject json = new JsonObject().put("status", report.isComplete() ? RiskRun.Status.OK : RiskRun.Status.INCOMPLETE)
+.putAll(describeInputs(report, baseline)).put("missing", describeMissingInputs(report.missingInputs())).put("overrides", describeOverrides(report)).put("sources", describeSources(report, Comparator.comparingInt(SourceStatistics::source)));
         if (previous != null) {
             json.put("previous_position", previous.cutHeader().position());
         }
@@ -74,7 +79,7 @@ final class ReportJson {
 
     static JsonObject describeInputs(RiskReport report, EndOfDayBaseline baseline) {
         CutHeader header = report.cutHeader();
-        List<LocalDate> dates = report.marketData().getScenarioDates();
+        List<LocalDate> dates = report.scenarioDates();
         JsonObject json = new JsonObject()
                 .put("position", header.position())
                 .put("checksum", report.cutChecksum())
@@ -82,18 +87,20 @@ final class ReportJson {
                 .put("cut_time", EpochMicros.toInstant(header.timestampMicros()))
                 .put("marks_version", header.marksVersion().isEmpty() ? null : header.marksVersion())
                 .put("currency", report.currency());
-        report.marketData().getChecksums().forEach((role, checksum) -> json.put(role + "_checksum", checksum));
+        report.marketDataChecksums().forEach((role, checksum) -> json.put(role + "_checksum", checksum));
         return json.put("model", MODEL_NOTE)
                 .put("window", dates.size())
                 .put("first_scenario_date", dates.get(0))
-                .put("last_scenario_date", dates.get(dates.size() - 1))
+                .put("last_scenario_date", report.getLastScenarioDate()).put("price_history_age_days", report.getHistoryAgeDays()).put("price_history_stale", report.isHistoryStale())
+.put("split_count", report.splits().isKnown() ? report.splits().entries().size() : null).put("constant_rates", new TreeSet<>(report.settings().constantRateCurrencies()))
                 .put("confidence", report.settings().confidence())
                 .put("es_confidence", report.settings().shortfallConfidence())
                 .put("eod_position", header.previousEndOfDayPosition() == 0 ? null : header.previousEndOfDayPosition())
-                .put("profit_since_eod_unavailable", baseline.unavailableReason())
-                .put("overrides", describeOverrides(report))
-                .put("sources", describeSources(report));
-    }
+                .put("profit_since_eod_unavailable", baseline.unavailableReason()); }
+
+static List<JsonObject> describeMissingInputs(List<MissingInput> inputs) {
+    return inputs.stream().map(input -> new JsonObject().put("instrument_id", input.instrument().id()).put("symbol", input.instrument().symbol()).put("reason", input.reason())).toList();
+}
 
     private JsonObject describeDesk(DeskRisk desk) {
         return putFigures(
@@ -113,7 +120,7 @@ final class ReportJson {
     }
 
     private JsonObject putFigures(
-            JsonObject json, RiskFigures figures, List<Account> accounts, @Nullable RiskFigures earlier) {
+            JsonObject json, @Nullable RiskFigures figures, List<Account> accounts, @Nullable RiskFigures earlier) { if (figures == null) { FIGURE_NAMES.forEach(name -> json.put(name, null)); return json.put("top_instruments", List.of()); }
         json.put("profit", figures.amounts().profit())
                 .put("profit_since_eod", baseline.computeProfitSince(figures, accounts))
                 .put("gross_exposure", figures.amounts().grossExposure())
@@ -150,7 +157,7 @@ final class ReportJson {
         return objects;
     }
 
-    private static List<JsonObject> describeOverrides(RiskReport report) {
+    static List<JsonObject> describeOverrides(RiskReport report) {
         List<JsonObject> objects = new ArrayList<>();
         report.overrides()
                 .forEach((instrument, scenarios) -> objects.add(new JsonObject()
@@ -161,7 +168,7 @@ final class ReportJson {
         return objects;
     }
 
-    private static List<JsonObject> describeSources(RiskReport report) {
+    static List<JsonObject> describeSources(RiskReport report, Comparator<SourceStatistics> order) {
         Map<Integer, SourceStatistics> latestBySource = new TreeMap<>();
         for (SourceStatistics statistics : report.sources()) {
             latestBySource.merge(
@@ -169,7 +176,7 @@ final class ReportJson {
                     statistics,
                     BinaryOperator.maxBy(Comparator.comparingLong(SourceStatistics::lastPosition)));
         }
-        return latestBySource.values().stream()
+        return latestBySource.values().stream().sorted(order)
                 .map(latest -> new JsonObject()
                         .put("source", latest.source())
                         .put("trade_date", latest.tradeDate())

@@ -1,5 +1,8 @@
 package io.ruthven.cli.risk;
 
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import io.ruthven.cli.framework.CsvFormatOptions;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.csv.booking.Currencies;
@@ -39,7 +42,7 @@ final class RiskOptions {
             names = "--model",
             paramLabel = "FILE",
             description =
-                    "Columns: symbol, price_change (relative or absolute), proxy (the symbol whose history to use).")
+                    "Columns: symbol or instrument_id; price_change (relative or absolute), proxy (the column to use), split_adjusted (yes or no).")
     private @Nullable Path modelFile;
 
     @Option(
@@ -55,6 +58,9 @@ final class RiskOptions {
             description =
                     "Of the report (default: the book's only one, else the only target of the exchange rates, else USD).")
     private @Nullable String currency;
+
+@Option(names = "--constant-rate", paramLabel = "CODE", split = ",", description = "Hold this currency's exchange rate constant, instead of moving it by a column such as EURUSD.")
+private List<String> constantRateCurrencies = new ArrayList<>();
 
     @Option(
             names = "--contributors",
@@ -79,7 +85,7 @@ final class RiskOptions {
             return new RiskSettings(
                     confidence,
                     shortfallConfidence,
-                    currency == null ? null : Currencies.normalizeCode(currency),
+                    currency == null ? null : Currencies.normalizeCode(currency), constantRateCurrencies.stream().map(Currencies::normalizeCode).collect(Collectors.toSet()),
                     contributorCount);
         } catch (IllegalArgumentException e) {
             throw new UsageException(e);

@@ -1,5 +1,6 @@
 package io.ruthven.cli.risk;
 
+import java.math.BigDecimal;
 import static io.ruthven.cli.risk.ReportText.formatAmount;
 
 import io.ruthven.cli.framework.JsonObject;
@@ -12,7 +13,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcome of one run of {@link RiskWatcher}: either a report or an error.
+ * The outcome of one run of {@link RiskWatcher}: a report, an error, or both if the report is incomplete.
  *
  * @param elapsed from the start of the run until its report was durable, or until it failed
  * @param previousFirm the firm's figures in the last successful report
@@ -23,14 +24,14 @@ public record RiskRun(
         Duration elapsed,
         Path reportFile,
         @Nullable RiskReport report,
-        @Nullable RiskFigures previousFirm,
+        @Nullable BigDecimal profitSinceEndOfDay, @Nullable RiskFigures previousFirm,
         @Nullable String error) {
     public enum Status {
         OK,
         /** The figures are right, but the run took longer than the interval. */
         LATE,
-        FAILED
-    }
+/** Some accounts, their desks and the firm have no figures. */
+INCOMPLETE, FAILED }
 
     /** Returns a summary without the desks and accounts. */
     public JsonObject toJson() {
@@ -39,31 +40,24 @@ public record RiskRun(
                 .put("start_time", startTime)
                 .put("elapsed_ms", elapsed.toMillis())
                 .put("report_file", reportFile.getFileName());
-        if (report == null) {
-            return json.put("error", error);
-        }
-        RiskFigures firm = report.firm();
+        RiskFigures firm = report == null ? null : report.firm(); if (report == null || firm == null) { return json.put("error", error); }
         return json.put("position", report.cutHeader().position())
-                .put("currency", report.currency())
+                .put("currency", report.currency()).put("price_history_stale", report.isHistoryStale())
                 .put(
                         "firm",
                         new JsonObject()
                                 .put("profit", firm.amounts().profit())
-                                .put("var", firm.valueAtRisk())
+                                .put("profit_since_eod", profitSinceEndOfDay).put("var", firm.valueAtRisk())
                                 .put("es", firm.expectedShortfall()));
     }
 
     public String formatSummary() {
         String prefix = startTime + " " + status + " after " + elapsed.toMillis() + " ms: ";
-        if (report == null) {
-            return prefix + error;
-        }
-        RiskFigures firm = report.firm();
+        RiskFigures firm = report == null ? null : report.firm(); if (report == null || firm == null) { return prefix + error; }
         String change = previousFirm == null
                 ? ""
                 : String.format(Locale.ROOT, " (%+,.2f)", firm.valueAtRisk() - previousFirm.valueAtRisk());
-        return prefix + "cut " + report.cutHeader().position() + ", profit "
-                + formatAmount(firm.amounts().profit()) + ", VaR " + formatAmount(firm.valueAtRisk()) + change + ", ES "
-                + formatAmount(firm.expectedShortfall()) + " " + report.currency();
+        return prefix + "cut " + report.cutHeader().position() + (profitSinceEndOfDay == null ? "" : ", profit since eod " + formatAmount(profitSinceEndOfDay)) + ", profit " + formatAmount(firm.amounts().profit()) + ", VaR " + formatAmount(firm.valueAtRisk()) + change + ", ES "
+                + formatAmount(firm.expectedShortfall()) + " " + report.currency() + (report.isHistoryStale() ? "; " + ReportText.describeStaleHistory(report) : "");
     }
 }

@@ -1,5 +1,10 @@
 package io.ruthven.cli.risk;
 
+import io.ruthven.risk.scenario.SplitHistory;
+import io.ruthven.eod.SplitSidecar;
+import io.ruthven.risk.report.MissingInput;
+import io.ruthven.risk.report.RiskFigures;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.client.cut.CutClient;
@@ -35,33 +40,28 @@ import org.jspecify.annotations.Nullable;
  * report or the error, and points the link {@code latest} at it, so an older result never stands in for a failed run.
  */
 public final class RiskWatcher {
-    private static final String LATEST_LINK_NAME = "latest";
-    private static final int WARM_UP_ROUND_COUNT = 2;
-    private static final DateTimeFormatter FILE_TIME =
-            DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
 
+    private static final int WARM_UP_ROUND_COUNT = 2;
+
+    private final RuthvenClient client;
     private final CutClient cuts;
     private final MarketDataFiles marketDataFiles;
     private final RiskSettings settings;
-    private final Path outputDirectory;
+    private final ReportDirectory directory;
     private final Duration interval;
+
     private List<Map<String, Object>> marketDataVersions;
     private MarketData marketData;
-    private @Nullable EndOfDayProfits endOfDayProfits;
+    private @Nullable BaselineTracker baselineTracker;
     private @Nullable RiskReport previousReport;
 
     /** Reads the market data, and throws if it is unreadable. Later runs read it again whenever a file has changed. */
-    public RiskWatcher(
-            CutClient cuts,
-            MarketDataFiles marketDataFiles,
-            RiskSettings settings,
-            Path outputDirectory,
-            Duration interval)
-            throws IOException {
+    public RiskWatcher(RuthvenClient client, CutClient cuts, MarketDataFiles marketDataFiles, RiskSettings settings, ReportDirectory directory, Duration interval) throws IOException {
+        this.client = client;
         this.cuts = cuts;
         this.marketDataFiles = marketDataFiles;
         this.settings = settings;
-        this.outputDirectory = outputDirectory;
+        this.directory = directory;
         this.interval = interval;
         marketDataVersions = readFileVersions(marketDataFiles);
         marketData = new MarketData(marketDataFiles);
@@ -70,75 +70,52 @@ public final class RiskWatcher {
     /** Computes and discards reports on {@code cut}, so that the JVM has compiled the code of the first run. */
     void warmUp(Cut cut) {
         for (int round = 0; round < WARM_UP_ROUND_COUNT; round++) {
-            RiskReport report = RiskCalculator.computeReport(cut, marketData, settings);
-            new ReportJson(report, EndOfDayBaseline.NONE, round == 0 ? null : report)
-                    .toJson()
-                    .writeJson(OutputStream.nullOutputStream());
+            RiskReport report = RiskCalculator.computeReport(cut, SplitHistory.EMPTY, marketData, settings);
+            new ReportJson(report, EndOfDayBaseline.NONE, round == 0 ? null : report).toJson().writeJson(OutputStream.nullOutputStream());
         }
     }
 
-    /**
-     * Takes a cut and reports on it. Throws only if the output directory cannot even record the failure.
-     *
-     * @param marksVersion empty for the latest version
-     */
-    public RiskRun runReport(String marksVersion) throws IOException {
+    /** Takes a cut and reports on it. Throws only if the output directory cannot even record the failure. */
+    public RiskRun runReport(CutSupplier cutSupplier) throws IOException {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         long startNs = System.nanoTime();
         RiskRun run;
         try {
             refreshMarketData();
-            try (Cut cut =
-                    cuts.createCut("risk-" + UUID.randomUUID(), marksVersion).join()) {
+            try (Cut cut = cutSupplier.takeCut()) {
                 run = writeReport(cut, startTime, startNs);
             }
         } catch (IOException | RuntimeException e) {
-            Files.deleteIfExists(outputDirectory.resolve(LATEST_LINK_NAME));
-            run = new RiskRun(
-                    RiskRun.Status.FAILED,
-                    startTime,
-                    measureElapsed(startNs),
-                    getReportFile(startTime),
-                    null,
-                    null,
-                    ErrorReporter.describeFailure(e));
+            directory.unlinkLatest();
+            run = new RiskRun(RiskRun.Status.FAILED, startTime, measureElapsed(startNs), directory.getReportFile(startTime), null, null, null, ErrorReporter.describeFailure(e));
             run.toJson().writeFile(run.reportFile());
         }
-        Path link = Files.createSymbolicLink(
-                outputDirectory.resolve("." + UUID.randomUUID()),
-                run.reportFile().getFileName());
-        Files.move(link, outputDirectory.resolve(LATEST_LINK_NAME), StandardCopyOption.ATOMIC_MOVE);
+        directory.linkLatest(run.reportFile());
+        directory.deleteOldRuns();
         return run;
     }
 
     private RiskRun writeReport(Cut cut, Instant startTime, long startNs) throws IOException {
         RiskReport report = saveCutAndComputeReport(cut);
-        RiskReport previous =
-                previousReport != null && previousReport.currency().equals(report.currency()) ? previousReport : null;
-        ReportJson json = new ReportJson(report, fetchBaseline(report), previous);
-        Path reportFile = getReportFile(startTime);
-        new JsonObject()
-                .put("status", classifyElapsed(measureElapsed(startNs)))
-                .put("start_time", startTime)
-                .putAll(json.toJson())
-                .writeFile(reportFile);
+        RiskReport previous = previousReport != null && previousReport.currency().equals(report.currency()) ? previousReport : null;
+        EndOfDayBaseline baseline = fetchBaseline(cut, report);
+        String error = report.isComplete() ? null : MissingInput.summarizeInputs(report.missingInputs());
+        JsonObject json = new ReportJson(report, baseline, previous).toJson().put("status", classifyRun(report, measureElapsed(startNs))).put("start_time", startTime);
+        Path reportFile = directory.getReportFile(startTime);
+        (error == null ? json : json.put("error", error)).writeFile(reportFile);
         previousReport = report;
         Duration elapsed = measureElapsed(startNs);
-        return new RiskRun(
-                classifyElapsed(elapsed),
-                startTime,
-                elapsed,
-                reportFile,
-                report,
-                previous == null ? null : previous.firm(),
-                null);
+        RiskFigures firm = report.firm();
+        return new RiskRun(classifyRun(report, elapsed), startTime, elapsed, reportFile, report,
+                firm == null ? null : baseline.computeProfitSince(firm, report.listAccounts()), previous == null ? null : previous.firm(), error);
     }
 
     private RiskReport saveCutAndComputeReport(Cut cut) throws IOException {
-        CompletableFuture<RiskReport> report =
-                CompletableFuture.supplyAsync(() -> RiskCalculator.computeReport(cut, marketData, settings));
+        Path cutFile = directory.getCutFile(cut.getPosition());
+        SplitHistory splits = SplitSidecar.saveSplits(client, cut, cutFile);
+        CompletableFuture<RiskReport> report = CompletableFuture.supplyAsync(() -> RiskCalculator.computeReport(cut, splits, marketData, settings));
         try {
-            OutputFile.writeFile(outputDirectory.resolve("cut-" + cut.getPosition() + ".cut"), cut::writeTo);
+            OutputFile.writeFile(cutFile, cut::writeTo);
         } finally {
             // The computation must end before the caller releases the cut's buffers.
             report.exceptionally(error -> null).join();
@@ -146,22 +123,25 @@ public final class RiskWatcher {
         return report.join();
     }
 
-    /** An end-of-day cut can never gain the marks that it lacks, so that must not fail a whole day's reports. */
-    private EndOfDayBaseline fetchBaseline(RiskReport report) {
+    /** A baseline that is unavailable must not fail a whole day's reports. */
+    private EndOfDayBaseline fetchBaseline(Cut cut, RiskReport report) {
         long position = report.cutHeader().previousEndOfDayPosition();
         if (position == 0) {
             return EndOfDayBaseline.NONE;
         }
-        if (endOfDayProfits == null
-                || endOfDayProfits.position() != position
-                || !endOfDayProfits.currency().equals(report.currency())) {
-            try (Cut cut = cuts.getCut(position).join()) {
-                endOfDayProfits = EndOfDayProfits.valueCut(cut, report.currency());
-            } catch (MissingDataException | CompletionException e) {
-                return EndOfDayBaseline.ofUnavailable(ErrorReporter.describeFailure(e));
+        try {
+            BaselineTracker tracker = baselineTracker;
+            if (tracker == null || !tracker.matchesReport(report)) {
+                try (Cut endOfDayCut = cuts.getCut(position).join()) {
+                    tracker = BaselineTracker.fetchView(client, endOfDayCut, report.currency());
+                }
+                baselineTracker = tracker;
             }
+            tracker.addOpenings(client, cut, report);
+            return tracker.getBaseline();
+        } catch (MissingDataException | CompletionException e) {
+            return EndOfDayBaseline.ofUnavailable(ErrorReporter.describeFailure(e));
         }
-        return EndOfDayBaseline.of(endOfDayProfits);
     }
 
     private void refreshMarketData() throws IOException {
@@ -172,12 +152,7 @@ public final class RiskWatcher {
         }
     }
 
-    private Path getReportFile(Instant startTime) {
-        return outputDirectory.resolve("report-" + FILE_TIME.format(startTime) + ".json");
-    }
-
-    private RiskRun.Status classifyElapsed(Duration elapsed) {
-        return elapsed.compareTo(interval) > 0 ? RiskRun.Status.LATE : RiskRun.Status.OK;
+private RiskRun.Status classifyRun(RiskReport report, Duration elapsed) { if (!report.isComplete()) { return RiskRun.Status.INCOMPLETE; }        return elapsed.compareTo(interval) > 0 ? RiskRun.Status.LATE : RiskRun.Status.OK;
     }
 
     private static Duration measureElapsed(long startNs) {

@@ -1,5 +1,14 @@
 package io.ruthven.cli.risk;
 
+import io.ruthven.cli.framework.ErrorReporter;
+import io.ruthven.risk.scenario.SplitHistory;
+import io.ruthven.risk.scenario.MissingDataException;
+import io.ruthven.cli.framework.ClientOptions;
+import io.ruthven.risk.report.MissingInput;
+import java.util.concurrent.CompletionException;
+import java.nio.file.Files;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.eod.Extract;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
@@ -33,10 +42,13 @@ final class VarCommand extends BaseCommand {
     private RiskOptions riskOptions;
 
     @Option(
-            names = "--eod-cut",
-            paramLabel = "FILE",
-            description = "The previous end-of-day cut, for the profit since then.")
-    private @Nullable Path endOfDayCutFile;
+            names = {"--eod", "--eod-cut"}, paramLabel = "DIR", description = "The extract of the previous end of day, or its cut file, for the profit since then.") private @Nullable Path endOfDayDirectory;
+
+@Option(names = "--splits", paramLabel = "FILE", description = "The splits before the cut, with the columns of 'load splits' (default: those saved beside the cut).")
+private @Nullable Path splitsFile;
+
+@Mixin
+private ClientOptions clientOptions;
 
     @Option(names = "--output", paramLabel = "FILE", description = "Write the report as JSON.")
     private @Nullable Path outputFile;
@@ -48,9 +60,8 @@ final class VarCommand extends BaseCommand {
     protected ExitStatus runCommand() throws IOException {
         RiskSettings settings = riskOptions.toSettings();
         MarketDataFiles marketDataFiles = riskOptions.toMarketDataFiles();
-        RiskReport report =
-                RiskCalculator.computeReport(CutFile.readCut(cutFile), new MarketData(marketDataFiles), settings);
-        EndOfDayBaseline baseline = readBaseline(report);
+        Cut cut = CutFile.readCut(cutFile); SplitHistory splits = splitsFile == null ? SplitHistory.readSidecar(cutFile, cut) : SplitHistory.readFile(splitsFile, marketDataFiles.options(), cut); RiskReport report = RiskCalculator.computeReport(cut, splits, new MarketData(marketDataFiles), settings);
+        EndOfDayBaseline baseline = readBaseline(cut, report);
         JsonObject json = new ReportJson(report, baseline, null).toJson();
         if (scenariosFile != null) {
             OutputFile.writeFile(scenariosFile, output -> ScenarioExporter.exportScenarios(report, output));
@@ -59,22 +70,35 @@ final class VarCommand extends BaseCommand {
             json.writeFile(outputFile);
         }
         printResult(json, out -> ReportText.printReport(out, report, baseline));
-        return ExitStatus.SUCCESS;
+        if (report.isHistoryStale()) { printMessage("ruthven: " + ReportText.describeStaleHistory(report)); }
+if (!report.isComplete()) { printMessage("ruthven: the report is incomplete: " + MissingInput.summarizeInputs(report.missingInputs())); }
+return ExitStatus.fromSuccess(report.isComplete());
     }
 
-    private EndOfDayBaseline readBaseline(RiskReport report) throws IOException {
-        long expectedPosition = report.cutHeader().previousEndOfDayPosition();
-        if (endOfDayCutFile == null) {
-            return expectedPosition == 0
-                    ? EndOfDayBaseline.NONE
-                    : EndOfDayBaseline.ofUnavailable("pass cut " + expectedPosition + " as --eod-cut");
+
+    private EndOfDayBaseline readBaseline(Cut cut, RiskReport report) throws IOException {
+        if (endOfDayDirectory == null) {
+            long position = report.cutHeader().previousEndOfDayPosition();
+            return position == 0 ? EndOfDayBaseline.NONE : EndOfDayBaseline.ofUnavailable("pass the extract of cut " + position + " as --eod");
         }
-        Cut cut = CutFile.readCut(endOfDayCutFile);
-        if (cut.getPosition() != expectedPosition) {
-            throw new UsageException(
-                    endOfDayCutFile + " is cut " + cut.getPosition() + ", but the last end of day before " + cutFile
-                            + (expectedPosition == 0 ? " does not exist" : " is cut " + expectedPosition));
+        Path directory = Files.isRegularFile(endOfDayDirectory) ? endOfDayDirectory.toAbsolutePath().resolveSibling("") : endOfDayDirectory;
+        Cut view = Extract.readTradeDateView(directory);
+        BaselineTracker tracker = new BaselineTracker(view, Extract.readTradeDate(directory), report.currency());
+        if (!tracker.matchesReport(report)) {
+            long expectedPosition = report.cutHeader().previousEndOfDayPosition();
+            throw new UsageException(endOfDayDirectory + " holds cut " + view.getPosition() + ", but the last end of day before " + cutFile
+                    + (expectedPosition == 0 ? " does not exist" : " is cut " + expectedPosition));
         }
-        return EndOfDayBaseline.of(EndOfDayProfits.valueCut(cut, report.currency()));
+        if (tracker.needsHistory(report)) {
+            if (!clientOptions.hasConfigFile()) {
+                return EndOfDayBaseline.ofUnavailable("back-office bookings follow the end of day; pass --config, so that opening positions can be left out");
+            }
+            try (RuthvenClient client = clientOptions.openClient()) {
+                tracker.addOpenings(client, cut, report);
+            } catch (MissingDataException | CompletionException e) {
+                return EndOfDayBaseline.ofUnavailable(ErrorReporter.describeFailure(e));
+            }
+        }
+        return tracker.getBaseline();
     }
 }

@@ -39,8 +39,10 @@ final class WatchCommand extends ClientCommand {
             description = "Between the starts of two runs (default: 60s).")
     private Duration interval = Duration.ofMinutes(1);
 
-    @Option(names = "--count", paramLabel = "N", description = "Exit after N runs, with status 1 if any failed.")
-    private long runCount = Long.MAX_VALUE;
+    @Option(names = "--count", paramLabel = "N", description = "Exit after N runs, with status 1 if any failed or was incomplete.") private long runCount = Long.MAX_VALUE;
+
+@Option(names = "--keep", paramLabel = "N", description = "Delete all but the newest N reports and N cuts from the output directory (default: keep all).")
+private long keptRunCount = ReportDirectory.KEEP_ALL;
 
     @Option(names = "--marks-version", paramLabel = "NAME", description = "Default: the latest at each cut.")
     private String marksVersion = "";
@@ -50,25 +52,25 @@ final class WatchCommand extends ClientCommand {
 
     @Override
     protected ExitStatus runWithClient(RuthvenClient client) throws IOException, InterruptedException {
-        if (interval.compareTo(MIN_INTERVAL) < 0 || runCount < 1) {
-            throw new UsageException("--interval must be at least 1ms and --count at least 1");
+        if (interval.compareTo(MIN_INTERVAL) < 0 || runCount < 1 || keptRunCount < 1) {
+            throw new UsageException("--interval must be at least 1ms, and --count and --keep at least 1");
         }
         try (CutClient cuts = new CutClient(client)) {
             RiskWatcher watcher = new RiskWatcher(
-                    cuts, riskOptions.toMarketDataFiles(), riskOptions.toSettings(), outputDirectory, interval);
+                    client, cuts, riskOptions.toMarketDataFiles(), riskOptions.toSettings(), new ReportDirectory(outputDirectory, keptRunCount), interval);
             if (runCount > 1) {
                 warmUpOnNewCut(cuts, watcher);
             }
-            boolean succeeded = true;
+            CutSupplier cutSupplier = () -> cuts.createCut("risk-" + UUID.randomUUID(), marksVersion).join(); boolean succeeded = true;
             long nextStartNs = System.nanoTime();
             for (long runIndex = 0; runIndex < runCount; runIndex++) {
                 // A late run delays the schedule; the runs that it displaced are not made up for.
                 long delayNs = nextStartNs - System.nanoTime();
                 TimeUnit.NANOSECONDS.sleep(delayNs);
                 nextStartNs += interval.toNanos() - Math.min(0, delayNs);
-                RiskRun run = watcher.runReport(marksVersion);
+                RiskRun run = watcher.runReport(cutSupplier);
                 printResult(run.toJson(), out -> out.println(run.formatSummary()));
-                succeeded &= run.status() != RiskRun.Status.FAILED;
+                succeeded &= run.error() == null;
             }
             return ExitStatus.fromSuccess(succeeded);
         }

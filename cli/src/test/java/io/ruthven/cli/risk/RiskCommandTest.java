@@ -1,5 +1,6 @@
 package io.ruthven.cli.risk;
 
+import java.util.UUID;
 import static io.ruthven.cli.testing.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -76,16 +77,16 @@ class RiskCommandTest {
                 CutClient cuts = new CutClient(client)) {
             Path prices = cluster.writeCsv("prices", "date,ACME\n2024-01-29,8\n2024-01-30,4\n2024-01-31,5\n");
             MarketDataFiles files = new MarketDataFiles(prices, null, null, 2, CsvOptions.DEFAULT);
-            RiskWatcher watcher = new RiskWatcher(cuts, files, RiskSettings.DEFAULT, output, Duration.ZERO);
+            RiskWatcher watcher = new RiskWatcher(client, cuts, files, RiskSettings.DEFAULT, new ReportDirectory(output, 1), Duration.ZERO); CutSupplier cutSupplier = () -> cuts.createCut(UUID.randomUUID().toString(), "").join();
             bookFirstDay(cluster);
-            assertThat(watcher.runReport("").status()).isEqualTo(RiskRun.Status.LATE);
+            assertThat(watcher.runReport(cutSupplier).status()).isEqualTo(RiskRun.Status.LATE);
 
             cluster.getCluster()
                     .getReplica(cluster.getCluster().waitForLeader())
                     .kill();
             cluster.loadCsv("marks", "instrument_id,mark\n1,7\n", "--marks-version", "noon")
                     .assertExitStatus(0);
-            watcher.runReport("");
+            watcher.runReport(cutSupplier); assertThat(output.toFile().list()).as("a report, a cut, its splits and the link").hasSize(4);
 
             JsonNode report = JsonMapper.shared().readTree(output.resolve("latest"));
             assertThat(report.at("/firm/profit").stringValue()).isEqualTo("30");
@@ -113,7 +114,7 @@ class RiskCommandTest {
                     "--output-directory=" + output,
                     "--interval=10ms",
                     "--count=2");
-            assertThat(failed.assertExitStatus(1).out()).hasLineCount(2).contains("FAILED");
+            assertThat(failed.assertExitStatus(1).out()).hasLineCount(2).contains("INCOMPLETE");
             assertThat(JsonMapper.shared()
                             .readTree(output.resolve("latest"))
                             .get("error")

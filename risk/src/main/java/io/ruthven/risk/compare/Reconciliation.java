@@ -1,5 +1,8 @@
 package io.ruthven.risk.compare;
 
+import java.util.stream.Stream;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
@@ -16,7 +19,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * The comparison of a cut's quantities with a broker's. A flat position equals a missing one, and several lines for one
+ * The comparison of a cut's quantities, and of its cash where a line states it, with a broker's. A flat position equals a missing one, and several lines for one
  * position, such as tax lots, are added.
  *
  * @param matchedCount the number of open positions with equal quantities
@@ -25,8 +28,7 @@ import java.util.stream.Collectors;
 public record Reconciliation(long matchedCount, List<Break> breaks) {
     /** The cause of a break. */
     public enum Kind {
-        QUANTITY_DIFFERS,
-        MISSING_AT_BROKER,
+        QUANTITY_DIFFERS, CASH_DIFFERS, MISSING_AT_BROKER,
         MISSING_IN_CUT,
         UNKNOWN_ACCOUNT,
         UNKNOWN_INSTRUMENT
@@ -40,29 +42,28 @@ public record Reconciliation(long matchedCount, List<Break> breaks) {
             int instrumentId,
             String symbol,
             BigDecimal cutQuantity,
-            BigDecimal brokerQuantity) {}
+            BigDecimal brokerQuantity, BigDecimal cutCash, @Nullable BigDecimal brokerCash) {}
 
     private record Names(Map<Integer, String> accounts, Map<Integer, String> symbols) {
         boolean definesBoth(Line line) {
             return accounts.containsKey(line.accountId()) && symbols.containsKey(line.instrumentId());
         }
 
-        Break createBreak(Line line, BigDecimal cutQuantity) {
+        Break createBreak(Line line, BigDecimal cutQuantity, BigDecimal cutCash) {
             return new Break(
                     classifyBreak(line, cutQuantity),
                     line.accountId(),
                     accounts.getOrDefault(line.accountId(), line.account()),
                     line.instrumentId(),
                     symbols.getOrDefault(line.instrumentId(), line.instrument()),
-                    cutQuantity,
-                    line.quantity());
+                    cutQuantity, line.quantity(), cutCash, line.cash());
         }
 
         private Kind classifyBreak(Line line, BigDecimal cutQuantity) {
             if (!definesBoth(line)) {
                 return accounts.containsKey(line.accountId()) ? Kind.UNKNOWN_INSTRUMENT : Kind.UNKNOWN_ACCOUNT;
             }
-            if (cutQuantity.signum() == 0) {
+            if (cutQuantity.compareTo(line.quantity()) == 0) { return Kind.CASH_DIFFERS; } if (cutQuantity.signum() == 0) {
                 return Kind.MISSING_IN_CUT;
             }
             return line.quantity().signum() == 0 ? Kind.MISSING_AT_BROKER : Kind.QUANTITY_DIFFERS;
@@ -72,7 +73,7 @@ public record Reconciliation(long matchedCount, List<Break> breaks) {
     public static Reconciliation reconcileCut(Cut cut, BrokerStatement statement, boolean listedAccountsOnly) {
         Valuation instruments = new Valuation(cut);
         Names names = new Names(
-                cut.decodeAccounts().stream().collect(Collectors.toMap(Account::id, Account::name)),
+                instruments.getAccounts().stream().collect(Collectors.toMap(Account::id, Account::name)),
                 instruments.getInstruments().stream().collect(Collectors.toMap(Instrument::id, Instrument::symbol)));
         Set<Integer> listedAccounts =
                 statement.lines().stream().map(Line::accountId).collect(Collectors.toSet());
@@ -83,40 +84,39 @@ public record Reconciliation(long matchedCount, List<Break> breaks) {
         long matchedCount = 0;
         List<Break> breaks = new ArrayList<>();
         for (RowCursor rows = cut.openCursor(); rows.advance(); ) {
-            if (rows.getQuantity() == 0 || (listedAccountsOnly && !listedAccounts.contains(rows.getAccountId()))) {
+            Line line = brokerPositions.remove(rows.getKey()); if ((rows.getQuantity() == 0 && line == null) || (listedAccountsOnly && !listedAccounts.contains(rows.getAccountId()))) {
                 continue;
             }
-            BigDecimal quantity = BigDecimal.valueOf(
-                    rows.getQuantity(),
-                    instruments.getInstrument(rows.getInstrumentId()).quantityScale());
-            Line line = brokerPositions.remove(rows.getKey());
+            Instrument instrument = instruments.getInstrument(rows.getInstrumentId()); BigDecimal quantity = BigDecimal.valueOf(rows.getQuantity(), instrument.quantityScale());
+            BigDecimal cash = rows.getCash().toBigDecimal(instrument.getCashScale());
             if (line == null) {
-                line = new Line(rows.getAccountId(), "", rows.getInstrumentId(), "", BigDecimal.ZERO);
+                line = new Line(rows.getAccountId(), "", rows.getInstrumentId(), "", BigDecimal.ZERO, null);
             }
-            if (line.quantity().compareTo(quantity) == 0) {
-                matchedCount++;
+            if (line.quantity().compareTo(quantity) == 0 && matchesCash(line, cash)) { matchedCount += Math.abs(quantity.signum());
             } else {
-                breaks.add(names.createBreak(line, quantity));
+                breaks.add(names.createBreak(line, quantity, cash));
             }
         }
 
         List<Line> unmatchedLines = new ArrayList<>(brokerPositions.values());
         statement.lines().stream().filter(line -> !names.definesBoth(line)).forEach(unmatchedLines::add);
         for (Line line : unmatchedLines) {
-            if (line.quantity().signum() != 0) {
-                breaks.add(names.createBreak(line, BigDecimal.ZERO));
+            if (line.quantity().signum() != 0 || !matchesCash(line, BigDecimal.ZERO)) {
+                breaks.add(names.createBreak(line, BigDecimal.ZERO, BigDecimal.ZERO));
             }
         }
         breaks.sort(Comparator.comparingInt(Break::accountId).thenComparingInt(Break::instrumentId));
         return new Reconciliation(matchedCount, breaks);
     }
 
-    private static Line addLines(Line first, Line second) {
+    private static boolean matchesCash(Line line, BigDecimal cutCash) { BigDecimal cash = line.cash(); return cash == null || cash.compareTo(cutCash) == 0; }
+
+private static Line addLines(Line first, Line second) {
         return new Line(
                 first.accountId(),
                 first.account(),
                 first.instrumentId(),
                 first.instrument(),
-                first.quantity().add(second.quantity()));
+                first.quantity().add(second.quantity()), Stream.of(first.cash(), second.cash()).filter(Objects::nonNull).reduce(BigDecimal::add).orElse(null));
     }
 }

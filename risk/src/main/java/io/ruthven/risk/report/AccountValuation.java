@@ -27,37 +27,35 @@ final class AccountValuation {
     private final ExactFactors unitValues;
     private final ExactFactors cashUnits;
 
-    /** Throws {@link MissingDataException}. A null {@code requestedCurrency} is chosen by {@link #selectCurrency}. */
-    AccountValuation(Cut cut, Portfolio portfolio, @Nullable String requestedCurrency) {
+    /** Adds absent marks and rates to {@code missing}. A null {@code requestedCurrency} is chosen by {@link #selectCurrency}. */
+    AccountValuation(Cut cut, Portfolio portfolio, @Nullable String requestedCurrency, MissingInputs missing) {
         this.portfolio = portfolio;
         String version = cut.getHeader().marksVersion();
         String subject = version.isEmpty()
                 ? "cut " + cut.getPosition() + ", which has no marks version,"
                 : "marks version '" + version + "'";
         marksByInstrumentId = cut.decodeMarks().stream().collect(Collectors.toMap(Mark::instrumentId, Mark::price));
-        checkMarks(portfolio, marksByInstrumentId.keySet(), subject);
+        
 
         List<ExchangeRate> rates = cut.decodeExchangeRates();
-        Set<String> currencies = listCurrencies(portfolio);
-        currency = requestedCurrency != null ? requestedCurrency : selectCurrency(currencies, rates);
+        
+        currency = requestedCurrency != null ? requestedCurrency : selectCurrency(listCurrencies(portfolio), rates);
         for (ExchangeRate rate : rates) {
             if (rate.toCurrency().equals(currency)) {
                 ratesByCurrency.put(rate.fromCurrency(), rate.rate());
             }
         }
         ratesByCurrency.put(currency, BigDecimal.ONE);
-        currencies.removeAll(ratesByCurrency.keySet());
-        if (!currencies.isEmpty()) {
-            throw new MissingDataException(subject + " lacks the exchange rate to " + currency + " from", currencies);
-        }
+        
 
         BigDecimal[] values = new BigDecimal[portfolio.instruments.size()];
         BigDecimal[] units = new BigDecimal[values.length];
         for (int index = 0; index < values.length; index++) {
             Instrument instrument = portfolio.instruments.get(index);
-            values[index] =
-                    getMark(instrument).multiply(instrument.multiplier()).multiply(getQuantityUnit(instrument));
-            units[index] = getRate(instrument).movePointLeft(instrument.getCashScale());
+            if (portfolio.hasOpenPosition[index] && !hasMark(instrument)) { missing.addMissingPrice(index, subject + " lacks the mark"); }
+if (portfolio.hasBalance(index) && !hasRate(instrument)) { missing.addMissingRate(index, subject + " lacks the exchange rate from " + instrument.currency() + " to " + currency); }
+values[index] = getQuantityValue(instrument);
+            units[index] = getCashValue(instrument);
         }
         unitValues = new ExactFactors(values, MAX_UNIT_VALUE_SCALE);
         cashUnits = new ExactFactors(units, MAX_CASH_UNIT_SCALE);
@@ -67,7 +65,11 @@ final class AccountValuation {
         return currency;
     }
 
-    /** Returns zero for an instrument that has no mark, which then has no open position either. */
+    boolean hasMark(Instrument instrument) { return marksByInstrumentId.containsKey(instrument.id()); }
+
+boolean hasRate(Instrument instrument) { return ratesByCurrency.containsKey(instrument.currency()); }
+
+/** Returns zero for an instrument that has no mark. */
     BigDecimal getMark(Instrument instrument) {
         return marksByInstrumentId.getOrDefault(instrument.id(), BigDecimal.ZERO);
     }
@@ -77,7 +79,13 @@ final class AccountValuation {
         return getRate(instrument).movePointLeft(instrument.quantityScale());
     }
 
-    Amounts valueAccount(int account) {
+    /** Returns the value of one unscaled unit of quantity. */
+BigDecimal getQuantityValue(Instrument instrument) { return getMark(instrument).multiply(instrument.multiplier()).multiply(getQuantityUnit(instrument)); }
+
+/** Returns the value of one unscaled unit of cash. */
+BigDecimal getCashValue(Instrument instrument) { return getRate(instrument).movePointLeft(instrument.getCashScale()); }
+
+Amounts valueAccount(int account) {
         ExactFactors.Sum cash = cashUnits.startSum();
         // Indexing by sign avoids a branch that would be mispredicted on every other row.
         ExactFactors.Sum[] exposuresBySign = {unitValues.startSum(), unitValues.startSum()};
@@ -94,27 +102,14 @@ final class AccountValuation {
         return new Amounts(net.add(cash.toBigDecimal()), positive.subtract(negative), net);
     }
 
-    private BigDecimal getRate(Instrument instrument) {
+    BigDecimal getRate(Instrument instrument) {
         return ratesByCurrency.getOrDefault(instrument.currency(), BigDecimal.ZERO);
-    }
-
-    private static void checkMarks(Portfolio portfolio, Set<Integer> markedIds, String subject) {
-        List<String> unmarked = new ArrayList<>();
-        for (int index = 0; index < portfolio.instruments.size(); index++) {
-            Instrument instrument = portfolio.instruments.get(index);
-            if (portfolio.hasOpenPosition[index] && !markedIds.contains(instrument.id())) {
-                unmarked.add(instrument.symbol() + " (instrument " + instrument.id() + ")");
-            }
-        }
-        if (!unmarked.isEmpty()) {
-            throw new MissingDataException(subject + " lacks the mark of open positions", unmarked);
-        }
     }
 
     private static Set<String> listCurrencies(Portfolio portfolio) {
         Set<String> currencies = new TreeSet<>();
         for (int index = 0; index < portfolio.instruments.size(); index++) {
-            if (portfolio.hasOpenPosition[index] || portfolio.hasCash[index]) {
+            if (portfolio.hasBalance(index)) {
                 currencies.add(portfolio.instruments.get(index).currency());
             }
         }

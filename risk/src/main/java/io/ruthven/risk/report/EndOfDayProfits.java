@@ -1,31 +1,96 @@
 package io.ruthven.risk.report;
 
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.cut.Cut;
+import io.ruthven.risk.scenario.MissingDataException;
+import java.math.RoundingMode;
 import java.math.BigDecimal;
-import java.util.HashMap;
+import java.util.HashSet;
+import io.ruthven.protocol.number.Decimals;
+import io.ruthven.risk.scenario.SplitHistory;
 import java.util.List;
+import io.ruthven.protocol.cut.Cut;
+import java.util.HashMap;
+import io.ruthven.protocol.command.Account;
+import org.jspecify.annotations.Nullable;
 import java.util.Map;
+import java.util.LinkedHashSet;
+import java.time.LocalDate;
+import java.util.Collection;
+import io.ruthven.protocol.command.Instrument;
+import java.util.Set;
+import io.ruthven.protocol.history.RowChange;
 
-/** Each account's profit in an end-of-day cut, at that cut's own marks and exchange rates. */
-public record EndOfDayProfits(long position, String currency, Map<Integer, BigDecimal> profitsByAccountId) {
-    /** Throws {@link io.ruthven.risk.scenario.MissingDataException} if {@code cut} lacks a mark or a rate. */
-    public static EndOfDayProfits valueCut(Cut cut, String currency) {
-        Portfolio portfolio = Portfolio.decodeCut(cut);
-        AccountValuation valuation = new AccountValuation(cut, portfolio, currency);
-        Map<Integer, BigDecimal> profits = new HashMap<>();
+/**
+ * The baseline of the day's profit: each account's profit by trade date at an end of day, at that day's marks and
+ * exchange rates. An opening position stands for earlier days, so one that is booked afterwards joins the baseline.
+ */
+public final class EndOfDayProfits {
+    private final long position;
+    private final LocalDate tradeDate;
+    private final AccountValuation valuation; private final Map<Integer, Instrument> instrumentsById = new HashMap<>();
+    private final Map<Integer, BigDecimal> profitsByAccountId = new HashMap<>();
+    private final Set<Integer> unvaluedAccountIds = new HashSet<>();
+    private final Set<MissingInput> missingInputs;
+
+    /** Values {@code view}, the trade-date view of the end of day of {@code tradeDate}. */
+    public EndOfDayProfits(Cut view, LocalDate tradeDate, String currency) {
+        this.tradeDate = tradeDate;
+        position = view.getPosition();
+        Portfolio portfolio = Portfolio.decodeCut(view);
+        portfolio.instruments.forEach(instrument -> instrumentsById.put(instrument.id(), instrument)); MissingInputs missing = new MissingInputs(portfolio);
+        valuation = new AccountValuation(view, portfolio, currency, missing);
+        missingInputs = new LinkedHashSet<>(missing.listInputs());
         for (int account = 0; account < portfolio.accounts.size(); account++) {
-            profits.put(
-                    portfolio.accounts.get(account).id(),
-                    valuation.valueAccount(account).profit());
+            int accountId = portfolio.accounts.get(account).id();
+            if (missing.affectsAccount(account)) {
+                unvaluedAccountIds.add(accountId);
+            } else {
+                profitsByAccountId.put(accountId, valuation.valueAccount(account).profit());
+            }
         }
-        return new EndOfDayProfits(cut.getPosition(), currency, profits);
     }
 
-    /** Sums by account, so that one that has moved to another desk does not carry its earlier profit into the day's. */
-    public BigDecimal sumProfits(List<Account> accounts) {
+    public long getPosition() { return position; }
+
+    public String getCurrency() { return valuation.getCurrency(); }
+
+    public Collection<MissingInput> getMissingInputs() { return missingInputs; }
+
+    /**
+     * Adds the {@code change} of an opening position, or of its reversal, whose quantity is in the units of
+     * {@code unitsDate}. {@code splits} are those of its instrument.
+*
+* @param currentDefinition null if the instrument has been retired since the end of day
+*/ public void addOpening(RowChange change, @Nullable Instrument currentDefinition, LocalDate unitsDate, List<SplitHistory.Entry> splits) {
+Instrument instrument = currentDefinition != null ? currentDefinition : instrumentsById.get(change.instrumentId());
+if (instrument == null) { throw new MissingDataException("an opening position names the unknown instrument " + change.instrumentId()); }
+        if (!valuation.hasRate(instrument) || (change.quantity().signum() != 0 && !valuation.hasMark(instrument))) {
+            unvaluedAccountIds.add(change.accountId());
+            missingInputs.add(new MissingInput(instrument, "the end of day of " + tradeDate + " lacks the mark or exchange rate of a later opening position"));
+            return;
+        }
+        BigDecimal value = change.quantity().multiply(valuation.getMark(instrument)).multiply(instrument.multiplier());
+        BigDecimal divisor = BigDecimal.ONE;
+        for (SplitHistory.Entry split : splits) {
+            boolean isMarkInOldUnits = split.exDate().isAfter(tradeDate);
+            if (isMarkInOldUnits != split.exDate().isAfter(unitsDate)) {
+                value = value.multiply(BigDecimal.valueOf(isMarkInOldUnits ? split.denominator() : split.numerator()));
+                divisor = divisor.multiply(BigDecimal.valueOf(isMarkInOldUnits ? split.numerator() : split.denominator()));
+            }
+        }
+        BigDecimal converted = value.divide(divisor, value.scale() + Decimals.MAX_SCALE, RoundingMode.HALF_EVEN).stripTrailingZeros();
+        profitsByAccountId.merge(change.accountId(), converted.add(change.cash()).multiply(valuation.getRate(instrument)), BigDecimal::add);
+    }
+
+    /**
+     * Sums by account, so that one that has moved to another desk does not carry its earlier profit into the day's.
+     * Returns null if one of {@code accounts} lacks a mark or a rate.
+     */
+    public @Nullable BigDecimal sumProfits(List<Account> accounts) {
         BigDecimal sum = BigDecimal.ZERO;
         for (Account account : accounts) {
+            if (unvaluedAccountIds.contains(account.id())) {
+                return null;
+            }
             sum = sum.add(profitsByAccountId.getOrDefault(account.id(), BigDecimal.ZERO));
         }
         return sum;

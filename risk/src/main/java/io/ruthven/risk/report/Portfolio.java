@@ -1,5 +1,6 @@
 package io.ruthven.risk.report;
 
+import io.ruthven.protocol.number.Int128;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
@@ -24,7 +25,7 @@ final class Portfolio {
     /** By instrument, whether any row has a quantity. */
     final boolean[] hasOpenPosition;
     /** By instrument, whether any row has cash. */
-    final boolean[] hasCash;
+    private final boolean[] hasCash;
 
     private Portfolio(Cut cut) {
         ForkJoinTask<List<Account>> decodedAccounts =
@@ -60,7 +61,15 @@ final class Portfolio {
         return portfolio;
     }
 
-    private void copyRows(RowBatch rows, int firstRow, IdIndex instrumentIndex) {
+    /** Returns whether any row of {@code instrument} has a quantity or cash. */
+boolean hasBalance(int instrument) { return hasOpenPosition[instrument] || hasCash[instrument]; }
+
+double getUnscaledCash(int row) {
+    long low = cashLows[row];
+    return cashHighs[row] == low >> 63 ? (double) low : new Int128(cashHighs[row], low).toBigInteger().doubleValue();
+}
+
+private void copyRows(RowBatch rows, int firstRow, IdIndex instrumentIndex) {
         for (int i = 0; i < rows.getRowCount(); i++) {
             int instrument = instrumentIndex.getIndex(rows.getInstrumentId(i));
             instrumentIndexes[firstRow + i] = instrument;

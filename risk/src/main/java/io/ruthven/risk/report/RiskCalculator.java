@@ -1,5 +1,10 @@
 package io.ruthven.risk.report;
 
+import io.ruthven.risk.scenario.ScenarioSet;
+import io.ruthven.risk.scenario.SplitHistory;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.Objects;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
@@ -28,7 +33,7 @@ public final class RiskCalculator {
     }
 
     private final Portfolio portfolio;
-    private final AccountValuation valuation;
+    private final MissingInputs missing; private final AccountValuation valuation; private final ScenarioSet scenarios; private final CurrencyScenarios currencies;
     private final ScenarioMatrix matrix;
     private final int scenarioCount;
     private final int contributorCount;
@@ -36,31 +41,30 @@ public final class RiskCalculator {
     private final LossTail.Size shortfallSize;
     private final AccountRisk[] accounts;
 
-    private RiskCalculator(Cut cut, MarketData marketData, RiskSettings settings) {
+    private RiskCalculator(Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings) {
         portfolio = Portfolio.decodeCut(cut);
-        valuation = new AccountValuation(cut, portfolio, settings.currency());
-        matrix = new ScenarioMatrix(portfolio, valuation, marketData);
-        scenarioCount = marketData.getScenarioDates().size();
+        missing = new MissingInputs(portfolio); valuation = new AccountValuation(cut, portfolio, settings.currency(), missing);
+scenarios = new ScenarioSet(marketData, portfolio.instruments, index -> portfolio.hasOpenPosition[index], splits);
+currencies = new CurrencyScenarios(portfolio, valuation, scenarios, settings.constantRateCurrencies(), missing);
+matrix = new ScenarioMatrix(portfolio, valuation, scenarios, currencies, missing); scenarioCount = scenarios.getDates().size();
         contributorCount = settings.contributorCount();
         varSize = LossTail.Size.of(scenarioCount, settings.confidence());
         shortfallSize = LossTail.Size.of(scenarioCount, settings.shortfallConfidence());
         accounts = new AccountRisk[portfolio.accounts.size()];
     }
 
-    /** Throws {@link io.ruthven.risk.scenario.MissingDataException} rather than leave a position out. */
-    public static RiskReport computeReport(Cut cut, MarketData marketData, RiskSettings settings) {
-        RiskCalculator calculator = new RiskCalculator(cut, marketData, settings);
+    /** No figure leaves a position out: one that would need a missing input is absent. */ public static RiskReport computeReport(Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings) {
+        RiskCalculator calculator = new RiskCalculator(cut, splits, marketData, settings);
         calculator.computeAccounts();
         List<DeskRisk> desks = calculator.computeDesks();
         return new RiskReport(
                 cut.getHeader(),
                 cut.getChecksum(),
-                cut.decodeSources(),
-                marketData,
+                cut.decodeSources(), marketData.getChecksums(), calculator.scenarios.getDates(), splits,
                 settings,
                 calculator.valuation.getCurrency(),
                 calculator.matrix.getOverrides(),
-                calculator.computeFirm(desks),
+                calculator.missing.listInputs(), calculator.computeFirm(desks),
                 desks.stream().filter(desk -> !desk.desk().equals(NO_DESK)).toList(),
                 List.of(calculator.accounts));
     }
@@ -73,12 +77,12 @@ public final class RiskCalculator {
     }
 
     private void computeAccount(int account, Amounts amounts) {
-        double[] profits = matrix.computeAccountProfits(account);
+        if (missing.affectsAccount(account)) { accounts[account] = new AccountRisk(portfolio.accounts.get(account), null); return; } double[] profits = matrix.computeAccountProfits(account);
 
         LossTail tail = new LossTail(profits, varSize, shortfallSize);
         LowestValues instruments = new LowestValues(1);
         for (int row = portfolio.firstRows[account]; row < portfolio.firstRows[account + 1]; row++) {
-            offerInstrument(instruments, portfolio.instrumentIndexes[row], (double) portfolio.quantities[row], tail);
+            matrix.offerContribution(instruments, portfolio.instrumentIndexes[row], (double) portfolio.quantities[row], currencies.getExposedValue(row), tail);
         }
         accounts[account] = new AccountRisk(
                 portfolio.accounts.get(account),
@@ -103,17 +107,22 @@ public final class RiskCalculator {
                 .map(desk -> new DeskRisk(
                         desk.getKey(),
                         desk.getValue().stream().map(portfolio.accounts::get).toList(),
-                        describeGroup(desk.getValue(), sumAccounts(desk.getValue()))))
+                        describeGroup(desk.getValue(), () -> sumAccounts(desk.getValue()))))
                 .toList();
     }
 
     private RiskFigures computeFirm(List<DeskRisk> desks) {
         return describeGroup(
                 IntStream.range(0, accounts.length).boxed().toList(),
-                addSums(desks.stream().map(desk -> new Sum(desk.figures())).toList()));
+                () -> addSums(desks.stream().map(desk -> new Sum(Objects.requireNonNull(desk.figures()))).toList()));
     }
 
-    private RiskFigures describeGroup(List<Integer> members, Sum sum) {
+    private RiskFigures getFigures(int account) { return Objects.requireNonNull(accounts[account].figures()); }
+
+/** Returns null if one of {@code members} has no figures. */
+private @Nullable RiskFigures describeGroup(List<Integer> members, Supplier<Sum> sumSupplier) {
+if (members.stream().anyMatch(account -> accounts[account].figures() == null)) { return null; }
+Sum sum = sumSupplier.get();
         double[] profits = sum.scenarioProfits();
         LossTail tail = new LossTail(profits, varSize, shortfallSize);
         ForkJoinTask<List<Contributor>> topAccounts =
@@ -130,7 +139,7 @@ public final class RiskCalculator {
     private Sum sumAccounts(List<Integer> members) {
         List<Sum> summands = members.size() <= ACCOUNTS_PER_PARTIAL_SUM
                 ? members.stream()
-                        .map(account -> new Sum(accounts[account].figures()))
+                        .map(account -> new Sum(getFigures(account)))
                         .toList()
                 : List.of(members.subList(0, members.size() / 2), members.subList(members.size() / 2, members.size()))
                         .parallelStream()
@@ -150,24 +159,20 @@ public final class RiskCalculator {
     }
 
     private List<Contributor> findTopInstruments(List<Integer> members, LossTail tail) {
-        double[] netQuantities = new double[portfolio.instruments.size()];
+        double[] netQuantities = new double[portfolio.instruments.size()]; double[] exposedValues = new double[netQuantities.length];
         for (int account : members) {
             for (int row = portfolio.firstRows[account]; row < portfolio.firstRows[account + 1]; row++) {
-                netQuantities[portfolio.instrumentIndexes[row]] += (double) portfolio.quantities[row];
+                netQuantities[portfolio.instrumentIndexes[row]] += (double) portfolio.quantities[row]; if (currencies.hasRateRisk()) { exposedValues[portfolio.instrumentIndexes[row]] += currencies.getExposedValue(row); }
             }
         }
         LowestValues instruments = new LowestValues(contributorCount);
         for (int instrument = 0; instrument < netQuantities.length; instrument++) {
-            offerInstrument(instruments, instrument, netQuantities[instrument], tail);
+            matrix.offerContribution(instruments, instrument, netQuantities[instrument], exposedValues[instrument], tail);
         }
         return listInstruments(instruments);
     }
 
-    private void offerInstrument(LowestValues instruments, int instrument, double quantity, LossTail tail) {
-        if (-matrix.boundContribution(instrument, quantity) < instruments.getThreshold()) {
-            instruments.offerValue(-matrix.computeContribution(instrument, quantity, tail), instrument);
-        }
-    }
+    
 
     private List<Contributor> listInstruments(LowestValues negatedLosses) {
         List<Contributor> contributors = new ArrayList<>(negatedLosses.getCount());
@@ -182,7 +187,7 @@ public final class RiskCalculator {
         LowestValues negatedLosses = new LowestValues(contributorCount);
         for (int account : members) {
             negatedLosses.offerValue(
-                    -tail.computeShortfall(accounts[account].figures().scenarioProfits()), account);
+                    -tail.computeShortfall(getFigures(account).scenarioProfits()), account);
         }
         List<Contributor> contributors = new ArrayList<>();
         for (int rank = 0; rank < negatedLosses.getCount() && negatedLosses.getValue(rank) < 0; rank++) {

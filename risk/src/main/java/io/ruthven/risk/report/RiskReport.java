@@ -1,5 +1,9 @@
 package io.ruthven.risk.report;
 
+import io.ruthven.risk.scenario.SplitHistory;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.time.LocalDate;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.SourceStatistics;
@@ -12,6 +16,7 @@ import java.util.Map;
 /**
  * The risk of one cut, with what identifies its inputs.
  *
+ * @param missingInputs what the accounts without figures lack; their desks and the firm have no figures either
  * @param overrides the instruments whose scenarios are not their own relative price changes
  * @param desks in order of name; an account without a desk counts only for the firm
  * @param accounts every account, in order of ID
@@ -20,18 +25,32 @@ public record RiskReport(
         CutHeader cutHeader,
         String cutChecksum,
         List<SourceStatistics> sources,
-        MarketData marketData,
+        Map<String, String> marketDataChecksums, List<LocalDate> scenarioDates, SplitHistory splits,
         RiskSettings settings,
         String currency,
         Map<Instrument, InstrumentScenarios> overrides,
-        RiskFigures firm,
+        List<MissingInput> missingInputs, @Nullable RiskFigures firm,
         List<DeskRisk> desks,
         List<AccountRisk> accounts) {
-    public record DeskRisk(String desk, List<Account> accounts, RiskFigures figures) {}
+    /** From the Thursday before Easter to the Tuesday after it. */
+private static final int MAX_FRESH_HISTORY_DAYS = 5;
 
-    public record AccountRisk(Account account, RiskFigures figures) {}
+public record DeskRisk(String desk, List<Account> accounts, @Nullable RiskFigures figures) {}
 
-    public List<Account> listAccounts() {
+    public record AccountRisk(Account account, @Nullable RiskFigures figures) {}
+
+    public boolean isComplete() { return missingInputs.isEmpty(); }
+
+public LocalDate getLastScenarioDate() { return scenarioDates.get(scenarioDates.size() - 1); }
+
+/** Returns the number of days from the last scenario to the cut's date in UTC. */
+public long getHistoryAgeDays() {
+    return TimeUnit.MICROSECONDS.toDays(cutHeader.timestampMicros()) - getLastScenarioDate().toEpochDay();
+}
+
+public boolean isHistoryStale() { return getHistoryAgeDays() > MAX_FRESH_HISTORY_DAYS; }
+
+public List<Account> listAccounts() {
         return accounts.stream().map(AccountRisk::account).toList();
     }
 }

@@ -1,5 +1,6 @@
 package io.ruthven.risk.report;
 
+import java.util.Set;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
@@ -7,15 +8,15 @@ import org.jspecify.annotations.Nullable;
  * The parameters of a report.
  *
  * @param currency null selects the book's only currency, else the only target of its exchange rates, else USD
+ * @param constantRateCurrencies the currencies whose exchange rate no scenario moves
  * @param contributorCount how many of the largest contributors to list for each desk and the firm
  */
 public record RiskSettings(
         BigDecimal confidence,
         BigDecimal shortfallConfidence,
-        @Nullable String currency,
-        int contributorCount) {
+        @Nullable String currency, Set<String> constantRateCurrencies, int contributorCount) {
     public static final RiskSettings DEFAULT =
-            new RiskSettings(new BigDecimal("0.99"), new BigDecimal("0.975"), null, 10);
+            new RiskSettings(new BigDecimal("0.99"), new BigDecimal("0.975"), null, Set.of(), 10);
 
     private static final int MAX_CONFIDENCE_DECIMALS = 18;
     private static final int MAX_CONTRIBUTOR_COUNT = 1000;

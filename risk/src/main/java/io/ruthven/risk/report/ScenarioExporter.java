@@ -1,5 +1,6 @@
 package io.ruthven.risk.report;
 
+import org.jspecify.annotations.Nullable;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import io.ruthven.csv.CsvOutput;
 import java.io.IOException;
@@ -8,14 +9,14 @@ import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.stream.Stream;
 
-/** Writes a report's scenario vectors as CSV: one row per firm, desk and account, and one profit per scenario date. */
+/** Writes a report's scenario vectors as CSV: one row per firm, desk and account that has figures. */
 public final class ScenarioExporter {
     private ScenarioExporter() {}
 
     public static void exportScenarios(RiskReport report, OutputStream output) throws IOException {
         try (CsvWriter writer = CsvOutput.openWriter(output)) {
             Stream<String> dates =
-                    report.marketData().getScenarioDates().stream().map(LocalDate::toString);
+                    report.scenarioDates().stream().map(LocalDate::toString);
             writer.writeRecord(Stream.concat(Stream.of("scope", "desk", "account_id"), dates)
                     .toList());
             writeRow(writer, "firm", "", "", report.firm());
@@ -30,7 +31,7 @@ public final class ScenarioExporter {
         }
     }
 
-    private static void writeRow(CsvWriter writer, String scope, String desk, String accountId, RiskFigures figures) {
+    private static void writeRow(CsvWriter writer, String scope, String desk, String accountId, @Nullable RiskFigures figures) { if (figures == null) { return; }
         Stream<String> profits = Arrays.stream(figures.scenarioProfits()).mapToObj(Double::toString);
         writer.writeRecord(Stream.concat(Stream.of(scope, CsvOutput.escapeFormula(desk), accountId), profits)
                 .toList());

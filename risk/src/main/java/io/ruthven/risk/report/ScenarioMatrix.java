@@ -1,5 +1,7 @@
 package io.ruthven.risk.report;
 
+import io.ruthven.risk.scenario.ScenarioSet;
+import io.ruthven.risk.scenario.InstrumentScenarios.Series;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.risk.scenario.InstrumentScenarios;
 import io.ruthven.risk.scenario.MarketData;
@@ -15,44 +17,36 @@ import java.util.stream.Collectors;
 /** The profit of each instrument in each scenario, per unit of unscaled quantity, in the report's currency. */
 final class ScenarioMatrix {
     private final Portfolio portfolio;
-    private final int scenarioCount;
+    private final CurrencyScenarios currencies; private final int scenarioCount;
     private final double[] factors;
     /** One array per instrument, because C2 vectorizes a loop over several arrays only if all use the same index. */
     private final double[][] changes;
 
-    private final double[] largestMagnitudes;
+    private final double[] magnitudeBounds;
 
     private final SortedMap<Integer, InstrumentScenarios> overridesByIndex = new ConcurrentSkipListMap<>();
 
-    /** Throws {@link MissingDataException} naming every instrument that has an open position and no scenarios. */
-    ScenarioMatrix(Portfolio portfolio, AccountValuation valuation, MarketData marketData) {
+
+    /** Adds to {@code missing} every instrument that has an open position and no scenarios. */
+    ScenarioMatrix(Portfolio portfolio, AccountValuation valuation, ScenarioSet scenarios, CurrencyScenarios currencies, MissingInputs missing) {
         this.portfolio = portfolio;
-        scenarioCount = marketData.getScenarioDates().size();
+        this.currencies = currencies;
+        scenarioCount = scenarios.getDates().size();
         factors = new double[portfolio.instruments.size()];
         changes = new double[factors.length][];
-        largestMagnitudes = new double[factors.length];
+        magnitudeBounds = new double[factors.length];
         Arrays.fill(changes, new double[scenarioCount]);
-        Set<String> symbols =
-                portfolio.instruments.stream().map(Instrument::symbol).collect(Collectors.toSet());
-        marketData.checkOverriddenSymbols(symbols);
-        SortedMap<Integer, String> failures = new ConcurrentSkipListMap<>();
         ParallelLoop.forEachIndex(factors.length, index -> {
             if (!portfolio.hasOpenPosition[index]) {
                 return;
             }
             Instrument instrument = portfolio.instruments.get(index);
             try {
-                InstrumentScenarios scenarios =
-                        marketData.getScenarios(instrument, valuation.getMark(instrument), symbols);
-                setScenarios(
-                        index, scenarios, valuation.getQuantityUnit(instrument).doubleValue());
+                setScenarios(index, scenarios.getScenarios(instrument, valuation.getMark(instrument)), valuation.getQuantityUnit(instrument).doubleValue());
             } catch (MissingDataException e) {
-                failures.put(index, instrument.symbol() + " (" + e.getMessage() + ")");
+                missing.addMissingPrice(index, String.valueOf(e.getMessage()));
             }
         });
-        if (!failures.isEmpty()) {
-            throw new MissingDataException("open positions lack a usable price history", failures.values());
-        }
     }
 
     Map<Instrument, InstrumentScenarios> getOverrides() {
@@ -71,17 +65,18 @@ final class ScenarioMatrix {
         for (; row < endRow; row++) {
             addScaled(profits, getWeight(row), getChanges(row));
         }
-        return profits;
+        if (currencies.hasRateRisk()) { currencies.addAccountProfits(account, profits); } return profits;
     }
 
-    /** Returns the share of the expected shortfall of {@code tail} that is due to {@code quantity} of one instrument. */
-    double computeContribution(int instrument, double quantity, LossTail tail) {
-        return quantity * factors[instrument] * tail.computeShortfall(changes[instrument]);
-    }
 
-    /** Returns an upper bound of {@link #computeContribution} that reads no scenario. */
-    double boundContribution(int instrument, double quantity) {
-        return Math.abs(quantity) * largestMagnitudes[instrument];
+    /** Offers the negated share of the expected shortfall of {@code tail} that is due to a holding of one instrument. */
+    void offerContribution(LowestValues negatedLosses, int instrument, double quantity, double exposedValue, LossTail tail) {
+        Series rateReturns = exposedValue == 0 ? null : currencies.findRateReturns(instrument);
+        double rateLoss = rateReturns == null ? 0 : exposedValue * tail.computeShortfall(rateReturns.values());
+        // The bound rules out most holdings without reading their scenarios.
+        if (-(rateLoss + Math.abs(quantity) * magnitudeBounds[instrument]) < negatedLosses.getThreshold()) {
+            negatedLosses.offerValue(-(rateLoss + quantity * factors[instrument] * tail.computeShortfall(changes[instrument])), instrument);
+        }
     }
 
     static void addScaled(double[] sums, double weight, double[] values) {
@@ -92,9 +87,11 @@ final class ScenarioMatrix {
 
     private void setScenarios(int instrument, InstrumentScenarios scenarios, double quantityUnit) {
         factors[instrument] = scenarios.factor() * quantityUnit;
-        changes[instrument] = scenarios.changes().values();
-        largestMagnitudes[instrument] =
-                Math.abs(factors[instrument]) * scenarios.changes().largestMagnitude();
+        Series rateReturns = currencies.findRateReturns(instrument);
+Series series = rateReturns == null ? scenarios.changes() : scenarios.changes().applyRateReturns(rateReturns);
+changes[instrument] = series.values();
+        magnitudeBounds[instrument] =
+                Math.abs(factors[instrument]) * series.magnitudeBound();
         if (!scenarios.isDefault()) {
             overridesByIndex.put(instrument, scenarios);
         }

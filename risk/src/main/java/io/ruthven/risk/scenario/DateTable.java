@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
 
 /** A CSV file with a date and one number per symbol in each row. An invalid cell is an error only if it is used. */
 final class DateTable {
-    private static final CsvColumn DATE = CsvColumn.ofText("date", "trade_date");
+    /** What spreadsheets and data frames write for no value, as {@link CsvField#getKeyword} spells it. */
+    private static final Set<String> MISSING_VALUE_KEYWORDS = Set.of("", "na", "nana", "nan", "null", "none");
 
     /** {@code values} is NaN where the cell is empty or, with an entry in {@code errors}, invalid. */
     private record Row(long lineNumber, double[] values, Map<Integer, String> errors) {}
@@ -35,11 +36,10 @@ final class DateTable {
     /** Reads {@code file}, in any order of dates, and keeps the latest {@code maxDateCount} that pass the filter. */
     DateTable(Path file, CsvOptions options, Predicate<LocalDate> dateFilter, int maxDateCount) {
         this.file = file;
-        try (CsvInput input = CsvInput.open(file, options, List.of(DATE))) {
-            columnNames = input.getColumnNames();
-            CsvField dateField = input.getField(DATE);
+        try (CsvInput input = PriceHeader.openInput(file, options)) {
+columnNames = PriceHeader.readSymbols(input); input.acceptCurrencySigns(sign -> true); CsvField dateField = input.getField(PriceHeader.DATE);
             List<CsvField> fields = IntStream.range(0, columnNames.size())
-                    .filter(index -> index != dateField.getIndex())
+                    .filter(index -> index != dateField.getIndex() && !columnNames.get(index).isEmpty())
                     .mapToObj(input::getNumberField)
                     .toList();
             if (fields.isEmpty()) {
@@ -93,7 +93,13 @@ final class DateTable {
         }
     }
 
-    double[] getValues(int columnIndex, List<LocalDate> dates) {
+    /** Returns whether a cell is not empty. An invalid cell counts, so that it is reported rather than skipped. */
+boolean hasValue(int columnIndex, LocalDate date) {
+    Row row = rows.get(date);
+    return row != null && (!Double.isNaN(row.values()[columnIndex]) || row.errors().containsKey(columnIndex));
+}
+
+double[] getValues(int columnIndex, List<LocalDate> dates) {
         double[] values = new double[dates.size()];
         for (int i = 0; i < values.length; i++) {
             Row row = rows.get(dates.get(i));
@@ -116,8 +122,8 @@ final class DateTable {
         return new MissingDataException(file + ": " + problem);
     }
 
-    private static Row readRow(CsvInput input, List<CsvField> fields) {
-        Row row = new Row(input.getLineNumber(), new double[fields.size() + 1], new HashMap<>());
+    private Row readRow(CsvInput input, List<CsvField> fields) {
+        Row row = new Row(input.getLineNumber(), new double[columnNames.size()], new HashMap<>());
         Arrays.fill(row.values(), Double.NaN);
         for (CsvField field : fields) {
             try {
@@ -125,7 +131,7 @@ final class DateTable {
                     row.values()[field.getIndex()] = field.getDecimal().doubleValue();
                 }
             } catch (CsvException e) {
-                row.errors().put(field.getIndex(), String.valueOf(e.getMessage()));
+                if (!MISSING_VALUE_KEYWORDS.contains(field.getKeyword())) { row.errors().put(field.getIndex(), String.valueOf(e.getMessage())); }
             }
         }
         return row;

@@ -1,63 +1,64 @@
 package io.ruthven.risk.scenario;
 
-import io.ruthven.csv.CsvException;
-import io.ruthven.protocol.FileChecksums;
-import io.ruthven.protocol.command.Instrument;
-import io.ruthven.risk.scenario.InstrumentScenarios.Method;
-import io.ruthven.risk.scenario.InstrumentScenarios.Series;
-import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.LocalDate;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.OptionalInt;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import io.ruthven.csv.CsvException;
+import java.util.Map;
+import java.util.Collections;
+import java.time.LocalDate;
+import io.ruthven.protocol.FileChecksums;
+import java.util.Set;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import io.ruthven.risk.scenario.InstrumentScenarios.Method;
+import io.ruthven.risk.scenario.InstrumentScenarios.Series;
 
-/** The scenarios of a historical simulation: one per day, for the latest days of a price history. Thread-safe. */
+/** The contents of the {@link MarketDataFiles}, which any number of reports may share. Thread-safe. */
 public final class MarketData {
-    private record SeriesKey(Method method, int columnIndex) {}
+    /** Leaves room for the weekends and holidays of a history that has a row for every calendar day. */
+    private static final int ROWS_PER_SCENARIO = 2;
 
-    private final MarketDataFiles files;
-    private final DateTable prices;
-    private final List<LocalDate> priceDates;
-    private final @Nullable DateTable scenarioProfits;
-    private final Map<String, InstrumentModel> models;
-    private final Map<String, String> modelSymbolsIgnoringCase = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private static final int SPARE_ROW_COUNT = 30;
+
+    /** Identifies a series of changes for given scenario dates. */
+    record SeriesKey(Method method, int columnIndex, InstrumentModel model, SplitHistory splits) {}
+
+    final MarketDataFiles files;
+    final DateTable prices;
+    final @Nullable DateTable scenarioProfits;
+    final InstrumentModel.Table models;
+
     private final Map<String, String> checksums = new LinkedHashMap<>();
-    private final Map<SeriesKey, Series> changesCache = new ConcurrentHashMap<>();
+    private final ScenarioDates unfilteredDates;
+    private ScenarioDates cachedDates;
+    private Map<SeriesKey, Series> cachedSeries = new ConcurrentHashMap<>();
 
     public MarketData(MarketDataFiles files) throws IOException {
         this.files = files;
-        prices = new DateTable(files.prices(), files.options(), date -> true, files.window() + 1);
-        priceDates = prices.getDates();
-        if (priceDates.size() <= files.window()) {
-            throw prices.createError("the price history has " + priceDates.size() + " dates, but a window of "
+        int maxDateCount = files.window() * ROWS_PER_SCENARIO + SPARE_ROW_COUNT;
+        prices = new DateTable(files.prices(), files.options(), date -> true, maxDateCount);
+        List<LocalDate> dates = prices.getDates();
+        if (dates.size() <= files.window()) {
+            throw prices.createError("the price history has " + dates.size() + " dates, but a window of "
                     + files.window() + " needs " + (files.window() + 1));
         }
+        unfilteredDates = ScenarioDates.selectSteps(dates, files.window());
+        cachedDates = unfilteredDates;
+        if (cachedDates.getScenarioCount() < files.window()) {
+            throw new MissingDataException(files.prices() + " has " + cachedDates.getScenarioCount() + " daily changes for a window of "
+                    + files.window() + ", because of these gaps", ScenarioDates.describeGaps(dates));
+        }
         Path profitsFile = files.scenarioProfits();
-        scenarioProfits = profitsFile == null
-                ? null
-                : new DateTable(profitsFile, files.options(), Set.copyOf(priceDates)::contains, files.window());
+        scenarioProfits = profitsFile == null ? null : new DateTable(profitsFile, files.options(), Set.copyOf(dates)::contains, maxDateCount);
         Path modelFile = files.model();
-        models = modelFile == null ? Map.of() : InstrumentModel.readModels(modelFile, files.options());
-        models.keySet().forEach(symbol -> modelSymbolsIgnoringCase.put(symbol, symbol));
+        models = modelFile == null ? InstrumentModel.Table.EMPTY : InstrumentModel.readModels(modelFile, files.options());
         for (Map.Entry<String, Path> file : files.listFiles().entrySet()) {
             checksums.put(file.getKey(), computeChecksum(file.getValue()));
         }
-    }
-
-    /** Returns each scenario's date, in ascending order. A scenario is the change from the previous date of the history. */
-    public List<LocalDate> getScenarioDates() {
-        return priceDates.subList(1, priceDates.size());
     }
 
     /** Returns the SHA-256 of each file of {@link MarketDataFiles#listFiles}. */
@@ -66,74 +67,24 @@ public final class MarketData {
     }
 
     /**
-     * Returns the scenarios of {@code instrument}, or throws {@link MissingDataException}.
-     *
-     * @param allSymbols every instrument's symbol, so that two that differ only in letter case are not confused
+     * Skips the holidays: rows without a value in any of {@code heldColumns}. If too few rows remain, the histories are
+     * too short rather than closed, and no row is skipped, so that each instrument reports its first missing price.
      */
-    public InstrumentScenarios getScenarios(Instrument instrument, BigDecimal mark, Set<String> allSymbols) {
-        DateTable profits = scenarioProfits;
-        OptionalInt profitsColumn =
-                profits == null ? OptionalInt.empty() : profits.findColumn(instrument.symbol(), allSymbols);
-        if (profits != null && profitsColumn.isPresent()) {
-            Series changes = changesCache.computeIfAbsent(
-                    new SeriesKey(Method.SUPPLIED, profitsColumn.getAsInt()),
-                    key -> new Series(profits.getValues(key.columnIndex(), getScenarioDates())));
-            return new InstrumentScenarios(Method.SUPPLIED, "", 1, changes);
-        }
-        InstrumentModel model = findModel(instrument.symbol(), allSymbols);
-        if (!model.absolute() && mark.signum() < 0) {
-            throw new MissingDataException(
-                    "mark " + mark.toPlainString() + " is negative and needs price_change absolute in --model");
-        }
-        String symbol = model.proxy().isEmpty() ? instrument.symbol() : model.proxy();
-        int columnIndex =
-                prices.findColumn(symbol, allSymbols).orElseThrow(() -> prices.createError("no column " + symbol));
-        Method method = model.absolute() ? Method.ABSOLUTE : Method.RELATIVE;
-        BigDecimal factor = model.absolute()
-                ? instrument.multiplier()
-                : instrument.multiplier().multiply(mark);
-        Series changes = changesCache.computeIfAbsent(new SeriesKey(method, columnIndex), this::computePriceChanges);
-        return new InstrumentScenarios(method, model.proxy(), factor.doubleValue(), changes);
+    ScenarioDates selectDates(int[] heldColumns) {
+        List<LocalDate> tradingDates = prices.getDates().stream()
+                .filter(date -> Arrays.stream(heldColumns).anyMatch(column -> prices.hasValue(column, date)))
+                .toList();
+        ScenarioDates dates = ScenarioDates.selectSteps(tradingDates, files.window());
+        return dates.getScenarioCount() == files.window() ? dates : unfilteredDates;
     }
 
-    /** Throws {@link MissingDataException} if an override names no instrument, since a misspelt one has no effect. */
-    public void checkOverriddenSymbols(Set<String> allSymbols) {
-        checkSymbolsDefined(files.model(), models.keySet(), allSymbols);
-        if (scenarioProfits != null) {
-            checkSymbolsDefined(files.scenarioProfits(), scenarioProfits.listSymbols(), allSymbols);
+    /** Consecutive cuts almost always have the same holidays, so only the series of the latest dates are kept. */
+    synchronized Map<SeriesKey, Series> getSeriesCache(ScenarioDates dates) {
+        if (!dates.equals(cachedDates)) {
+            cachedDates = dates;
+            cachedSeries = new ConcurrentHashMap<>();
         }
-    }
-
-    private static void checkSymbolsDefined(@Nullable Path file, Collection<String> symbols, Set<String> allSymbols) {
-        Set<String> undefined = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-        symbols.stream().filter(symbol -> !allSymbols.contains(symbol)).forEach(undefined::add);
-        allSymbols.forEach(undefined::remove);
-        if (!undefined.isEmpty()) {
-            throw new MissingDataException(
-                    "symbols in " + file + " name no instrument of the cut", List.copyOf(undefined));
-        }
-    }
-
-    private InstrumentModel findModel(String symbol, Set<String> allSymbols) {
-        String spelling = modelSymbolsIgnoringCase.getOrDefault(symbol, symbol);
-        boolean usesOwnSpelling = models.containsKey(symbol) || allSymbols.contains(spelling);
-        return models.getOrDefault(usesOwnSpelling ? symbol : spelling, InstrumentModel.DEFAULT);
-    }
-
-    private Series computePriceChanges(SeriesKey key) {
-        double[] history = prices.getValues(key.columnIndex(), priceDates);
-        double[] changes = new double[history.length - 1];
-        for (int i = 0; i < changes.length; i++) {
-            if (key.method() == Method.ABSOLUTE) {
-                changes[i] = history[i + 1] - history[i];
-            } else if (history[i] > 0 && history[i + 1] > 0) {
-                changes[i] = history[i + 1] / history[i] - 1;
-            } else {
-                throw prices.createError("the price of " + priceDates.get(history[i] > 0 ? i + 1 : i)
-                        + " is not positive and needs price_change absolute in --model");
-            }
-        }
-        return new Series(changes);
+        return cachedSeries;
     }
 
     private static String computeChecksum(Path file) throws IOException {

@@ -1,5 +1,8 @@
 package io.ruthven.risk.report;
 
+import io.ruthven.risk.scenario.SplitHistory;
+import java.util.Set;
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,7 +42,7 @@ class RiskCalculatorTest {
             """;
 
     private static final RiskSettings SETTINGS =
-            new RiskSettings(new BigDecimal("0.75"), new BigDecimal("0.625"), null, 3);
+            new RiskSettings(new BigDecimal("0.75"), new BigDecimal("0.625"), null, Set.of("EUR"), 3);
 
     private final TestBook book = new TestBook();
 
@@ -121,20 +124,20 @@ class RiskCalculatorTest {
     }
 
     @Test
-    void failsOnMissingMark() {
+    void reportsMissingMark() throws IOException {
         book.addRow(book.addAccount(""), book.addStock("A", null), "1", "0");
         assertMissingData("marks version 'close' lacks the mark", "A (instrument 1)");
     }
 
     @Test
-    void failsOnMissingExchangeRate() {
+    void reportsMissingExchangeRate() throws IOException {
         book.addRow(book.addAccount(""), book.addStock("A", "1"), "1", "0");
         book.addRow(1, book.addInstrument("B", "JPY", "1", 0, "1"), "0", "5");
-        assertMissingData("exchange rate to USD from: JPY");
+        assertMissingData("exchange rate from JPY to USD");
     }
 
     @Test
-    void failsOnUnusableHistoryAndNamesEveryInstrument() {
+    void reportsUnusableHistoryAndNamesEveryInstrument() throws IOException {
         book.addAccount("");
         for (String symbol : List.of("A", "a", "NEW", "OIL", "UNLISTED")) {
             book.addRow(1, book.addStock(symbol, "1"), "1", "0");
@@ -156,8 +159,7 @@ class RiskCalculatorTest {
         for (int index = 0; index < 200; index++) {
             marks.add(BigDecimal.valueOf(random.nextLong() >> random.nextInt(1, 64), random.nextInt(19)));
             instruments.add(book.addInstrument(
-                    "OIL",
-                    index % 2 == 0 ? "USD" : "EUR",
+                    "S" + index, index % 2 == 0 ? "USD" : "EUR",
                     "0.5",
                     random.nextInt(9),
                     marks.get(index).toString()));
@@ -181,7 +183,7 @@ class RiskCalculatorTest {
             expected.add(sum);
         }
 
-        RiskReport report = computeReport("symbol,price_change\nOIL,absolute\n", null);
+        RiskReport report = computeReport(instruments.stream().map(instrument -> instrument.symbol() + ",absolute,OIL\n").collect(Collectors.joining("", "symbol,price_change,proxy\n", "")), null);
 
         for (int account = 0; account < expected.size(); account++) {
             Amounts amounts = expected.get(account);
@@ -217,11 +219,11 @@ class RiskCalculatorTest {
                     instrument -> book.addRow(accountId, instrument, Integer.toString(random.nextInt()), "1"));
         }
         Cut cut = book.renderCut();
-        MarketData marketData = readMarketData(null, null);
+        MarketData marketData = readMarketData(instruments.stream().map(instrument -> instrument.id() + "," + instrument.symbol() + "\n").collect(Collectors.joining("", "instrument_id,proxy\n", "")), null);
         List<String> exports = new ArrayList<>();
         for (int threadCount : new int[] {1, 2, 7}) {
             ForkJoinPool pool = new ForkJoinPool(threadCount);
-            RiskReport report = pool.submit(() -> RiskCalculator.computeReport(cut, marketData, SETTINGS))
+            RiskReport report = pool.submit(() -> RiskCalculator.computeReport(cut, SplitHistory.EMPTY, marketData, SETTINGS))
                     .get();
             pool.shutdown();
             ByteArrayOutputStream export = new ByteArrayOutputStream();
@@ -232,10 +234,7 @@ class RiskCalculatorTest {
         assertThat(exports.stream().distinct().count()).isEqualTo(1);
     }
 
-    private void assertMissingData(String... expectedFragments) {
-        assertThatThrownBy(() -> computeReport(null, null))
-                .isInstanceOf(MissingDataException.class)
-                .hasMessageContainingAll(expectedFragments);
+    private void assertMissingData(String... expectedFragments) throws IOException { RiskReport report = computeReport(null, null); assertThat(report.firm()).isNull(); assertThat(report.accounts().get(0).figures()).isNull(); assertThat(MissingInput.summarizeInputs(report.missingInputs())).contains(expectedFragments);
     }
 
     @Test
@@ -273,7 +272,7 @@ class RiskCalculatorTest {
     }
 
     private RiskReport computeReport(String model, String scenarioProfits) throws IOException {
-        return RiskCalculator.computeReport(book.renderCut(), readMarketData(model, scenarioProfits), SETTINGS);
+        return RiskCalculator.computeReport(book.renderCut(), SplitHistory.EMPTY, readMarketData(model, scenarioProfits), SETTINGS);
     }
 
     private MarketData readMarketData(String model, String scenarioProfits) throws IOException {

@@ -1,0 +1,108 @@
+package io.ruthven.risk.scenario;
+
+import java.util.stream.Collectors;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
+import java.util.OptionalInt;
+import java.util.Map;
+import java.util.Collection;
+import java.util.Set;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.risk.scenario.InstrumentScenarios.Method;
+import io.ruthven.risk.scenario.MarketData.SeriesKey;
+
+/** Finds the model and the column of market data for each instrument of one cut. Thread-safe. */
+final class ColumnResolver {
+    private final MarketData marketData;
+    private final Map<String, List<Instrument>> instrumentsBySymbol;
+    private final Map<String, String> modelSymbolsIgnoringCase = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final boolean areSplitsKnown;
+    private final Map<Integer, List<SplitHistory.Entry>> splitsByInstrumentId;
+
+    /** A column that serves as a proxy has the splits of the instrument that it is named after. */
+    private final Map<Integer, List<SplitHistory.Entry>> splitsByPriceColumn = new HashMap<>();
+
+    /** Throws {@link MissingDataException} if an override names no instrument, since a misspelt one has no effect. */
+    ColumnResolver(MarketData marketData, List<Instrument> instruments, SplitHistory splits) {
+        this.marketData = marketData;
+        instrumentsBySymbol = instruments.stream().collect(Collectors.groupingBy(Instrument::symbol));
+        areSplitsKnown = splits.isKnown();
+        splitsByInstrumentId = splits.groupByInstrumentId();
+        marketData.models.bySymbol().keySet().forEach(symbol -> modelSymbolsIgnoringCase.put(symbol, symbol));
+        Set<Integer> undefinedIds = new TreeSet<>(marketData.models.byInstrumentId().keySet());
+        for (Instrument instrument : instruments) {
+            undefinedIds.remove(instrument.id());
+            List<SplitHistory.Entry> entries = splitsByInstrumentId.get(instrument.id());
+            if (entries != null) {
+                String columnName = hasSharedSymbol(instrument) ? getColumnName(instrument, findModel(instrument)) : instrument.symbol();
+                findColumn(marketData.prices, columnName).ifPresent(column -> splitsByPriceColumn.put(column, entries));
+            }
+        }
+        if (!undefinedIds.isEmpty()) {
+            throw new MissingDataException("IDs in " + marketData.files.model() + " name no instrument of the cut", undefinedIds.stream().map(String::valueOf).toList());
+        }
+        checkSymbolsDefined(marketData.files.model(), marketData.models.bySymbol().keySet());
+        if (marketData.scenarioProfits != null) {
+            checkSymbolsDefined(marketData.files.scenarioProfits(), marketData.scenarioProfits.listSymbols());
+        }
+    }
+
+    /** Throws {@link MissingDataException} if {@code instrument} has no column, or an ambiguous one. */
+    SeriesKey resolveSeries(Instrument instrument) {
+        InstrumentModel model = findModel(instrument);
+        boolean isShared = hasSharedSymbol(instrument);
+        if (isShared && (model.proxy().isEmpty() || !marketData.models.byInstrumentId().containsKey(instrument.id()))) {
+            throw new MissingDataException("several instruments have the symbol " + instrument.symbol()
+                    + "; name this one's column with instrument_id and proxy in --model");
+        }
+        String columnName = getColumnName(instrument, model);
+        DateTable profits = marketData.scenarioProfits;
+        OptionalInt profitsColumn = profits == null ? OptionalInt.empty() : findColumn(profits, isShared ? columnName : instrument.symbol());
+        if (profitsColumn.isPresent()) {
+            return new SeriesKey(Method.SUPPLIED, profitsColumn.getAsInt(), model, toHistory(splitsByInstrumentId.get(instrument.id())));
+        }
+        int column = findColumn(marketData.prices, columnName).orElseThrow(() -> marketData.prices.createError("no column " + columnName));
+        return new SeriesKey(model.absolute() ? Method.ABSOLUTE : Method.RELATIVE, column, model, toHistory(splitsByPriceColumn.get(column)));
+    }
+
+    private SplitHistory toHistory(@Nullable List<SplitHistory.Entry> entries) {
+        return new SplitHistory(areSplitsKnown, entries == null ? List.of() : entries);
+    }
+
+    private static String getColumnName(Instrument instrument, InstrumentModel model) {
+        return model.proxy().isEmpty() ? instrument.symbol() : model.proxy();
+    }
+
+    private boolean hasSharedSymbol(Instrument instrument) {
+        return instrumentsBySymbol.getOrDefault(instrument.symbol(), List.of()).size() > 1;
+    }
+
+    private OptionalInt findColumn(DateTable table, String symbol) {
+        return table.findColumn(symbol, instrumentsBySymbol.keySet());
+    }
+
+    private InstrumentModel findModel(Instrument instrument) {
+        InstrumentModel byId = marketData.models.byInstrumentId().get(instrument.id());
+        if (byId != null) {
+            return byId;
+        }
+        Map<String, InstrumentModel> models = marketData.models.bySymbol();
+        String symbol = instrument.symbol();
+        String spelling = modelSymbolsIgnoringCase.getOrDefault(symbol, symbol);
+        boolean usesOwnSpelling = models.containsKey(symbol) || instrumentsBySymbol.containsKey(spelling);
+        return models.getOrDefault(usesOwnSpelling ? symbol : spelling, InstrumentModel.DEFAULT);
+    }
+
+    private void checkSymbolsDefined(@Nullable Path file, Collection<String> symbols) {
+        Set<String> undefined = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        symbols.stream().filter(symbol -> !instrumentsBySymbol.containsKey(symbol)).forEach(undefined::add);
+        instrumentsBySymbol.keySet().forEach(undefined::remove);
+        if (!undefined.isEmpty()) {
+            throw new MissingDataException("symbols in " + file + " name no instrument of the cut", List.copyOf(undefined));
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.ruthven.risk.scenario;
+
+import io.ruthven.protocol.command.Split;
+import io.ruthven.csv.CsvField;
+import io.ruthven.protocol.command.BookedAction;
+import java.util.ArrayList;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import io.ruthven.csv.CsvOutput;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.booking.Columns;
+import io.ruthven.csv.CsvInput;
+import java.util.stream.Collectors;
+import java.util.Map;
+import io.ruthven.csv.CsvOptions;
+import java.io.OutputStream;
+import io.ruthven.csv.booking.ReferenceIndex;
+import java.time.LocalDate;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * The splits that were booked at or below a cut's position. Cut format 1 has no section for them, so a file beside the
+ * cut holds them, under a title line with the cut's checksum.
+ *
+ * @param isKnown false if the cut came without that file, so that any instrument may have been split
+ */
+public record SplitHistory(boolean isKnown, List<Entry> entries) {
+    public static final SplitHistory UNKNOWN = new SplitHistory(false, List.of());
+    public static final SplitHistory EMPTY = new SplitHistory(true, List.of());
+
+    private static final CsvColumn NUMERATOR = CsvColumn.ofText("numerator");
+    private static final CsvColumn DENOMINATOR = CsvColumn.ofText("denominator");
+
+    /** From {@code exDate} on, {@code denominator} old units are {@code numerator} new ones. */
+    public record Entry(int instrumentId, LocalDate exDate, int numerator, int denominator) {
+        double getRatio() {
+            return (double) numerator / denominator;
+        }
+
+        String describeSplit() {
+            return "the " + numerator + "-for-" + denominator + " split of " + exDate;
+        }
+    }
+
+    public static SplitHistory of(List<BookedAction<Split>> splits, long cutPosition) {
+        return new SplitHistory(true, splits.stream()
+                .filter(booked -> booked.position() <= cutPosition)
+                .map(BookedAction::action)
+                .map(split -> new Entry(split.instrumentId(), split.id().tradeDate(), split.numerator(), split.denominator()))
+                .toList());
+    }
+
+    public static Path getSidecarFile(Path cutFile) {
+        return cutFile.resolveSibling(cutFile.getFileName() + ".splits.csv");
+    }
+
+    /** Returns {@link #UNKNOWN} if the file beside {@code cutFile} is missing or belongs to another cut. */
+    public static SplitHistory readSidecar(Path cutFile, Cut cut) throws IOException {
+        Path file = getSidecarFile(cutFile);
+        return Files.isRegularFile(file) && Files.readString(file, StandardCharsets.ISO_8859_1).contains(cut.getChecksum())
+                ? readFile(file, CsvOptions.DEFAULT, cut)
+                : UNKNOWN;
+    }
+
+    /** Reads the columns of {@code load splits}. */
+    public static SplitHistory readFile(Path file, CsvOptions options, Cut cut) {
+        ReferenceIndex instruments = ReferenceIndex.ofInstruments(cut::decodeInstruments);
+        try (CsvInput input = CsvInput.open(file, options, List.of(Columns.TRADE_DATE, ReferenceIndex.INSTRUMENT_COLUMN, NUMERATOR, DENOMINATOR))) {
+            CsvField exDate = input.getField(Columns.TRADE_DATE);
+            CsvField instrument = input.getField(ReferenceIndex.INSTRUMENT_COLUMN);
+            CsvField numerator = input.getField(NUMERATOR);
+            CsvField denominator = input.getField(DENOMINATOR);
+            List<Entry> entries = new ArrayList<>();
+            while (input.nextRow()) {
+                entries.add(new Entry(instruments.getId(instrument), exDate.getDate(), numerator.getInt(1, Integer.MAX_VALUE), denominator.getInt(1, Integer.MAX_VALUE)));
+            }
+            return new SplitHistory(true, entries);
+        }
+    }
+
+    public void writeSidecar(Cut cut, OutputStream output) throws IOException {
+        try (CsvWriter writer = CsvOutput.openWriter(output)) {
+            writer.writeRecord("Splits of cut " + cut.getChecksum());
+            writer.writeRecord("trade_date", "instrument_id", "numerator", "denominator");
+            for (Entry entry : entries) {
+                writer.writeRecord(entry.exDate().toString(), Integer.toString(entry.instrumentId()), Integer.toString(entry.numerator()), Integer.toString(entry.denominator()));
+            }
+        }
+    }
+
+    public Map<Integer, List<Entry>> groupByInstrumentId() {
+        return entries.stream().collect(Collectors.groupingBy(Entry::instrumentId));
+    }
+}
