@@ -1,6 +1,5 @@
 package io.ruthven.eod;
 
-import io.ruthven.risk.scenario.SplitHistory;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.eod.history.HistoryCsv;
 import io.ruthven.protocol.command.EndOfDay;
@@ -11,6 +10,7 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.risk.export.CsvExporter;
 import io.ruthven.risk.export.ParquetExporter;
+import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +30,9 @@ public final class Extract {
     private static final String INCOMPLETE_MANIFEST_NAME = "incomplete.json";
     private static final String LATER_CHANGES_NAME = "later-dated-changes.csv";
     private static final String CUT_STEM = "positions";
-    private static final String SPLITS_NAME = SplitHistory.getSidecarFile(Path.of(CUT_STEM + ".cut")).toString(); private static final String VIEW_STEM = "trade-date-positions";
+    private static final String SPLITS_NAME =
+            SplitHistory.getSidecarFile(Path.of(CUT_STEM + ".cut")).toString();
+    private static final String VIEW_STEM = "trade-date-positions";
     private static final List<String> REVISION_FILE_NAMES = Stream.concat(
                     Stream.of(CUT_STEM, VIEW_STEM)
                             .flatMap(stem ->
@@ -86,7 +88,11 @@ public final class Extract {
         Manifest manifest = existing != null && existing.getChecksum().equals(cut.getChecksum())
                 ? existing
                 : startRevision(cut, endOfDay);
-        writeExports(manifest, CUT_STEM, cut); SplitHistory splits = SplitSidecar.fetchSplits(context.client(), cut); if (splits.isKnown()) { writeFile(manifest, SPLITS_NAME, output -> splits.writeSidecar(cut, output)); }
+        writeExports(manifest, CUT_STEM, cut);
+        SplitHistory splits = SplitSidecar.fetchSplits(context.client(), cut);
+        if (splits.isKnown()) {
+            writeFile(manifest, SPLITS_NAME, output -> splits.writeSidecar(cut, output));
+        }
         List<OpenDate> laterDates = OpenDate.groupSources(cut.decodeSources(), tradeDate::isBefore);
         try {
             writeFile(

@@ -1,31 +1,37 @@
 package io.ruthven.eod;
 
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.protocol.wire.RequestFailedException;
-import java.nio.file.Path;
-import java.util.concurrent.CompletionException;
+import io.ruthven.client.file.OutputFile;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
-import java.io.IOException;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.risk.scenario.SplitHistory;
-import io.ruthven.client.file.OutputFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletionException;
 
 /** Saves the splits that precede a cut beside its file, so that an offline risk report can convert price histories. */
 public final class SplitSidecar {
     private SplitSidecar() {}
 
     /** Returns {@link SplitHistory#UNKNOWN}  if the replicas are too old to list their splits. */
-    public static SplitHistory fetchSplits(RuthvenClient client, Cut cut) { try { return SplitHistory.of(client.listSplits().join().value(), cut.getPosition());
+    public static SplitHistory fetchSplits(RuthvenClient client, Cut cut) {
+        try {
+            return SplitHistory.of(client.listSplits().join().value(), cut.getPosition());
         } catch (CompletionException e) {
             if (RequestFailedException.fromCause(e).getCode() != ErrorCode.MALFORMED_REQUEST) {
                 throw e;
             }
             return SplitHistory.UNKNOWN;
         }
-        }
+    }
 
-/** Writes nothing if the splits are unknown. */
-public static SplitHistory saveSplits(RuthvenClient client, Cut cut, Path cutFile) throws IOException { SplitHistory splits = fetchSplits(client, cut); if (splits.isKnown()) { OutputFile.writeFile(SplitHistory.getSidecarFile(cutFile), output -> splits.writeSidecar(cut, output)); }
+    /** Writes nothing if the splits are unknown. */
+    public static SplitHistory saveSplits(RuthvenClient client, Cut cut, Path cutFile) throws IOException {
+        SplitHistory splits = fetchSplits(client, cut);
+        if (splits.isKnown()) {
+            OutputFile.writeFile(SplitHistory.getSidecarFile(cutFile), output -> splits.writeSidecar(cut, output));
+        }
         return splits;
     }
 }

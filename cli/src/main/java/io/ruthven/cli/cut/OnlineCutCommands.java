@@ -1,6 +1,5 @@
 package io.ruthven.cli.cut;
 
-import io.ruthven.eod.SplitSidecar;
 import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
@@ -9,6 +8,7 @@ import io.ruthven.client.CutLister;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.file.OutputFile;
+import io.ruthven.eod.SplitSidecar;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.EndOfDay;
@@ -47,7 +47,8 @@ final class OnlineCutCommands {
                 try (OutputStream output = file.openStream()) {
                     cut.writeTo(output);
                 }
-                SplitSidecar.saveSplits(client, cut, outputFile); file.commit();
+                SplitSidecar.saveSplits(client, cut, outputFile);
+                file.commit();
                 printResult(CutCommand.describeCut(cut));
                 return ExitStatus.SUCCESS;
             }

@@ -1,19 +1,19 @@
 package io.ruthven.cli.cut;
 
-import io.ruthven.cli.framework.UsageException;
-import java.math.BigDecimal;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.eod.Extract;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.CsvFormatOptions;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.UsageException;
+import io.ruthven.eod.Extract;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
 import io.ruthven.risk.compare.BrokerStatement;
 import io.ruthven.risk.compare.Reconciliation;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,9 +21,14 @@ import picocli.CommandLine.Option;
 /** {@code ruthven reconcile}. */
 @Command(name = "reconcile", description = "List the breaks between a cut and a broker's positions; exit 1 if any.")
 public final class ReconcileCommand extends BaseCommand {
-    @Option(names = "--cut", paramLabel = "FILE", description = "A cut file: every booking up to its position.") private @Nullable Path cutFile;
+    @Option(names = "--cut", paramLabel = "FILE", description = "A cut file: every booking up to its position.")
+    private @Nullable Path cutFile;
 
-@Option(names = "--eod", paramLabel = "DIR", description = "An end-of-day extract: the bookings up to its trade date.") private @Nullable Path endOfDayDirectory;
+    @Option(
+            names = "--eod",
+            paramLabel = "DIR",
+            description = "An end-of-day extract: the bookings up to its trade date.")
+    private @Nullable Path endOfDayDirectory;
 
     @Option(
             names = "--positions",
@@ -57,12 +62,17 @@ public final class ReconcileCommand extends BaseCommand {
     }
 
     private Cut readBook() throws IOException {
-if (cutFile != null && endOfDayDirectory == null) { return CutFile.readCut(cutFile); }
-if (cutFile == null && endOfDayDirectory != null) { return Extract.readTradeDateView(endOfDayDirectory); }
-throw new UsageException("pass either --cut or --eod");
-}
+        if (cutFile != null && endOfDayDirectory == null) {
+            return CutFile.readCut(cutFile);
+        }
+        if (cutFile == null && endOfDayDirectory != null) {
+            return Extract.readTradeDateView(endOfDayDirectory);
+        }
+        throw new UsageException("pass either --cut or --eod");
+    }
 
-private static JsonObject describeBreak(Reconciliation.Break item) { JsonObject json = new JsonObject()
+    private static JsonObject describeBreak(Reconciliation.Break item) {
+        JsonObject json = new JsonObject()
                 .put("kind", item.kind())
                 .put("account_id", item.accountId() == 0 ? null : item.accountId())
                 .put("account", item.account())
@@ -70,6 +80,12 @@ private static JsonObject describeBreak(Reconciliation.Break item) { JsonObject 
                 .put("symbol", item.symbol())
                 .put("cut_quantity", item.cutQuantity())
                 .put("broker_quantity", item.brokerQuantity())
-                .put("difference", item.cutQuantity().subtract(item.brokerQuantity())); BigDecimal brokerCash = item.brokerCash(); return brokerCash == null ? json : json.put("cut_cash", item.cutCash()).put("broker_cash", brokerCash).put("cash_difference", item.cutCash().subtract(brokerCash));
+                .put("difference", item.cutQuantity().subtract(item.brokerQuantity()));
+        BigDecimal brokerCash = item.brokerCash();
+        return brokerCash == null
+                ? json
+                : json.put("cut_cash", item.cutCash())
+                        .put("broker_cash", brokerCash)
+                        .put("cash_difference", item.cutCash().subtract(brokerCash));
     }
 }

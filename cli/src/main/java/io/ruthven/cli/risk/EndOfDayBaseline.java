@@ -1,8 +1,8 @@
 package io.ruthven.cli.risk;
 
-import io.ruthven.risk.report.MissingInput;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.risk.report.EndOfDayProfits;
+import io.ruthven.risk.report.MissingInput;
 import io.ruthven.risk.report.RiskFigures;
 import java.math.BigDecimal;
 import java.util.List;
@@ -14,7 +14,9 @@ record EndOfDayBaseline(
     static final EndOfDayBaseline NONE = ofUnavailable("no end of day precedes this cut");
 
     static EndOfDayBaseline of(EndOfDayProfits profits) {
-        return new EndOfDayBaseline(profits, profits.getMissingInputs().isEmpty() ? null : MissingInput.summarizeInputs(profits.getMissingInputs()));
+        return new EndOfDayBaseline(
+                profits,
+                profits.getMissingInputs().isEmpty() ? null : MissingInput.summarizeInputs(profits.getMissingInputs()));
     }
 
     static EndOfDayBaseline ofUnavailable(String reason) {
@@ -24,6 +26,7 @@ record EndOfDayBaseline(
     /** Returns the profit that {@code accounts}, whose sum is {@code figures}, have made since the end of day. */
     @Nullable
     BigDecimal computeProfitSince(RiskFigures figures, List<Account> accounts) {
-        BigDecimal earlier = profits == null ? null : profits.sumProfits(accounts); return earlier == null ? null : figures.amounts().profit().subtract(earlier);
+        BigDecimal earlier = profits == null ? null : profits.sumProfits(accounts);
+        return earlier == null ? null : figures.amounts().profit().subtract(earlier);
     }
 }

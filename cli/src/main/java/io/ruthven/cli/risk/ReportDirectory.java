@@ -1,18 +1,18 @@
 package io.ruthven.cli.risk;
 
-import java.time.format.DateTimeFormatter;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.util.UUID;
-import java.time.Instant;
-import java.util.regex.Pattern;
-import java.time.ZoneOffset;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.ruthven.risk.scenario.SplitHistory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Map;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The output directory of {@code risk watch}.
@@ -23,15 +23,22 @@ public record ReportDirectory(Path path, long keptRunCount) {
     public static final long KEEP_ALL = Long.MAX_VALUE;
 
     private static final String LATEST_LINK_NAME = "latest";
-    private static final DateTimeFormatter FILE_TIME = DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
+    private static final DateTimeFormatter FILE_TIME =
+            DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
     private static final Pattern REPORT_NAME = Pattern.compile("report-\\d{8}T\\d{6}\\.\\d{3}Z\\.json");
     private static final Pattern CUT_NAME = Pattern.compile("cut-\\d+\\.cut");
 
-    Path getReportFile(Instant startTime) { return path.resolve("report-" + FILE_TIME.format(startTime) + ".json"); }
+    Path getReportFile(Instant startTime) {
+        return path.resolve("report-" + FILE_TIME.format(startTime) + ".json");
+    }
 
-    Path getCutFile(long position) { return path.resolve("cut-" + position + ".cut"); }
+    Path getCutFile(long position) {
+        return path.resolve("cut-" + position + ".cut");
+    }
 
-    void unlinkLatest() throws IOException { Files.deleteIfExists(path.resolve(LATEST_LINK_NAME)); }
+    void unlinkLatest() throws IOException {
+        Files.deleteIfExists(path.resolve(LATEST_LINK_NAME));
+    }
 
     void linkLatest(Path reportFile) throws IOException {
         Path link = Files.createSymbolicLink(path.resolve("." + UUID.randomUUID()), reportFile.getFileName());
@@ -40,8 +47,12 @@ public record ReportDirectory(Path path, long keptRunCount) {
 
     /** Also deletes the files of earlier processes, but none with another name. */
     void deleteOldRuns() throws IOException {
-        if (keptRunCount == KEEP_ALL) { return; }
-        for (Path report : listOldFiles(REPORT_NAME)) { Files.deleteIfExists(report); }
+        if (keptRunCount == KEEP_ALL) {
+            return;
+        }
+        for (Path report : listOldFiles(REPORT_NAME)) {
+            Files.deleteIfExists(report);
+        }
         for (Path cut : listOldFiles(CUT_NAME)) {
             Files.deleteIfExists(SplitHistory.getSidecarFile(cut));
             Files.deleteIfExists(cut);
@@ -51,9 +62,13 @@ public record ReportDirectory(Path path, long keptRunCount) {
     /** Orders by time, because positions start again after a restore. */
     private List<Path> listOldFiles(Pattern namePattern) throws IOException {
         try (Stream<Path> files = Files.list(path)) {
-            return files.filter(file -> namePattern.matcher(String.valueOf(file.getFileName())).matches())
+            return files.filter(file -> namePattern
+                            .matcher(String.valueOf(file.getFileName()))
+                            .matches())
                     .map(file -> Map.entry(file.toFile().lastModified(), file))
-                    .sorted(Map.Entry.<Long, Path>comparingByKey().thenComparing(Map.Entry.comparingByValue()).reversed())
+                    .sorted(Map.Entry.<Long, Path>comparingByKey()
+                            .thenComparing(Map.Entry.comparingByValue())
+                            .reversed())
                     .skip(keptRunCount)
                     .map(Map.Entry::getValue)
                     .toList();

@@ -1,12 +1,11 @@
 package io.ruthven.cli.risk;
 
-import io.ruthven.risk.report.MissingInput;
-import java.util.TreeSet;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.risk.report.MissingInput;
 import io.ruthven.risk.report.RiskFigures;
 import io.ruthven.risk.report.RiskFigures.Contributor;
 import io.ruthven.risk.report.RiskReport;
@@ -20,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +28,10 @@ final class ReportJson {
     static final String MODEL_NOTE =
             "The model is linear: it has no gamma, vega or time decay unless --scenario-profits supplies them.";
 
-    private static final List<String> FIGURE_NAMES = List.of("profit", "profit_since_eod", "gross_exposure", "net_exposure", "var", "es");
+    private static final List<String> FIGURE_NAMES =
+            List.of("profit", "profit_since_eod", "gross_exposure", "net_exposure", "var", "es");
 
-private final RiskReport report;
+    private final RiskReport report;
     private final EndOfDayBaseline baseline;
     private final @Nullable RiskReport previous;
     private final Map<String, @Nullable RiskFigures> previousDesks = new HashMap<>();
@@ -49,8 +50,12 @@ private final RiskReport report;
     }
 
     JsonObject toJson() {
-        JsonObject json = new JsonObject().put("status", report.isComplete() ? RiskRun.Status.OK : RiskRun.Status.INCOMPLETE)
-.putAll(describeInputs(report, baseline)).put("missing", describeMissingInputs(report.missingInputs())).put("overrides", describeOverrides(report)).put("sources", describeSources(report, Comparator.comparingInt(SourceStatistics::source)));
+        JsonObject json = new JsonObject()
+                .put("status", report.isComplete() ? RiskRun.Status.OK : RiskRun.Status.INCOMPLETE)
+                .putAll(describeInputs(report, baseline))
+                .put("missing", describeMissingInputs(report.missingInputs()))
+                .put("overrides", describeOverrides(report))
+                .put("sources", describeSources(report, Comparator.comparingInt(SourceStatistics::source)));
         if (previous != null) {
             json.put("previous_position", previous.cutHeader().position());
         }
@@ -91,16 +96,27 @@ private final RiskReport report;
         return json.put("model", MODEL_NOTE)
                 .put("window", dates.size())
                 .put("first_scenario_date", dates.get(0))
-                .put("last_scenario_date", report.getLastScenarioDate()).put("price_history_age_days", report.getHistoryAgeDays()).put("price_history_stale", report.isHistoryStale())
-.put("split_count", report.splits().isKnown() ? report.splits().entries().size() : null).put("constant_rates", new TreeSet<>(report.settings().constantRateCurrencies()))
+                .put("last_scenario_date", report.getLastScenarioDate())
+                .put("price_history_age_days", report.getHistoryAgeDays())
+                .put("price_history_stale", report.isHistoryStale())
+                .put(
+                        "split_count",
+                        report.splits().isKnown() ? report.splits().entries().size() : null)
+                .put("constant_rates", new TreeSet<>(report.settings().constantRateCurrencies()))
                 .put("confidence", report.settings().confidence())
                 .put("es_confidence", report.settings().shortfallConfidence())
                 .put("eod_position", header.previousEndOfDayPosition() == 0 ? null : header.previousEndOfDayPosition())
-                .put("profit_since_eod_unavailable", baseline.unavailableReason()); }
+                .put("profit_since_eod_unavailable", baseline.unavailableReason());
+    }
 
-static List<JsonObject> describeMissingInputs(List<MissingInput> inputs) {
-    return inputs.stream().map(input -> new JsonObject().put("instrument_id", input.instrument().id()).put("symbol", input.instrument().symbol()).put("reason", input.reason())).toList();
-}
+    static List<JsonObject> describeMissingInputs(List<MissingInput> inputs) {
+        return inputs.stream()
+                .map(input -> new JsonObject()
+                        .put("instrument_id", input.instrument().id())
+                        .put("symbol", input.instrument().symbol())
+                        .put("reason", input.reason()))
+                .toList();
+    }
 
     private JsonObject describeDesk(DeskRisk desk) {
         return putFigures(
@@ -120,7 +136,11 @@ static List<JsonObject> describeMissingInputs(List<MissingInput> inputs) {
     }
 
     private JsonObject putFigures(
-            JsonObject json, @Nullable RiskFigures figures, List<Account> accounts, @Nullable RiskFigures earlier) { if (figures == null) { FIGURE_NAMES.forEach(name -> json.put(name, null)); return json.put("top_instruments", List.of()); }
+            JsonObject json, @Nullable RiskFigures figures, List<Account> accounts, @Nullable RiskFigures earlier) {
+        if (figures == null) {
+            FIGURE_NAMES.forEach(name -> json.put(name, null));
+            return json.put("top_instruments", List.of());
+        }
         json.put("profit", figures.amounts().profit())
                 .put("profit_since_eod", baseline.computeProfitSince(figures, accounts))
                 .put("gross_exposure", figures.amounts().grossExposure())
@@ -176,7 +196,8 @@ static List<JsonObject> describeMissingInputs(List<MissingInput> inputs) {
                     statistics,
                     BinaryOperator.maxBy(Comparator.comparingLong(SourceStatistics::lastPosition)));
         }
-        return latestBySource.values().stream().sorted(order)
+        return latestBySource.values().stream()
+                .sorted(order)
                 .map(latest -> new JsonObject()
                         .put("source", latest.source())
                         .put("trade_date", latest.tradeDate())

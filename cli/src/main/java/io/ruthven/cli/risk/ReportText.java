@@ -1,11 +1,9 @@
 package io.ruthven.cli.risk;
 
-import io.ruthven.protocol.command.SourceStatistics;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.TextPrinter;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.risk.report.RiskFigures;
 import io.ruthven.risk.report.RiskFigures.Contributor;
 import io.ruthven.risk.report.RiskReport;
@@ -13,63 +11,91 @@ import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.text.DecimalFormat;
 import java.text.DecimalFormatSymbols;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The terminal form of a report: the results first, amounts rounded to cents, and the start of each long list. */
 final class ReportText {
     private ReportText() {}
 
-
     static void printReport(PrintWriter out, RiskReport report, EndOfDayBaseline baseline) {
         int limit = report.settings().contributorCount();
-        out.println("Cut " + report.cutHeader().position() + ", in " + report.currency() + (report.isComplete() ? "" : ": INCOMPLETE"));
+        out.println("Cut " + report.cutHeader().position() + ", in " + report.currency()
+                + (report.isComplete() ? "" : ": INCOMPLETE"));
         printTable(out, "firm", List.of(describeScope("firm", report.firm(), report.listAccounts(), baseline)), limit);
         printTable(out, "missing", ReportJson.describeMissingInputs(report.missingInputs()), limit);
-        printTable(out, "desks by value at risk", report.desks().stream()
-                .sorted(Comparator.comparingDouble(desk -> getSortKey(desk.figures())))
-                .map(desk -> describeScope(desk.desk(), desk.figures(), desk.accounts(), baseline)).toList(), limit);
-        printTable(out, "accounts by value at risk", report.accounts().stream()
-                .sorted(Comparator.comparingDouble(risk -> getSortKey(risk.figures())))
-                .map(risk -> describeScope(risk.account().name(), risk.figures(), List.of(risk.account()), baseline)), report.accounts().size(), limit);
+        printTable(
+                out,
+                "desks by value at risk",
+                report.desks().stream()
+                        .sorted(Comparator.comparingDouble(desk -> getSortKey(desk.figures())))
+                        .map(desk -> describeScope(desk.desk(), desk.figures(), desk.accounts(), baseline))
+                        .toList(),
+                limit);
+        printTable(
+                out,
+                "accounts by value at risk",
+                report.accounts().stream()
+                        .sorted(Comparator.comparingDouble(risk -> getSortKey(risk.figures())))
+                        .map(risk -> describeScope(
+                                risk.account().name(), risk.figures(), List.of(risk.account()), baseline)),
+                report.accounts().size(),
+                limit);
         RiskFigures firm = report.firm();
         if (firm != null) {
             printTable(out, "top_instruments", describeContributors(firm.topInstruments()), limit);
             printTable(out, "top_accounts", describeContributors(firm.topAccounts()), limit);
         }
-        printTable(out, "sources by age", ReportJson.describeSources(report, Comparator.comparingLong(SourceStatistics::lastPosition)), limit);
+        printTable(
+                out,
+                "sources by age",
+                ReportJson.describeSources(report, Comparator.comparingLong(SourceStatistics::lastPosition)),
+                limit);
         printTable(out, "overrides", ReportJson.describeOverrides(report), limit);
         TextPrinter.printObject(out, new JsonObject().put("inputs", ReportJson.describeInputs(report, baseline)));
     }
 
     static String describeStaleHistory(RiskReport report) {
-        return "the price history is stale: it ends on " + report.getLastScenarioDate() + ", " + report.getHistoryAgeDays() + " days before the cut";
+        return "the price history is stale: it ends on " + report.getLastScenarioDate() + ", "
+                + report.getHistoryAgeDays() + " days before the cut";
     }
 
     static String formatAmount(Number amount) {
         return new DecimalFormat("#,##0.00", DecimalFormatSymbols.getInstance(Locale.ROOT)).format(amount);
     }
 
-    
-private static void printTable(PrintWriter out, String title, List<JsonObject> rows, int limit) { printTable(out, title, rows.stream(), rows.size(), limit); }
+    private static void printTable(PrintWriter out, String title, List<JsonObject> rows, int limit) {
+        printTable(out, title, rows.stream(), rows.size(), limit);
+    }
 
-private static void printTable(PrintWriter out, String title, Stream<JsonObject> rows, int rowCount, int limit) {
-    if (rowCount > 0) { TextPrinter.printObject(out, new JsonObject().put(title, rows.limit(limit).toList())); }
-    if (rowCount > limit) { out.println("  and " + (rowCount - limit) + " more, which --json lists"); }
-}
+    private static void printTable(PrintWriter out, String title, Stream<JsonObject> rows, int rowCount, int limit) {
+        if (rowCount > 0) {
+            TextPrinter.printObject(
+                    out, new JsonObject().put(title, rows.limit(limit).toList()));
+        }
+        if (rowCount > limit) {
+            out.println("  and " + (rowCount - limit) + " more, which --json lists");
+        }
+    }
 
-/** Sorts the scopes without figures first, and then by descending value at risk. */
-private static double getSortKey(@Nullable RiskFigures figures) { return figures == null ? Double.NEGATIVE_INFINITY : -figures.valueAtRisk(); }
+    /** Sorts the scopes without figures first, and then by descending value at risk. */
+    private static double getSortKey(@Nullable RiskFigures figures) {
+        return figures == null ? Double.NEGATIVE_INFINITY : -figures.valueAtRisk();
+    }
 
-private static JsonObject describeScope(String name, @Nullable RiskFigures figures, List<Account> accounts, EndOfDayBaseline baseline) {
-JsonObject row = new JsonObject().put("name", name);
-if (figures == null) { return row.put("profit_since_eod", "incomplete"); }
+    private static JsonObject describeScope(
+            String name, @Nullable RiskFigures figures, List<Account> accounts, EndOfDayBaseline baseline) {
+        JsonObject row = new JsonObject().put("name", name);
+        if (figures == null) {
+            return row.put("profit_since_eod", "incomplete");
+        }
         BigDecimal profitSinceEndOfDay = baseline.computeProfitSince(figures, accounts);
-        return row
-                .put("profit_since_eod", profitSinceEndOfDay == null ? null : formatAmount(profitSinceEndOfDay))
-                .put("profit", formatAmount(figures.amounts().profit())).put("gross_exposure", formatAmount(figures.amounts().grossExposure()))
+        return row.put("profit_since_eod", profitSinceEndOfDay == null ? null : formatAmount(profitSinceEndOfDay))
+                .put("profit", formatAmount(figures.amounts().profit()))
+                .put("gross_exposure", formatAmount(figures.amounts().grossExposure()))
                 .put("net_exposure", formatAmount(figures.amounts().netExposure()))
                 .put("var", formatAmount(figures.valueAtRisk()))
                 .put("es", formatAmount(figures.expectedShortfall()));

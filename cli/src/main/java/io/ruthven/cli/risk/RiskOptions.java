@@ -1,8 +1,5 @@
 package io.ruthven.cli.risk;
 
-import java.util.List;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import io.ruthven.cli.framework.CsvFormatOptions;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.csv.booking.Currencies;
@@ -10,6 +7,9 @@ import io.ruthven.risk.report.RiskSettings;
 import io.ruthven.risk.scenario.MarketDataFiles;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -59,8 +59,13 @@ final class RiskOptions {
                     "Of the report (default: the book's only one, else the only target of the exchange rates, else USD).")
     private @Nullable String currency;
 
-@Option(names = "--constant-rate", paramLabel = "CODE", split = ",", description = "Hold this currency's exchange rate constant, instead of moving it by a column such as EURUSD.")
-private List<String> constantRateCurrencies = new ArrayList<>();
+    @Option(
+            names = "--constant-rate",
+            paramLabel = "CODE",
+            split = ",",
+            description =
+                    "Hold this currency's exchange rate constant, instead of moving it by a column such as EURUSD.")
+    private List<String> constantRateCurrencies = new ArrayList<>();
 
     @Option(
             names = "--contributors",
@@ -85,7 +90,10 @@ private List<String> constantRateCurrencies = new ArrayList<>();
             return new RiskSettings(
                     confidence,
                     shortfallConfidence,
-                    currency == null ? null : Currencies.normalizeCode(currency), constantRateCurrencies.stream().map(Currencies::normalizeCode).collect(Collectors.toSet()),
+                    currency == null ? null : Currencies.normalizeCode(currency),
+                    constantRateCurrencies.stream()
+                            .map(Currencies::normalizeCode)
+                            .collect(Collectors.toSet()),
                     contributorCount);
         } catch (IllegalArgumentException e) {
             throw new UsageException(e);

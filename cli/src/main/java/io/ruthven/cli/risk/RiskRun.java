@@ -1,11 +1,11 @@
 package io.ruthven.cli.risk;
 
-import java.math.BigDecimal;
 import static io.ruthven.cli.risk.ReportText.formatAmount;
 
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.risk.report.RiskFigures;
 import io.ruthven.risk.report.RiskReport;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,14 +24,17 @@ public record RiskRun(
         Duration elapsed,
         Path reportFile,
         @Nullable RiskReport report,
-        @Nullable BigDecimal profitSinceEndOfDay, @Nullable RiskFigures previousFirm,
+        @Nullable BigDecimal profitSinceEndOfDay,
+        @Nullable RiskFigures previousFirm,
         @Nullable String error) {
     public enum Status {
         OK,
         /** The figures are right, but the run took longer than the interval. */
         LATE,
-/** Some accounts, their desks and the firm have no figures. */
-INCOMPLETE, FAILED }
+        /** Some accounts, their desks and the firm have no figures. */
+        INCOMPLETE,
+        FAILED
+    }
 
     /** Returns a summary without the desks and accounts. */
     public JsonObject toJson() {
@@ -40,24 +43,35 @@ INCOMPLETE, FAILED }
                 .put("start_time", startTime)
                 .put("elapsed_ms", elapsed.toMillis())
                 .put("report_file", reportFile.getFileName());
-        RiskFigures firm = report == null ? null : report.firm(); if (report == null || firm == null) { return json.put("error", error); }
+        RiskFigures firm = report == null ? null : report.firm();
+        if (report == null || firm == null) {
+            return json.put("error", error);
+        }
         return json.put("position", report.cutHeader().position())
-                .put("currency", report.currency()).put("price_history_stale", report.isHistoryStale())
+                .put("currency", report.currency())
+                .put("price_history_stale", report.isHistoryStale())
                 .put(
                         "firm",
                         new JsonObject()
                                 .put("profit", firm.amounts().profit())
-                                .put("profit_since_eod", profitSinceEndOfDay).put("var", firm.valueAtRisk())
+                                .put("profit_since_eod", profitSinceEndOfDay)
+                                .put("var", firm.valueAtRisk())
                                 .put("es", firm.expectedShortfall()));
     }
 
     public String formatSummary() {
         String prefix = startTime + " " + status + " after " + elapsed.toMillis() + " ms: ";
-        RiskFigures firm = report == null ? null : report.firm(); if (report == null || firm == null) { return prefix + error; }
+        RiskFigures firm = report == null ? null : report.firm();
+        if (report == null || firm == null) {
+            return prefix + error;
+        }
         String change = previousFirm == null
                 ? ""
                 : String.format(Locale.ROOT, " (%+,.2f)", firm.valueAtRisk() - previousFirm.valueAtRisk());
-        return prefix + "cut " + report.cutHeader().position() + (profitSinceEndOfDay == null ? "" : ", profit since eod " + formatAmount(profitSinceEndOfDay)) + ", profit " + formatAmount(firm.amounts().profit()) + ", VaR " + formatAmount(firm.valueAtRisk()) + change + ", ES "
-                + formatAmount(firm.expectedShortfall()) + " " + report.currency() + (report.isHistoryStale() ? "; " + ReportText.describeStaleHistory(report) : "");
+        return prefix + "cut " + report.cutHeader().position()
+                + (profitSinceEndOfDay == null ? "" : ", profit since eod " + formatAmount(profitSinceEndOfDay))
+                + ", profit " + formatAmount(firm.amounts().profit()) + ", VaR " + formatAmount(firm.valueAtRisk())
+                + change + ", ES " + formatAmount(firm.expectedShortfall()) + " " + report.currency()
+                + (report.isHistoryStale() ? "; " + ReportText.describeStaleHistory(report) : "");
     }
 }

@@ -1,36 +1,31 @@
 package io.ruthven.cli.risk;
 
-import io.ruthven.risk.scenario.SplitHistory;
-import io.ruthven.eod.SplitSidecar;
-import io.ruthven.risk.report.MissingInput;
-import io.ruthven.risk.report.RiskFigures;
-import io.ruthven.client.RuthvenClient;
 import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.file.OutputFile;
+import io.ruthven.eod.SplitSidecar;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.risk.report.EndOfDayProfits;
+import io.ruthven.risk.report.MissingInput;
 import io.ruthven.risk.report.RiskCalculator;
+import io.ruthven.risk.report.RiskFigures;
 import io.ruthven.risk.report.RiskReport;
 import io.ruthven.risk.report.RiskSettings;
 import io.ruthven.risk.scenario.MarketData;
 import io.ruthven.risk.scenario.MarketDataFiles;
 import io.ruthven.risk.scenario.MissingDataException;
+import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +51,14 @@ public final class RiskWatcher {
     private @Nullable RiskReport previousReport;
 
     /** Reads the market data, and throws if it is unreadable. Later runs read it again whenever a file has changed. */
-    public RiskWatcher(RuthvenClient client, CutClient cuts, MarketDataFiles marketDataFiles, RiskSettings settings, ReportDirectory directory, Duration interval) throws IOException {
+    public RiskWatcher(
+            RuthvenClient client,
+            CutClient cuts,
+            MarketDataFiles marketDataFiles,
+            RiskSettings settings,
+            ReportDirectory directory,
+            Duration interval)
+            throws IOException {
         this.client = client;
         this.cuts = cuts;
         this.marketDataFiles = marketDataFiles;
@@ -71,7 +73,9 @@ public final class RiskWatcher {
     void warmUp(Cut cut) {
         for (int round = 0; round < WARM_UP_ROUND_COUNT; round++) {
             RiskReport report = RiskCalculator.computeReport(cut, SplitHistory.EMPTY, marketData, settings);
-            new ReportJson(report, EndOfDayBaseline.NONE, round == 0 ? null : report).toJson().writeJson(OutputStream.nullOutputStream());
+            new ReportJson(report, EndOfDayBaseline.NONE, round == 0 ? null : report)
+                    .toJson()
+                    .writeJson(OutputStream.nullOutputStream());
         }
     }
 
@@ -87,7 +91,15 @@ public final class RiskWatcher {
             }
         } catch (IOException | RuntimeException e) {
             directory.unlinkLatest();
-            run = new RiskRun(RiskRun.Status.FAILED, startTime, measureElapsed(startNs), directory.getReportFile(startTime), null, null, null, ErrorReporter.describeFailure(e));
+            run = new RiskRun(
+                    RiskRun.Status.FAILED,
+                    startTime,
+                    measureElapsed(startNs),
+                    directory.getReportFile(startTime),
+                    null,
+                    null,
+                    null,
+                    ErrorReporter.describeFailure(e));
             run.toJson().writeFile(run.reportFile());
         }
         directory.linkLatest(run.reportFile());
@@ -97,23 +109,35 @@ public final class RiskWatcher {
 
     private RiskRun writeReport(Cut cut, Instant startTime, long startNs) throws IOException {
         RiskReport report = saveCutAndComputeReport(cut);
-        RiskReport previous = previousReport != null && previousReport.currency().equals(report.currency()) ? previousReport : null;
+        RiskReport previous =
+                previousReport != null && previousReport.currency().equals(report.currency()) ? previousReport : null;
         EndOfDayBaseline baseline = fetchBaseline(cut, report);
         String error = report.isComplete() ? null : MissingInput.summarizeInputs(report.missingInputs());
-        JsonObject json = new ReportJson(report, baseline, previous).toJson().put("status", classifyRun(report, measureElapsed(startNs))).put("start_time", startTime);
+        JsonObject json = new ReportJson(report, baseline, previous)
+                .toJson()
+                .put("status", classifyRun(report, measureElapsed(startNs)))
+                .put("start_time", startTime);
         Path reportFile = directory.getReportFile(startTime);
         (error == null ? json : json.put("error", error)).writeFile(reportFile);
         previousReport = report;
         Duration elapsed = measureElapsed(startNs);
         RiskFigures firm = report.firm();
-        return new RiskRun(classifyRun(report, elapsed), startTime, elapsed, reportFile, report,
-                firm == null ? null : baseline.computeProfitSince(firm, report.listAccounts()), previous == null ? null : previous.firm(), error);
+        return new RiskRun(
+                classifyRun(report, elapsed),
+                startTime,
+                elapsed,
+                reportFile,
+                report,
+                firm == null ? null : baseline.computeProfitSince(firm, report.listAccounts()),
+                previous == null ? null : previous.firm(),
+                error);
     }
 
     private RiskReport saveCutAndComputeReport(Cut cut) throws IOException {
         Path cutFile = directory.getCutFile(cut.getPosition());
         SplitHistory splits = SplitSidecar.saveSplits(client, cut, cutFile);
-        CompletableFuture<RiskReport> report = CompletableFuture.supplyAsync(() -> RiskCalculator.computeReport(cut, splits, marketData, settings));
+        CompletableFuture<RiskReport> report =
+                CompletableFuture.supplyAsync(() -> RiskCalculator.computeReport(cut, splits, marketData, settings));
         try {
             OutputFile.writeFile(cutFile, cut::writeTo);
         } finally {
@@ -152,7 +176,11 @@ public final class RiskWatcher {
         }
     }
 
-private RiskRun.Status classifyRun(RiskReport report, Duration elapsed) { if (!report.isComplete()) { return RiskRun.Status.INCOMPLETE; }        return elapsed.compareTo(interval) > 0 ? RiskRun.Status.LATE : RiskRun.Status.OK;
+    private RiskRun.Status classifyRun(RiskReport report, Duration elapsed) {
+        if (!report.isComplete()) {
+            return RiskRun.Status.INCOMPLETE;
+        }
+        return elapsed.compareTo(interval) > 0 ? RiskRun.Status.LATE : RiskRun.Status.OK;
     }
 
     private static Duration measureElapsed(long startNs) {

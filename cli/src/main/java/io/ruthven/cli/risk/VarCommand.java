@@ -1,30 +1,29 @@
 package io.ruthven.cli.risk;
 
-import io.ruthven.cli.framework.ErrorReporter;
-import io.ruthven.risk.scenario.SplitHistory;
-import io.ruthven.risk.scenario.MissingDataException;
-import io.ruthven.cli.framework.ClientOptions;
-import io.ruthven.risk.report.MissingInput;
-import java.util.concurrent.CompletionException;
-import java.nio.file.Files;
-import io.ruthven.client.RuthvenClient;
-import io.ruthven.eod.Extract;
 import io.ruthven.cli.framework.BaseCommand;
+import io.ruthven.cli.framework.ClientOptions;
+import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
+import io.ruthven.eod.Extract;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
-import io.ruthven.risk.report.EndOfDayProfits;
+import io.ruthven.risk.report.MissingInput;
 import io.ruthven.risk.report.RiskCalculator;
 import io.ruthven.risk.report.RiskReport;
 import io.ruthven.risk.report.RiskSettings;
 import io.ruthven.risk.report.ScenarioExporter;
 import io.ruthven.risk.scenario.MarketData;
 import io.ruthven.risk.scenario.MarketDataFiles;
+import io.ruthven.risk.scenario.MissingDataException;
+import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,13 +41,20 @@ final class VarCommand extends BaseCommand {
     private RiskOptions riskOptions;
 
     @Option(
-            names = {"--eod", "--eod-cut"}, paramLabel = "DIR", description = "The extract of the previous end of day, or its cut file, for the profit since then.") private @Nullable Path endOfDayDirectory;
+            names = {"--eod", "--eod-cut"},
+            paramLabel = "DIR",
+            description = "The extract of the previous end of day, or its cut file, for the profit since then.")
+    private @Nullable Path endOfDayDirectory;
 
-@Option(names = "--splits", paramLabel = "FILE", description = "The splits before the cut, with the columns of 'load splits' (default: those saved beside the cut).")
-private @Nullable Path splitsFile;
+    @Option(
+            names = "--splits",
+            paramLabel = "FILE",
+            description =
+                    "The splits before the cut, with the columns of 'load splits' (default: those saved beside the cut).")
+    private @Nullable Path splitsFile;
 
-@Mixin
-private ClientOptions clientOptions;
+    @Mixin
+    private ClientOptions clientOptions;
 
     @Option(names = "--output", paramLabel = "FILE", description = "Write the report as JSON.")
     private @Nullable Path outputFile;
@@ -60,7 +66,11 @@ private ClientOptions clientOptions;
     protected ExitStatus runCommand() throws IOException {
         RiskSettings settings = riskOptions.toSettings();
         MarketDataFiles marketDataFiles = riskOptions.toMarketDataFiles();
-        Cut cut = CutFile.readCut(cutFile); SplitHistory splits = splitsFile == null ? SplitHistory.readSidecar(cutFile, cut) : SplitHistory.readFile(splitsFile, marketDataFiles.options(), cut); RiskReport report = RiskCalculator.computeReport(cut, splits, new MarketData(marketDataFiles), settings);
+        Cut cut = CutFile.readCut(cutFile);
+        SplitHistory splits = splitsFile == null
+                ? SplitHistory.readSidecar(cutFile, cut)
+                : SplitHistory.readFile(splitsFile, marketDataFiles.options(), cut);
+        RiskReport report = RiskCalculator.computeReport(cut, splits, new MarketData(marketDataFiles), settings);
         EndOfDayBaseline baseline = readBaseline(cut, report);
         JsonObject json = new ReportJson(report, baseline, null).toJson();
         if (scenariosFile != null) {
@@ -70,28 +80,37 @@ private ClientOptions clientOptions;
             json.writeFile(outputFile);
         }
         printResult(json, out -> ReportText.printReport(out, report, baseline));
-        if (report.isHistoryStale()) { printMessage("ruthven: " + ReportText.describeStaleHistory(report)); }
-if (!report.isComplete()) { printMessage("ruthven: the report is incomplete: " + MissingInput.summarizeInputs(report.missingInputs())); }
-return ExitStatus.fromSuccess(report.isComplete());
+        if (report.isHistoryStale()) {
+            printMessage("ruthven: " + ReportText.describeStaleHistory(report));
+        }
+        if (!report.isComplete()) {
+            printMessage("ruthven: the report is incomplete: " + MissingInput.summarizeInputs(report.missingInputs()));
+        }
+        return ExitStatus.fromSuccess(report.isComplete());
     }
-
 
     private EndOfDayBaseline readBaseline(Cut cut, RiskReport report) throws IOException {
         if (endOfDayDirectory == null) {
             long position = report.cutHeader().previousEndOfDayPosition();
-            return position == 0 ? EndOfDayBaseline.NONE : EndOfDayBaseline.ofUnavailable("pass the extract of cut " + position + " as --eod");
+            return position == 0
+                    ? EndOfDayBaseline.NONE
+                    : EndOfDayBaseline.ofUnavailable("pass the extract of cut " + position + " as --eod");
         }
-        Path directory = Files.isRegularFile(endOfDayDirectory) ? endOfDayDirectory.toAbsolutePath().resolveSibling("") : endOfDayDirectory;
+        Path directory = Files.isRegularFile(endOfDayDirectory)
+                ? endOfDayDirectory.toAbsolutePath().resolveSibling("")
+                : endOfDayDirectory;
         Cut view = Extract.readTradeDateView(directory);
         BaselineTracker tracker = new BaselineTracker(view, Extract.readTradeDate(directory), report.currency());
         if (!tracker.matchesReport(report)) {
             long expectedPosition = report.cutHeader().previousEndOfDayPosition();
-            throw new UsageException(endOfDayDirectory + " holds cut " + view.getPosition() + ", but the last end of day before " + cutFile
-                    + (expectedPosition == 0 ? " does not exist" : " is cut " + expectedPosition));
+            throw new UsageException(
+                    endOfDayDirectory + " holds cut " + view.getPosition() + ", but the last end of day before "
+                            + cutFile + (expectedPosition == 0 ? " does not exist" : " is cut " + expectedPosition));
         }
         if (tracker.needsHistory(report)) {
             if (!clientOptions.hasConfigFile()) {
-                return EndOfDayBaseline.ofUnavailable("back-office bookings follow the end of day; pass --config, so that opening positions can be left out");
+                return EndOfDayBaseline.ofUnavailable(
+                        "back-office bookings follow the end of day; pass --config, so that opening positions can be left out");
             }
             try (RuthvenClient client = clientOptions.openClient()) {
                 tracker.addOpenings(client, cut, report);

@@ -39,10 +39,18 @@ final class WatchCommand extends ClientCommand {
             description = "Between the starts of two runs (default: 60s).")
     private Duration interval = Duration.ofMinutes(1);
 
-    @Option(names = "--count", paramLabel = "N", description = "Exit after N runs, with status 1 if any failed or was incomplete.") private long runCount = Long.MAX_VALUE;
+    @Option(
+            names = "--count",
+            paramLabel = "N",
+            description = "Exit after N runs, with status 1 if any failed or was incomplete.")
+    private long runCount = Long.MAX_VALUE;
 
-@Option(names = "--keep", paramLabel = "N", description = "Delete all but the newest N reports and N cuts from the output directory (default: keep all).")
-private long keptRunCount = ReportDirectory.KEEP_ALL;
+    @Option(
+            names = "--keep",
+            paramLabel = "N",
+            description =
+                    "Delete all but the newest N reports and N cuts from the output directory (default: keep all).")
+    private long keptRunCount = ReportDirectory.KEEP_ALL;
 
     @Option(names = "--marks-version", paramLabel = "NAME", description = "Default: the latest at each cut.")
     private String marksVersion = "";
@@ -57,11 +65,18 @@ private long keptRunCount = ReportDirectory.KEEP_ALL;
         }
         try (CutClient cuts = new CutClient(client)) {
             RiskWatcher watcher = new RiskWatcher(
-                    client, cuts, riskOptions.toMarketDataFiles(), riskOptions.toSettings(), new ReportDirectory(outputDirectory, keptRunCount), interval);
+                    client,
+                    cuts,
+                    riskOptions.toMarketDataFiles(),
+                    riskOptions.toSettings(),
+                    new ReportDirectory(outputDirectory, keptRunCount),
+                    interval);
             if (runCount > 1) {
                 warmUpOnNewCut(cuts, watcher);
             }
-            CutSupplier cutSupplier = () -> cuts.createCut("risk-" + UUID.randomUUID(), marksVersion).join(); boolean succeeded = true;
+            CutSupplier cutSupplier = () ->
+                    cuts.createCut("risk-" + UUID.randomUUID(), marksVersion).join();
+            boolean succeeded = true;
             long nextStartNs = System.nanoTime();
             for (long runIndex = 0; runIndex < runCount; runIndex++) {
                 // A late run delays the schedule; the runs that it displaced are not made up for.

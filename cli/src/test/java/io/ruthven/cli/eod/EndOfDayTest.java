@@ -70,6 +70,7 @@ class EndOfDayTest {
                         "positions.cut",
                         "positions.csv",
                         "positions.parquet",
+                        "positions.cut.splits.csv",
                         "later-dated-changes.csv",
                         "trade-date-positions.cut",
                         "trade-date-positions.csv",

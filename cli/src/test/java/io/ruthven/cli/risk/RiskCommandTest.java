@@ -1,6 +1,5 @@
 package io.ruthven.cli.risk;
 
-import java.util.UUID;
 import static io.ruthven.cli.testing.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -19,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -77,7 +77,10 @@ class RiskCommandTest {
                 CutClient cuts = new CutClient(client)) {
             Path prices = cluster.writeCsv("prices", "date,ACME\n2024-01-29,8\n2024-01-30,4\n2024-01-31,5\n");
             MarketDataFiles files = new MarketDataFiles(prices, null, null, 2, CsvOptions.DEFAULT);
-            RiskWatcher watcher = new RiskWatcher(client, cuts, files, RiskSettings.DEFAULT, new ReportDirectory(output, 1), Duration.ZERO); CutSupplier cutSupplier = () -> cuts.createCut(UUID.randomUUID().toString(), "").join();
+            RiskWatcher watcher = new RiskWatcher(
+                    client, cuts, files, RiskSettings.DEFAULT, new ReportDirectory(output, 1), Duration.ZERO);
+            CutSupplier cutSupplier =
+                    () -> cuts.createCut(UUID.randomUUID().toString(), "").join();
             bookFirstDay(cluster);
             assertThat(watcher.runReport(cutSupplier).status()).isEqualTo(RiskRun.Status.LATE);
 
@@ -86,7 +89,10 @@ class RiskCommandTest {
                     .kill();
             cluster.loadCsv("marks", "instrument_id,mark\n1,7\n", "--marks-version", "noon")
                     .assertExitStatus(0);
-            watcher.runReport(cutSupplier); assertThat(output.toFile().list()).as("a report, a cut, its splits and the link").hasSize(4);
+            watcher.runReport(cutSupplier);
+            assertThat(output.toFile().list())
+                    .as("a report, a cut, its splits and the link")
+                    .hasSize(4);
 
             JsonNode report = JsonMapper.shared().readTree(output.resolve("latest"));
             assertThat(report.at("/firm/profit").stringValue()).isEqualTo("30");

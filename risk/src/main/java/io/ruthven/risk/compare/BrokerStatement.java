@@ -1,13 +1,10 @@
 package io.ruthven.risk.compare;
 
-import java.util.Set;
-import java.util.stream.Collectors;
-import io.ruthven.csv.booking.ColumnChecks;
-import org.jspecify.annotations.Nullable;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
+import io.ruthven.csv.booking.ColumnChecks;
 import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowKey;
@@ -16,6 +13,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A clearing broker's positions in file order, with IDs resolved through the reference data of a cut. */
 public record BrokerStatement(List<Line> lines) {
@@ -29,20 +29,29 @@ public record BrokerStatement(List<Line> lines) {
     private static final CsvColumn SHORT =
             CsvColumn.ofAmount("short", "short_quantity", "short_qty").asOptional();
     private static final CsvColumn CASH = CsvColumn.ofAmount("cash", "net_cash").asOptional();
-private static final CsvColumn DETAIL = CsvColumn.ofText("level_of_detail", "data_discriminator").asOptional();
-private static final Map<String, Boolean> IS_LOT = Map.of("summary", false, "lot", true);
-private static final Map<String, Integer> SIGNS =
+    private static final CsvColumn DETAIL =
+            CsvColumn.ofText("level_of_detail", "data_discriminator").asOptional();
+    private static final Map<String, Boolean> IS_LOT = Map.of("summary", false, "lot", true);
+    private static final Map<String, Integer> SIGNS =
             Map.of("long", 1, "l", 1, "buy", 1, "b", 1, "short", -1, "s", -1, "sell", -1);
 
     /**
-* One row of the file. An ID is {@link ReferenceIndex#UNKNOWN} if the cut does not define the name.
-*
-* @param cash null if the row states none
-*/
-    public record Line(int accountId, String account, int instrumentId, String instrument, BigDecimal quantity, @Nullable BigDecimal cash) {
-        private List<String> getNames() { return List.of(account, instrument); }
+     * One row of the file. An ID is {@link ReferenceIndex#UNKNOWN} if the cut does not define the name.
+     *
+     * @param cash null if the row states none
+     */
+    public record Line(
+            int accountId,
+            String account,
+            int instrumentId,
+            String instrument,
+            BigDecimal quantity,
+            @Nullable BigDecimal cash) {
+        private List<String> getNames() {
+            return List.of(account, instrument);
+        }
 
-long getKey() {
+        long getKey() {
             return RowKey.pack(accountId, instrumentId);
         }
     }
@@ -62,21 +71,29 @@ long getKey() {
             }
             CsvField account = input.getField(ReferenceIndex.ACCOUNT_COLUMN);
             CsvField instrument = input.getField(ReferenceIndex.INSTRUMENT_COLUMN);
-            CsvField cash = input.getField(CASH); CsvField detail = input.getField(DETAIL); ColumnChecks.checkSides(input, netQuantity); ColumnChecks.checkInstrument(input, instrument, instruments); List<Line> lines = new ArrayList<>(); List<Line> lots = new ArrayList<>();
+            CsvField cash = input.getField(CASH);
+            CsvField detail = input.getField(DETAIL);
+            ColumnChecks.checkSides(input, netQuantity);
+            ColumnChecks.checkInstrument(input, instrument, instruments);
+            List<Line> lines = new ArrayList<>();
+            List<Line> lots = new ArrayList<>();
             while (input.nextRow()) {
                 BigDecimal quantity = netQuantity.isPresent()
                         ? readNetQuantity(netQuantity, side)
                         : readSide(longQuantity, 1).add(readSide(shortQuantity, -1));
-                List<Line> target = !detail.isEmpty() && detail.getChoice(IS_LOT) ? lots : lines; target.add(new Line(
+                List<Line> target = !detail.isEmpty() && detail.getChoice(IS_LOT) ? lots : lines;
+                target.add(new Line(
                         accounts.findId(account),
                         account.getText(),
                         instruments.findId(instrument),
-                        instrument.getText(), quantity, cash.isEmpty() ? null : cash.getDecimal()));
+                        instrument.getText(),
+                        quantity,
+                        cash.isEmpty() ? null : cash.getDecimal()));
             }
             // A summary row repeats the total of its lots.
-Set<List<String>> summarized = lines.stream().map(Line::getNames).collect(Collectors.toSet());
-lots.stream().filter(lot -> !summarized.contains(lot.getNames())).forEach(lines::add);
-return new BrokerStatement(lines);
+            Set<List<String>> summarized = lines.stream().map(Line::getNames).collect(Collectors.toSet());
+            lots.stream().filter(lot -> !summarized.contains(lot.getNames())).forEach(lines::add);
+            return new BrokerStatement(lines);
         }
     }
 

@@ -1,8 +1,5 @@
 package io.ruthven.risk.compare;
 
-import java.util.stream.Stream;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
@@ -14,9 +11,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The comparison of a cut's quantities, and of its cash where a line states it, with a broker's. A flat position equals a missing one, and several lines for one
@@ -28,7 +28,9 @@ import java.util.stream.Collectors;
 public record Reconciliation(long matchedCount, List<Break> breaks) {
     /** The cause of a break. */
     public enum Kind {
-        QUANTITY_DIFFERS, CASH_DIFFERS, MISSING_AT_BROKER,
+        QUANTITY_DIFFERS,
+        CASH_DIFFERS,
+        MISSING_AT_BROKER,
         MISSING_IN_CUT,
         UNKNOWN_ACCOUNT,
         UNKNOWN_INSTRUMENT
@@ -42,7 +44,9 @@ public record Reconciliation(long matchedCount, List<Break> breaks) {
             int instrumentId,
             String symbol,
             BigDecimal cutQuantity,
-            BigDecimal brokerQuantity, BigDecimal cutCash, @Nullable BigDecimal brokerCash) {}
+            BigDecimal brokerQuantity,
+            BigDecimal cutCash,
+            @Nullable BigDecimal brokerCash) {}
 
     private record Names(Map<Integer, String> accounts, Map<Integer, String> symbols) {
         boolean definesBoth(Line line) {
@@ -56,14 +60,20 @@ public record Reconciliation(long matchedCount, List<Break> breaks) {
                     accounts.getOrDefault(line.accountId(), line.account()),
                     line.instrumentId(),
                     symbols.getOrDefault(line.instrumentId(), line.instrument()),
-                    cutQuantity, line.quantity(), cutCash, line.cash());
+                    cutQuantity,
+                    line.quantity(),
+                    cutCash,
+                    line.cash());
         }
 
         private Kind classifyBreak(Line line, BigDecimal cutQuantity) {
             if (!definesBoth(line)) {
                 return accounts.containsKey(line.accountId()) ? Kind.UNKNOWN_INSTRUMENT : Kind.UNKNOWN_ACCOUNT;
             }
-            if (cutQuantity.compareTo(line.quantity()) == 0) { return Kind.CASH_DIFFERS; } if (cutQuantity.signum() == 0) {
+            if (cutQuantity.compareTo(line.quantity()) == 0) {
+                return Kind.CASH_DIFFERS;
+            }
+            if (cutQuantity.signum() == 0) {
                 return Kind.MISSING_IN_CUT;
             }
             return line.quantity().signum() == 0 ? Kind.MISSING_AT_BROKER : Kind.QUANTITY_DIFFERS;
@@ -84,15 +94,19 @@ public record Reconciliation(long matchedCount, List<Break> breaks) {
         long matchedCount = 0;
         List<Break> breaks = new ArrayList<>();
         for (RowCursor rows = cut.openCursor(); rows.advance(); ) {
-            Line line = brokerPositions.remove(rows.getKey()); if ((rows.getQuantity() == 0 && line == null) || (listedAccountsOnly && !listedAccounts.contains(rows.getAccountId()))) {
+            Line line = brokerPositions.remove(rows.getKey());
+            if ((rows.getQuantity() == 0 && line == null)
+                    || (listedAccountsOnly && !listedAccounts.contains(rows.getAccountId()))) {
                 continue;
             }
-            Instrument instrument = instruments.getInstrument(rows.getInstrumentId()); BigDecimal quantity = BigDecimal.valueOf(rows.getQuantity(), instrument.quantityScale());
+            Instrument instrument = instruments.getInstrument(rows.getInstrumentId());
+            BigDecimal quantity = BigDecimal.valueOf(rows.getQuantity(), instrument.quantityScale());
             BigDecimal cash = rows.getCash().toBigDecimal(instrument.getCashScale());
             if (line == null) {
                 line = new Line(rows.getAccountId(), "", rows.getInstrumentId(), "", BigDecimal.ZERO, null);
             }
-            if (line.quantity().compareTo(quantity) == 0 && matchesCash(line, cash)) { matchedCount += Math.abs(quantity.signum());
+            if (line.quantity().compareTo(quantity) == 0 && matchesCash(line, cash)) {
+                matchedCount += Math.abs(quantity.signum());
             } else {
                 breaks.add(names.createBreak(line, quantity, cash));
             }
@@ -109,14 +123,21 @@ public record Reconciliation(long matchedCount, List<Break> breaks) {
         return new Reconciliation(matchedCount, breaks);
     }
 
-    private static boolean matchesCash(Line line, BigDecimal cutCash) { BigDecimal cash = line.cash(); return cash == null || cash.compareTo(cutCash) == 0; }
+    private static boolean matchesCash(Line line, BigDecimal cutCash) {
+        BigDecimal cash = line.cash();
+        return cash == null || cash.compareTo(cutCash) == 0;
+    }
 
-private static Line addLines(Line first, Line second) {
+    private static Line addLines(Line first, Line second) {
         return new Line(
                 first.accountId(),
                 first.account(),
                 first.instrumentId(),
                 first.instrument(),
-                first.quantity().add(second.quantity()), Stream.of(first.cash(), second.cash()).filter(Objects::nonNull).reduce(BigDecimal::add).orElse(null));
+                first.quantity().add(second.quantity()),
+                Stream.of(first.cash(), second.cash())
+                        .filter(Objects::nonNull)
+                        .reduce(BigDecimal::add)
+                        .orElse(null));
     }
 }

@@ -9,7 +9,7 @@ import java.util.List;
  */
 abstract class ColumnEncoder {
     static final int PLAIN = 0;
-    
+
     static final int RLE_DICTIONARY = 8;
 
     private static final int RLE = 3;
@@ -22,7 +22,10 @@ abstract class ColumnEncoder {
 
     private final ByteWriter contents = new ByteWriter();
     private final ByteWriter dictionaryPage = new ByteWriter();
-    private final ByteWriter dataPages = new ByteWriter(); private final ByteWriter levels = new ByteWriter(); private boolean isRunPresent = true; private int runLength;
+    private final ByteWriter dataPages = new ByteWriter();
+    private final ByteWriter levels = new ByteWriter();
+    private boolean isRunPresent = true;
+    private int runLength;
 
     ColumnEncoder(ParquetColumn column, int encoding) {
         this.column = column;
@@ -37,11 +40,23 @@ abstract class ColumnEncoder {
         dataPages.clear();
     }
 
-    final void addDefinitionLevel(boolean isPresent) { if (isRunPresent != isPresent) { endRun(); isRunPresent = isPresent; } runLength++; }
+    final void addDefinitionLevel(boolean isPresent) {
+        if (isRunPresent != isPresent) {
+            endRun();
+            isRunPresent = isPresent;
+        }
+        runLength++;
+    }
 
-void finishRowGroup() {}
+    void finishRowGroup() {}
 
-final void finishDataPage(int rowCount) { contents.clear(); endRun(); if (column.isOptional()) { contents.writeInt(levels.getLength()).writeRaw(levels.getArray(), 0, levels.getLength()); } levels.clear();
+    final void finishDataPage(int rowCount) {
+        contents.clear();
+        endRun();
+        if (column.isOptional()) {
+            contents.writeInt(levels.getLength()).writeRaw(levels.getArray(), 0, levels.getLength());
+        }
+        levels.clear();
         drainValues(contents);
         ThriftStruct header = new ThriftStruct()
                 .putInt(1, rowCount)
@@ -81,9 +96,14 @@ final void finishDataPage(int rowCount) { contents.clear(); endRun(); if (column
         return new ThriftStruct().putLong(2, 0).putStruct(3, metadata);
     }
 
-    private void endRun() { if (runLength > 0) { levels.writeVarLong((long) runLength << 1).writeBoolean(isRunPresent); runLength = 0; } }
+    private void endRun() {
+        if (runLength > 0) {
+            levels.writeVarLong((long) runLength << 1).writeBoolean(isRunPresent);
+            runLength = 0;
+        }
+    }
 
-private static ThriftStruct createPageHeader(int pageType, ByteWriter contents) {
+    private static ThriftStruct createPageHeader(int pageType, ByteWriter contents) {
         return new ThriftStruct()
                 .putInt(1, pageType)
                 .putInt(2, contents.getLength())

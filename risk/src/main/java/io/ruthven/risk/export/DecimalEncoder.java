@@ -7,11 +7,15 @@ import org.jspecify.annotations.Nullable;
 final class DecimalEncoder extends ColumnEncoder {
     private final ByteWriter values = new ByteWriter();
 
-    DecimalEncoder(ParquetColumn column) { super(column, PLAIN); }
+    DecimalEncoder(ParquetColumn column) {
+        super(column, PLAIN);
+    }
 
     void addDecimal(@Nullable MutableDecimal value) {
         addDefinitionLevel(value != null);
-        if (value != null) { column.writeDecimal(value, values); }
+        if (value != null) {
+            column.writeDecimal(value, values);
+        }
     }
 
     @Override

@@ -1,17 +1,17 @@
 package io.ruthven.risk.export;
 
-import java.util.List;
-import io.ruthven.protocol.cut.RowCodec;
 import io.ruthven.protocol.ByteWriter;
-import java.util.function.ObjIntConsumer;
-import java.util.HashMap;
-import java.util.ArrayList;
-import java.util.function.ToIntFunction;
-import java.util.Arrays;
+import io.ruthven.protocol.cut.RowCodec;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.function.Function;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.function.ToIntFunction;
 
 /** Encodes a field of the rows' accounts or instruments. A row group's dictionary holds only the values that it uses. */
 final class DictionaryEncoder extends ColumnEncoder {
@@ -31,13 +31,18 @@ final class DictionaryEncoder extends ColumnEncoder {
                 encoder.accept(writer, owner);
                 byte[] value = writer.toByteArray();
                 codes[owner] = codesByValue.computeIfAbsent(ByteBuffer.wrap(value), absent -> values.size());
-                if (codes[owner] == values.size()) { values.add(value); }
+                if (codes[owner] == values.size()) {
+                    values.add(value);
+                }
             }
             return new Values(column, values.toArray(byte[][]::new), codes);
         }
 
         static <T> Values ofIds(String name, List<T> owners, ToIntFunction<T> field) {
-            return of(ParquetColumn.ofRequired(name, ParquetColumn.Type.INT32), owners.size(), (writer, owner) -> writer.writeInt(field.applyAsInt(owners.get(owner))));
+            return of(
+                    ParquetColumn.ofRequired(name, ParquetColumn.Type.INT32),
+                    owners.size(),
+                    (writer, owner) -> writer.writeInt(field.applyAsInt(owners.get(owner))));
         }
 
         static <T> Values ofTexts(String name, List<T> owners, Function<T, String> field) {
@@ -68,7 +73,9 @@ final class DictionaryEncoder extends ColumnEncoder {
     void addValueOf(int owner) {
         int code = values.codesByOwner()[owner];
         addDefinitionLevel(code != NULL_CODE);
-        if (code == NULL_CODE) { return; }
+        if (code == NULL_CODE) {
+            return;
+        }
         int entry = entriesByCode[code];
         if (entry >= entryCount || codesByEntry[entry] != code) {
             entry = entryCount++;

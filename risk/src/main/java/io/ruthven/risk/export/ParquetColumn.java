@@ -1,9 +1,9 @@
 package io.ruthven.risk.export;
 
-import io.ruthven.protocol.number.Decimals;
-import io.ruthven.protocol.Bytes;
-import io.ruthven.protocol.number.Int128;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.Bytes;
+import io.ruthven.protocol.number.Decimals;
+import io.ruthven.protocol.number.Int128;
 
 /** One column of a flat Parquet schema. {@code precision} and {@code scale} apply to decimals only. */
 record ParquetColumn(String name, Type type, int precision, int scale, boolean isOptional) {
@@ -15,7 +15,9 @@ record ParquetColumn(String name, Type type, int precision, int scale, boolean i
 
     /** The codes are those of {@code Type} and {@code ConvertedType} in parquet.thrift. */
     enum Type {
-        INT32(1, NOT_CONVERTED), STRING(6, 0), DECIMAL(7, 5);
+        INT32(1, NOT_CONVERTED),
+        STRING(6, 0),
+        DECIMAL(7, 5);
 
         final int physicalCode;
         final int convertedCode;
@@ -26,9 +28,13 @@ record ParquetColumn(String name, Type type, int precision, int scale, boolean i
         }
     }
 
-    static ParquetColumn ofRequired(String name, Type type) { return new ParquetColumn(name, type, 0, 0, false); }
+    static ParquetColumn ofRequired(String name, Type type) {
+        return new ParquetColumn(name, type, 0, 0, false);
+    }
 
-    static ParquetColumn ofDecimal(String name, int precision, int scale, boolean isOptional) { return new ParquetColumn(name, Type.DECIMAL, precision, scale, isOptional); }
+    static ParquetColumn ofDecimal(String name, int precision, int scale, boolean isOptional) {
+        return new ParquetColumn(name, Type.DECIMAL, precision, scale, isOptional);
+    }
 
     /**
      * Returns this decimal column if it holds values with these digit counts exactly, and otherwise the nearest one that
@@ -41,7 +47,11 @@ record ParquetColumn(String name, Type type, int precision, int scale, boolean i
         if (integerDigitCount + fractionDigitCount > MAX_PRECISION) {
             return new ParquetColumn(name, Type.STRING, 0, 0, isOptional);
         }
-        return ofDecimal(name, MAX_PRECISION, Math.max(fractionDigitCount, Math.min(scale, MAX_PRECISION - integerDigitCount)), isOptional);
+        return ofDecimal(
+                name,
+                MAX_PRECISION,
+                Math.max(fractionDigitCount, Math.min(scale, MAX_PRECISION - integerDigitCount)),
+                isOptional);
     }
 
     /** Appends {@code value} in the plain encoding of this column's type. */
@@ -55,7 +65,8 @@ record ParquetColumn(String name, Type type, int precision, int scale, boolean i
             long factor = Decimals.getPowerOfTen(exponent);
             writeBigEndian(Math.multiplyHigh(value.getUnscaled(), factor), value.getUnscaled() * factor, output);
         } else {
-            Int128 unscaled = Int128.valueOf(value.toBigDecimal().setScale(scale).unscaledValue());
+            Int128 unscaled =
+                    Int128.valueOf(value.toBigDecimal().setScale(scale).unscaledValue());
             writeBigEndian(unscaled.high(), unscaled.low(), output);
         }
     }

@@ -1,9 +1,9 @@
 package io.ruthven.risk.export;
 
 import io.ruthven.protocol.command.Account;
-import io.ruthven.risk.export.DictionaryEncoder.Values;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.risk.export.DictionaryEncoder.Values;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -70,7 +70,9 @@ public final class ParquetExporter {
         }
         ParquetColumn column = width.widenColumn(standardColumn);
         return Values.of(column, instrumentCount, (writer, index) -> {
-            if (decimals.loadValue(index, value)) { column.writeDecimal(value, writer); }
+            if (decimals.loadValue(index, value)) {
+                column.writeDecimal(value, writer);
+            }
         });
     }
 
@@ -89,7 +91,8 @@ public final class ParquetExporter {
             includeDigits(other.integerDigitCount, other.scale);
         }
 
-        ParquetColumn widenColumn(ParquetColumn standardColumn) { return standardColumn.widenFor(integerDigitCount, scale);
+        ParquetColumn widenColumn(ParquetColumn standardColumn) {
+            return standardColumn.widenFor(integerDigitCount, scale);
         }
 
         private void includeDigits(int otherIntegerDigitCount, int otherScale) {
@@ -142,23 +145,28 @@ public final class ParquetExporter {
     private final class RowGroupEncoder implements OrderedPipeline.BlockEncoder {
         private final ParquetWriter writer;
         private final ValuedRow valued = new ValuedRow(valuation);
-private final DictionaryEncoder accountId = new DictionaryEncoder(accountIds);
-private final DictionaryEncoder instrumentId = new DictionaryEncoder(instrumentIds);
-private final DictionaryEncoder symbol = new DictionaryEncoder(symbols);
-private final DictionaryEncoder currency = new DictionaryEncoder(currencies);
-private final DecimalEncoder quantity = new DecimalEncoder(widths.quantity.widenColumn(QUANTITY));
-private final DecimalEncoder cash = new DecimalEncoder(widths.cash.widenColumn(CASH));
-private final DictionaryEncoder mark = new DictionaryEncoder(marks);
-private final DecimalEncoder profit = new DecimalEncoder(widths.profit.widenColumn(PROFIT));
-private final DictionaryEncoder accountName = new DictionaryEncoder(accountNames);
-private final DictionaryEncoder desk = new DictionaryEncoder(desks);
-private final DictionaryEncoder multiplier = new DictionaryEncoder(multipliers);
-private final List<ColumnEncoder> encoders = List.of(accountId, instrumentId, symbol, currency, quantity, cash, mark, profit, accountName, desk, multiplier);
-private int rowCount;
+        private final DictionaryEncoder accountId = new DictionaryEncoder(accountIds);
+        private final DictionaryEncoder instrumentId = new DictionaryEncoder(instrumentIds);
+        private final DictionaryEncoder symbol = new DictionaryEncoder(symbols);
+        private final DictionaryEncoder currency = new DictionaryEncoder(currencies);
+        private final DecimalEncoder quantity = new DecimalEncoder(widths.quantity.widenColumn(QUANTITY));
+        private final DecimalEncoder cash = new DecimalEncoder(widths.cash.widenColumn(CASH));
+        private final DictionaryEncoder mark = new DictionaryEncoder(marks);
+        private final DecimalEncoder profit = new DecimalEncoder(widths.profit.widenColumn(PROFIT));
+        private final DictionaryEncoder accountName = new DictionaryEncoder(accountNames);
+        private final DictionaryEncoder desk = new DictionaryEncoder(desks);
+        private final DictionaryEncoder multiplier = new DictionaryEncoder(multipliers);
+        private final List<ColumnEncoder> encoders = List.of(
+                accountId, instrumentId, symbol, currency, quantity, cash, mark, profit, accountName, desk, multiplier);
+        private int rowCount;
 
-RowGroupEncoder(ParquetWriter writer) { this.writer = writer; }
+        RowGroupEncoder(ParquetWriter writer) {
+            this.writer = writer;
+        }
 
-List<ParquetColumn> listColumns() { return encoders.stream().map(encoder -> encoder.column).toList(); }
+        List<ParquetColumn> listColumns() {
+            return encoders.stream().map(encoder -> encoder.column).toList();
+        }
 
         @Override
         public void encodeBlock(int groupIndex) {
@@ -179,10 +187,19 @@ List<ParquetColumn> listColumns() { return encoders.stream().map(encoder -> enco
         }
 
         private void encodeRow() {
-            int account = valued.getAccountIndex(); accountId.addValueOf(account); accountName.addValueOf(account); desk.addValueOf(account); int instrument = valued.getInstrumentIndex(); instrumentId.addValueOf(instrument); symbol.addValueOf(instrument); currency.addValueOf(instrument); mark.addValueOf(instrument); multiplier.addValueOf(instrument);
+            int account = valued.getAccountIndex();
+            accountId.addValueOf(account);
+            accountName.addValueOf(account);
+            desk.addValueOf(account);
+            int instrument = valued.getInstrumentIndex();
+            instrumentId.addValueOf(instrument);
+            symbol.addValueOf(instrument);
+            currency.addValueOf(instrument);
+            mark.addValueOf(instrument);
+            multiplier.addValueOf(instrument);
             quantity.addDecimal(valued.getQuantity());
             cash.addDecimal(valued.getCash());
-            
+
             profit.addDecimal(valued.findProfit());
         }
     }

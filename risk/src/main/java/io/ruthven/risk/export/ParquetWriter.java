@@ -15,14 +15,14 @@ final class ParquetWriter {
     private static final int FORMAT_VERSION = 1;
 
     private final OutputStream output;
-    
+
     private final List<ThriftStruct> rowGroups = new ArrayList<>();
     private long fileOffset;
     private long totalRowCount;
 
     ParquetWriter(OutputStream output) throws IOException {
         this.output = output;
-        
+
         writeBytes(new ByteWriter().writeInt(MAGIC));
     }
 

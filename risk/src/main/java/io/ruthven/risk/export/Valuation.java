@@ -10,37 +10,52 @@ import java.util.concurrent.ForkJoinTask;
 
 /** The accounts, instruments and marks of one cut, numbered densely. Any number of {@link ValuedRow}s may share it. */
 public final class Valuation {
-    private final List<Account> accounts; private final IdIndex accountIndexes; private final List<Instrument> instruments;
+    private final List<Account> accounts;
+    private final IdIndex accountIndexes;
+    private final List<Instrument> instruments;
     private final IdIndex instrumentIndexes;
 
     // By instrument index. A unit value is mark x multiplier.
     final byte[] quantityScales;
     final byte[] cashScales;
-    final DecimalArray multipliers; final DecimalArray marks;
+    final DecimalArray multipliers;
+    final DecimalArray marks;
     final DecimalArray unitValues;
 
     public Valuation(Cut cut) {
         ForkJoinTask<List<Mark>> decodedMarks =
                 ForkJoinTask.adapt(cut::decodeMarks).fork();
-        ForkJoinTask<List<Account>> decodedAccounts = ForkJoinTask.adapt(cut::decodeAccounts).fork(); instruments = cut.decodeInstruments();
+        ForkJoinTask<List<Account>> decodedAccounts =
+                ForkJoinTask.adapt(cut::decodeAccounts).fork();
+        instruments = cut.decodeInstruments();
         int[] ids = new int[instruments.size()];
         quantityScales = new byte[ids.length];
-        cashScales = new byte[ids.length]; multipliers = new DecimalArray(ids.length);
+        cashScales = new byte[ids.length];
+        multipliers = new DecimalArray(ids.length);
         for (int index = 0; index < ids.length; index++) {
             Instrument instrument = instruments.get(index);
-            ids[index] = instrument.id(); multipliers.storeValue(index, instrument.multiplier());
+            ids[index] = instrument.id();
+            multipliers.storeValue(index, instrument.multiplier());
             quantityScales[index] = (byte) instrument.quantityScale();
             cashScales[index] = (byte) instrument.getCashScale();
         }
         instrumentIndexes = new IdIndex("instrument", ids);
         marks = new DecimalArray(ids.length);
         unitValues = new DecimalArray(ids.length);
-        decodedMarks.join().forEach(this::addMark); accounts = decodedAccounts.join(); accountIndexes = new IdIndex("account", accounts.stream().mapToInt(Account::id).toArray()); }
+        decodedMarks.join().forEach(this::addMark);
+        accounts = decodedAccounts.join();
+        accountIndexes =
+                new IdIndex("account", accounts.stream().mapToInt(Account::id).toArray());
+    }
 
-/** Returns the accounts in ascending order of ID. An account's index is its position in this list. */
-public List<Account> getAccounts() { return accounts; }
+    /** Returns the accounts in ascending order of ID. An account's index is its position in this list. */
+    public List<Account> getAccounts() {
+        return accounts;
+    }
 
-int getAccountIndex(int accountId) { return accountIndexes.getIndex(accountId); }
+    int getAccountIndex(int accountId) {
+        return accountIndexes.getIndex(accountId);
+    }
 
     /** Returns the instruments in ascending order of ID. An instrument's index is its position in this list. */
     public List<Instrument> getInstruments() {

@@ -14,7 +14,8 @@ final class ValuedRow {
     private final MutableDecimal mark = new MutableDecimal();
     private final MutableDecimal profit = new MutableDecimal();
     private final int[] instrumentIndexes = new int[RowCodec.CHUNK_ROW_COUNT];
-    private int row; private int accountIndex;
+    private int row;
+    private int accountIndex;
     private boolean hasMark;
 
     ValuedRow(Valuation valuation) {
@@ -29,13 +30,18 @@ final class ValuedRow {
             instrumentIndexes[index] = valuation.getInstrumentIndex(rows.getInstrumentId(index));
         }
         for (row = 0; row < rows.getRowCount(); row++) {
-            if (row == 0 || rows.getAccountId(row) != rows.getAccountId(row - 1)) { accountIndex = valuation.getAccountIndex(rows.getAccountId(row)); } valueRow(instrumentIndexes[row]);
+            if (row == 0 || rows.getAccountId(row) != rows.getAccountId(row - 1)) {
+                accountIndex = valuation.getAccountIndex(rows.getAccountId(row));
+            }
+            valueRow(instrumentIndexes[row]);
             action.run();
         }
         return rows.getRowCount();
     }
 
-    int getAccountIndex() { return accountIndex; }
+    int getAccountIndex() {
+        return accountIndex;
+    }
 
     int getInstrumentIndex() {
         return instrumentIndexes[row];

@@ -4,9 +4,7 @@ import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.risk.scenario.MissingDataException;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,10 +33,9 @@ final class AccountValuation {
                 ? "cut " + cut.getPosition() + ", which has no marks version,"
                 : "marks version '" + version + "'";
         marksByInstrumentId = cut.decodeMarks().stream().collect(Collectors.toMap(Mark::instrumentId, Mark::price));
-        
 
         List<ExchangeRate> rates = cut.decodeExchangeRates();
-        
+
         currency = requestedCurrency != null ? requestedCurrency : selectCurrency(listCurrencies(portfolio), rates);
         for (ExchangeRate rate : rates) {
             if (rate.toCurrency().equals(currency)) {
@@ -46,15 +43,19 @@ final class AccountValuation {
             }
         }
         ratesByCurrency.put(currency, BigDecimal.ONE);
-        
 
         BigDecimal[] values = new BigDecimal[portfolio.instruments.size()];
         BigDecimal[] units = new BigDecimal[values.length];
         for (int index = 0; index < values.length; index++) {
             Instrument instrument = portfolio.instruments.get(index);
-            if (portfolio.hasOpenPosition[index] && !hasMark(instrument)) { missing.addMissingPrice(index, subject + " lacks the mark"); }
-if (portfolio.hasBalance(index) && !hasRate(instrument)) { missing.addMissingRate(index, subject + " lacks the exchange rate from " + instrument.currency() + " to " + currency); }
-values[index] = getQuantityValue(instrument);
+            if (portfolio.hasOpenPosition[index] && !hasMark(instrument)) {
+                missing.addMissingPrice(index, subject + " lacks the mark");
+            }
+            if (portfolio.hasBalance(index) && !hasRate(instrument)) {
+                missing.addMissingRate(
+                        index, subject + " lacks the exchange rate from " + instrument.currency() + " to " + currency);
+            }
+            values[index] = getQuantityValue(instrument);
             units[index] = getCashValue(instrument);
         }
         unitValues = new ExactFactors(values, MAX_UNIT_VALUE_SCALE);
@@ -65,11 +66,15 @@ values[index] = getQuantityValue(instrument);
         return currency;
     }
 
-    boolean hasMark(Instrument instrument) { return marksByInstrumentId.containsKey(instrument.id()); }
+    boolean hasMark(Instrument instrument) {
+        return marksByInstrumentId.containsKey(instrument.id());
+    }
 
-boolean hasRate(Instrument instrument) { return ratesByCurrency.containsKey(instrument.currency()); }
+    boolean hasRate(Instrument instrument) {
+        return ratesByCurrency.containsKey(instrument.currency());
+    }
 
-/** Returns zero for an instrument that has no mark. */
+    /** Returns zero for an instrument that has no mark. */
     BigDecimal getMark(Instrument instrument) {
         return marksByInstrumentId.getOrDefault(instrument.id(), BigDecimal.ZERO);
     }
@@ -80,12 +85,16 @@ boolean hasRate(Instrument instrument) { return ratesByCurrency.containsKey(inst
     }
 
     /** Returns the value of one unscaled unit of quantity. */
-BigDecimal getQuantityValue(Instrument instrument) { return getMark(instrument).multiply(instrument.multiplier()).multiply(getQuantityUnit(instrument)); }
+    BigDecimal getQuantityValue(Instrument instrument) {
+        return getMark(instrument).multiply(instrument.multiplier()).multiply(getQuantityUnit(instrument));
+    }
 
-/** Returns the value of one unscaled unit of cash. */
-BigDecimal getCashValue(Instrument instrument) { return getRate(instrument).movePointLeft(instrument.getCashScale()); }
+    /** Returns the value of one unscaled unit of cash. */
+    BigDecimal getCashValue(Instrument instrument) {
+        return getRate(instrument).movePointLeft(instrument.getCashScale());
+    }
 
-Amounts valueAccount(int account) {
+    Amounts valueAccount(int account) {
         ExactFactors.Sum cash = cashUnits.startSum();
         // Indexing by sign avoids a branch that would be mispredicted on every other row.
         ExactFactors.Sum[] exposuresBySign = {unitValues.startSum(), unitValues.startSum()};

@@ -1,18 +1,18 @@
 package io.ruthven.risk.report;
 
 import io.ruthven.protocol.command.Instrument;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.Arrays;
+import io.ruthven.risk.scenario.InstrumentScenarios.Series;
+import io.ruthven.risk.scenario.MissingDataException;
 import io.ruthven.risk.scenario.ScenarioSet;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.ruthven.risk.scenario.MissingDataException;
-import io.ruthven.risk.scenario.InstrumentScenarios.Series;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What exchange rates do to today's value of each row, cash included. With a price change r and a rate change f, a
@@ -30,7 +30,12 @@ final class CurrencyScenarios {
     private final double[] quantityValues;
     private final double[] cashValues;
 
-    CurrencyScenarios(Portfolio portfolio, AccountValuation valuation, ScenarioSet scenarios, Set<String> constantRateCurrencies, MissingInputs missing) {
+    CurrencyScenarios(
+            Portfolio portfolio,
+            AccountValuation valuation,
+            ScenarioSet scenarios,
+            Set<String> constantRateCurrencies,
+            MissingInputs missing) {
         this.portfolio = portfolio;
         rateIndexes = new int[portfolio.instruments.size()];
         quantityValues = new double[rateIndexes.length];
@@ -39,7 +44,8 @@ final class CurrencyScenarios {
         Map<String, List<Integer>> instrumentsByCurrency = IntStream.range(0, rateIndexes.length)
                 .filter(portfolio::hasBalance)
                 .boxed()
-                .collect(Collectors.groupingBy(index -> portfolio.instruments.get(index).currency(), TreeMap::new, Collectors.toList()));
+                .collect(Collectors.groupingBy(
+                        index -> portfolio.instruments.get(index).currency(), TreeMap::new, Collectors.toList()));
         instrumentsByCurrency.forEach((currency, instruments) -> {
             try {
                 Series returns = scenarios.findRateReturns(currency, valuation.getCurrency(), constantRateCurrencies);
@@ -57,15 +63,18 @@ final class CurrencyScenarios {
     }
 
     /** Returns null if the rate of the currency of {@code instrument} is fixed. */
-    @Nullable Series findRateReturns(int instrument) {
+    @Nullable
+    Series findRateReturns(int instrument) {
         return rateIndexes[instrument] == FIXED_RATE ? null : rateReturns.get(rateIndexes[instrument]);
     }
 
     /** Returns the value of {@code row} that is exposed to an exchange rate, in the report's currency. */
     double getExposedValue(int row) {
         int instrument = portfolio.instrumentIndexes[row];
-        return rateIndexes[instrument] == FIXED_RATE ? 0
-                : portfolio.quantities[row] * quantityValues[instrument] + portfolio.getUnscaledCash(row) * cashValues[instrument];
+        return rateIndexes[instrument] == FIXED_RATE
+                ? 0
+                : portfolio.quantities[row] * quantityValues[instrument]
+                        + portfolio.getUnscaledCash(row) * cashValues[instrument];
     }
 
     void addAccountProfits(int account, double[] profits) {
@@ -78,15 +87,21 @@ final class CurrencyScenarios {
         }
         for (int rateIndex = 0; rateIndex < exposedValues.length; rateIndex++) {
             if (exposedValues[rateIndex] != 0) {
-                ScenarioMatrix.addScaled(profits, exposedValues[rateIndex], rateReturns.get(rateIndex).values()); } } }
-
-private void addCurrency(Series returns, List<Integer> instruments, AccountValuation valuation) {
-    for (int index : instruments) {
-        Instrument instrument = portfolio.instruments.get(index);
-        rateIndexes[index] = rateReturns.size();
-        quantityValues[index] = valuation.getQuantityValue(instrument).doubleValue();
-        cashValues[index] = valuation.getCashValue(instrument).doubleValue();
+                ScenarioMatrix.addScaled(
+                        profits,
+                        exposedValues[rateIndex],
+                        rateReturns.get(rateIndex).values());
+            }
+        }
     }
-    rateReturns.add(returns);
-}
+
+    private void addCurrency(Series returns, List<Integer> instruments, AccountValuation valuation) {
+        for (int index : instruments) {
+            Instrument instrument = portfolio.instruments.get(index);
+            rateIndexes[index] = rateReturns.size();
+            quantityValues[index] = valuation.getQuantityValue(instrument).doubleValue();
+            cashValues[index] = valuation.getCashValue(instrument).doubleValue();
+        }
+        rateReturns.add(returns);
+    }
 }

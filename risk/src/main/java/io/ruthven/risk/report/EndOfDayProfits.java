@@ -1,23 +1,23 @@
 package io.ruthven.risk.report;
 
-import io.ruthven.risk.scenario.MissingDataException;
-import java.math.RoundingMode;
-import java.math.BigDecimal;
-import java.util.HashSet;
-import io.ruthven.protocol.number.Decimals;
-import io.ruthven.risk.scenario.SplitHistory;
-import java.util.List;
-import io.ruthven.protocol.cut.Cut;
-import java.util.HashMap;
 import io.ruthven.protocol.command.Account;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.LinkedHashSet;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.history.RowChange;
+import io.ruthven.protocol.number.Decimals;
+import io.ruthven.risk.scenario.MissingDataException;
+import io.ruthven.risk.scenario.SplitHistory;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.util.Collection;
-import io.ruthven.protocol.command.Instrument;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import io.ruthven.protocol.history.RowChange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The baseline of the day's profit: each account's profit by trade date at an end of day, at that day's marks and
@@ -26,7 +26,8 @@ import io.ruthven.protocol.history.RowChange;
 public final class EndOfDayProfits {
     private final long position;
     private final LocalDate tradeDate;
-    private final AccountValuation valuation; private final Map<Integer, Instrument> instrumentsById = new HashMap<>();
+    private final AccountValuation valuation;
+    private final Map<Integer, Instrument> instrumentsById = new HashMap<>();
     private final Map<Integer, BigDecimal> profitsByAccountId = new HashMap<>();
     private final Set<Integer> unvaluedAccountIds = new HashSet<>();
     private final Set<MissingInput> missingInputs;
@@ -36,7 +37,8 @@ public final class EndOfDayProfits {
         this.tradeDate = tradeDate;
         position = view.getPosition();
         Portfolio portfolio = Portfolio.decodeCut(view);
-        portfolio.instruments.forEach(instrument -> instrumentsById.put(instrument.id(), instrument)); MissingInputs missing = new MissingInputs(portfolio);
+        portfolio.instruments.forEach(instrument -> instrumentsById.put(instrument.id(), instrument));
+        MissingInputs missing = new MissingInputs(portfolio);
         valuation = new AccountValuation(view, portfolio, currency, missing);
         missingInputs = new LinkedHashSet<>(missing.listInputs());
         for (int account = 0; account < portfolio.accounts.size(); account++) {
@@ -44,41 +46,64 @@ public final class EndOfDayProfits {
             if (missing.affectsAccount(account)) {
                 unvaluedAccountIds.add(accountId);
             } else {
-                profitsByAccountId.put(accountId, valuation.valueAccount(account).profit());
+                profitsByAccountId.put(
+                        accountId, valuation.valueAccount(account).profit());
             }
         }
     }
 
-    public long getPosition() { return position; }
+    public long getPosition() {
+        return position;
+    }
 
-    public String getCurrency() { return valuation.getCurrency(); }
+    public String getCurrency() {
+        return valuation.getCurrency();
+    }
 
-    public Collection<MissingInput> getMissingInputs() { return missingInputs; }
+    public Collection<MissingInput> getMissingInputs() {
+        return missingInputs;
+    }
 
     /**
      * Adds the {@code change} of an opening position, or of its reversal, whose quantity is in the units of
      * {@code unitsDate}. {@code splits} are those of its instrument.
-*
-* @param currentDefinition null if the instrument has been retired since the end of day
-*/ public void addOpening(RowChange change, @Nullable Instrument currentDefinition, LocalDate unitsDate, List<SplitHistory.Entry> splits) {
-Instrument instrument = currentDefinition != null ? currentDefinition : instrumentsById.get(change.instrumentId());
-if (instrument == null) { throw new MissingDataException("an opening position names the unknown instrument " + change.instrumentId()); }
+     *
+     * @param currentDefinition null if the instrument has been retired since the end of day
+     */
+    public void addOpening(
+            RowChange change,
+            @Nullable Instrument currentDefinition,
+            LocalDate unitsDate,
+            List<SplitHistory.Entry> splits) {
+        Instrument instrument =
+                currentDefinition != null ? currentDefinition : instrumentsById.get(change.instrumentId());
+        if (instrument == null) {
+            throw new MissingDataException("an opening position names the unknown instrument " + change.instrumentId());
+        }
         if (!valuation.hasRate(instrument) || (change.quantity().signum() != 0 && !valuation.hasMark(instrument))) {
             unvaluedAccountIds.add(change.accountId());
-            missingInputs.add(new MissingInput(instrument, "the end of day of " + tradeDate + " lacks the mark or exchange rate of a later opening position"));
+            missingInputs.add(new MissingInput(
+                    instrument,
+                    "the end of day of " + tradeDate + " lacks the mark or exchange rate of a later opening position"));
             return;
         }
-        BigDecimal value = change.quantity().multiply(valuation.getMark(instrument)).multiply(instrument.multiplier());
+        BigDecimal value =
+                change.quantity().multiply(valuation.getMark(instrument)).multiply(instrument.multiplier());
         BigDecimal divisor = BigDecimal.ONE;
         for (SplitHistory.Entry split : splits) {
             boolean isMarkInOldUnits = split.exDate().isAfter(tradeDate);
             if (isMarkInOldUnits != split.exDate().isAfter(unitsDate)) {
                 value = value.multiply(BigDecimal.valueOf(isMarkInOldUnits ? split.denominator() : split.numerator()));
-                divisor = divisor.multiply(BigDecimal.valueOf(isMarkInOldUnits ? split.numerator() : split.denominator()));
+                divisor = divisor.multiply(
+                        BigDecimal.valueOf(isMarkInOldUnits ? split.numerator() : split.denominator()));
             }
         }
-        BigDecimal converted = value.divide(divisor, value.scale() + Decimals.MAX_SCALE, RoundingMode.HALF_EVEN).stripTrailingZeros();
-        profitsByAccountId.merge(change.accountId(), converted.add(change.cash()).multiply(valuation.getRate(instrument)), BigDecimal::add);
+        BigDecimal converted = value.divide(divisor, value.scale() + Decimals.MAX_SCALE, RoundingMode.HALF_EVEN)
+                .stripTrailingZeros();
+        profitsByAccountId.merge(
+                change.accountId(),
+                converted.add(change.cash()).multiply(valuation.getRate(instrument)),
+                BigDecimal::add);
     }
 
     /**

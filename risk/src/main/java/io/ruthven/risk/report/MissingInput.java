@@ -1,8 +1,8 @@
 package io.ruthven.risk.report;
 
-import java.util.stream.Collectors;
-import java.util.Collection;
 import io.ruthven.protocol.command.Instrument;
+import java.util.Collection;
+import java.util.stream.Collectors;
 
 /** An instrument whose holders have no figures, and the mark, exchange rate or history that it lacks. */
 public record MissingInput(Instrument instrument, String reason) {
@@ -12,7 +12,8 @@ public record MissingInput(Instrument instrument, String reason) {
     public static String summarizeInputs(Collection<MissingInput> inputs) {
         return inputs.stream()
                         .limit(MAX_LISTED_INPUTS)
-                        .map(input -> input.instrument.symbol() + " (instrument " + input.instrument.id() + "): " + input.reason)
+                        .map(input -> input.instrument.symbol() + " (instrument " + input.instrument.id() + "): "
+                                + input.reason)
                         .collect(Collectors.joining("; "))
                 + (inputs.size() > MAX_LISTED_INPUTS ? "; and " + (inputs.size() - MAX_LISTED_INPUTS) + " more" : "");
     }

@@ -1,8 +1,8 @@
 package io.ruthven.risk.report;
 
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** The instruments of a portfolio that lack a mark, a rate or a history, each with its first cause. Thread-safe. */
 final class MissingInputs {

@@ -1,11 +1,11 @@
 package io.ruthven.risk.report;
 
-import io.ruthven.protocol.number.Int128;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowCodec;
+import io.ruthven.protocol.number.Int128;
 import io.ruthven.risk.reference.IdIndex;
 import java.util.List;
 import java.util.concurrent.ForkJoinTask;
@@ -62,14 +62,18 @@ final class Portfolio {
     }
 
     /** Returns whether any row of {@code instrument} has a quantity or cash. */
-boolean hasBalance(int instrument) { return hasOpenPosition[instrument] || hasCash[instrument]; }
+    boolean hasBalance(int instrument) {
+        return hasOpenPosition[instrument] || hasCash[instrument];
+    }
 
-double getUnscaledCash(int row) {
-    long low = cashLows[row];
-    return cashHighs[row] == low >> 63 ? (double) low : new Int128(cashHighs[row], low).toBigInteger().doubleValue();
-}
+    double getUnscaledCash(int row) {
+        long low = cashLows[row];
+        return cashHighs[row] == low >> 63
+                ? (double) low
+                : new Int128(cashHighs[row], low).toBigInteger().doubleValue();
+    }
 
-private void copyRows(RowBatch rows, int firstRow, IdIndex instrumentIndex) {
+    private void copyRows(RowBatch rows, int firstRow, IdIndex instrumentIndex) {
         for (int i = 0; i < rows.getRowCount(); i++) {
             int instrument = instrumentIndex.getIndex(rows.getInstrumentId(i));
             instrumentIndexes[firstRow + i] = instrument;

@@ -1,10 +1,5 @@
 package io.ruthven.risk.report;
 
-import io.ruthven.risk.scenario.ScenarioSet;
-import io.ruthven.risk.scenario.SplitHistory;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.util.Objects;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
@@ -12,12 +7,17 @@ import io.ruthven.risk.report.RiskFigures.Contributor;
 import io.ruthven.risk.report.RiskReport.AccountRisk;
 import io.ruthven.risk.report.RiskReport.DeskRisk;
 import io.ruthven.risk.scenario.MarketData;
+import io.ruthven.risk.scenario.ScenarioSet;
+import io.ruthven.risk.scenario.SplitHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ForkJoinTask;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Historical simulation with a linear model. A desk's and the firm's figures come from summed scenario vectors. */
 public final class RiskCalculator {
@@ -33,7 +33,10 @@ public final class RiskCalculator {
     }
 
     private final Portfolio portfolio;
-    private final MissingInputs missing; private final AccountValuation valuation; private final ScenarioSet scenarios; private final CurrencyScenarios currencies;
+    private final MissingInputs missing;
+    private final AccountValuation valuation;
+    private final ScenarioSet scenarios;
+    private final CurrencyScenarios currencies;
     private final ScenarioMatrix matrix;
     private final int scenarioCount;
     private final int contributorCount;
@@ -43,28 +46,36 @@ public final class RiskCalculator {
 
     private RiskCalculator(Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings) {
         portfolio = Portfolio.decodeCut(cut);
-        missing = new MissingInputs(portfolio); valuation = new AccountValuation(cut, portfolio, settings.currency(), missing);
-scenarios = new ScenarioSet(marketData, portfolio.instruments, index -> portfolio.hasOpenPosition[index], splits);
-currencies = new CurrencyScenarios(portfolio, valuation, scenarios, settings.constantRateCurrencies(), missing);
-matrix = new ScenarioMatrix(portfolio, valuation, scenarios, currencies, missing); scenarioCount = scenarios.getDates().size();
+        missing = new MissingInputs(portfolio);
+        valuation = new AccountValuation(cut, portfolio, settings.currency(), missing);
+        scenarios =
+                new ScenarioSet(marketData, portfolio.instruments, index -> portfolio.hasOpenPosition[index], splits);
+        currencies = new CurrencyScenarios(portfolio, valuation, scenarios, settings.constantRateCurrencies(), missing);
+        matrix = new ScenarioMatrix(portfolio, valuation, scenarios, currencies, missing);
+        scenarioCount = scenarios.getDates().size();
         contributorCount = settings.contributorCount();
         varSize = LossTail.Size.of(scenarioCount, settings.confidence());
         shortfallSize = LossTail.Size.of(scenarioCount, settings.shortfallConfidence());
         accounts = new AccountRisk[portfolio.accounts.size()];
     }
 
-    /** No figure leaves a position out: one that would need a missing input is absent. */ public static RiskReport computeReport(Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings) {
+    /** No figure leaves a position out: one that would need a missing input is absent. */
+    public static RiskReport computeReport(Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings) {
         RiskCalculator calculator = new RiskCalculator(cut, splits, marketData, settings);
         calculator.computeAccounts();
         List<DeskRisk> desks = calculator.computeDesks();
         return new RiskReport(
                 cut.getHeader(),
                 cut.getChecksum(),
-                cut.decodeSources(), marketData.getChecksums(), calculator.scenarios.getDates(), splits,
+                cut.decodeSources(),
+                marketData.getChecksums(),
+                calculator.scenarios.getDates(),
+                splits,
                 settings,
                 calculator.valuation.getCurrency(),
                 calculator.matrix.getOverrides(),
-                calculator.missing.listInputs(), calculator.computeFirm(desks),
+                calculator.missing.listInputs(),
+                calculator.computeFirm(desks),
                 desks.stream().filter(desk -> !desk.desk().equals(NO_DESK)).toList(),
                 List.of(calculator.accounts));
     }
@@ -77,12 +88,21 @@ matrix = new ScenarioMatrix(portfolio, valuation, scenarios, currencies, missing
     }
 
     private void computeAccount(int account, Amounts amounts) {
-        if (missing.affectsAccount(account)) { accounts[account] = new AccountRisk(portfolio.accounts.get(account), null); return; } double[] profits = matrix.computeAccountProfits(account);
+        if (missing.affectsAccount(account)) {
+            accounts[account] = new AccountRisk(portfolio.accounts.get(account), null);
+            return;
+        }
+        double[] profits = matrix.computeAccountProfits(account);
 
         LossTail tail = new LossTail(profits, varSize, shortfallSize);
         LowestValues instruments = new LowestValues(1);
         for (int row = portfolio.firstRows[account]; row < portfolio.firstRows[account + 1]; row++) {
-            matrix.offerContribution(instruments, portfolio.instrumentIndexes[row], (double) portfolio.quantities[row], currencies.getExposedValue(row), tail);
+            matrix.offerContribution(
+                    instruments,
+                    portfolio.instrumentIndexes[row],
+                    (double) portfolio.quantities[row],
+                    currencies.getExposedValue(row),
+                    tail);
         }
         accounts[account] = new AccountRisk(
                 portfolio.accounts.get(account),
@@ -114,15 +134,21 @@ matrix = new ScenarioMatrix(portfolio, valuation, scenarios, currencies, missing
     private RiskFigures computeFirm(List<DeskRisk> desks) {
         return describeGroup(
                 IntStream.range(0, accounts.length).boxed().toList(),
-                () -> addSums(desks.stream().map(desk -> new Sum(Objects.requireNonNull(desk.figures()))).toList()));
+                () -> addSums(desks.stream()
+                        .map(desk -> new Sum(Objects.requireNonNull(desk.figures())))
+                        .toList()));
     }
 
-    private RiskFigures getFigures(int account) { return Objects.requireNonNull(accounts[account].figures()); }
+    private RiskFigures getFigures(int account) {
+        return Objects.requireNonNull(accounts[account].figures());
+    }
 
-/** Returns null if one of {@code members} has no figures. */
-private @Nullable RiskFigures describeGroup(List<Integer> members, Supplier<Sum> sumSupplier) {
-if (members.stream().anyMatch(account -> accounts[account].figures() == null)) { return null; }
-Sum sum = sumSupplier.get();
+    /** Returns null if one of {@code members} has no figures. */
+    private @Nullable RiskFigures describeGroup(List<Integer> members, Supplier<Sum> sumSupplier) {
+        if (members.stream().anyMatch(account -> accounts[account].figures() == null)) {
+            return null;
+        }
+        Sum sum = sumSupplier.get();
         double[] profits = sum.scenarioProfits();
         LossTail tail = new LossTail(profits, varSize, shortfallSize);
         ForkJoinTask<List<Contributor>> topAccounts =
@@ -138,9 +164,7 @@ Sum sum = sumSupplier.get();
 
     private Sum sumAccounts(List<Integer> members) {
         List<Sum> summands = members.size() <= ACCOUNTS_PER_PARTIAL_SUM
-                ? members.stream()
-                        .map(account -> new Sum(getFigures(account)))
-                        .toList()
+                ? members.stream().map(account -> new Sum(getFigures(account))).toList()
                 : List.of(members.subList(0, members.size() / 2), members.subList(members.size() / 2, members.size()))
                         .parallelStream()
                         .map(this::sumAccounts)
@@ -159,20 +183,23 @@ Sum sum = sumSupplier.get();
     }
 
     private List<Contributor> findTopInstruments(List<Integer> members, LossTail tail) {
-        double[] netQuantities = new double[portfolio.instruments.size()]; double[] exposedValues = new double[netQuantities.length];
+        double[] netQuantities = new double[portfolio.instruments.size()];
+        double[] exposedValues = new double[netQuantities.length];
         for (int account : members) {
             for (int row = portfolio.firstRows[account]; row < portfolio.firstRows[account + 1]; row++) {
-                netQuantities[portfolio.instrumentIndexes[row]] += (double) portfolio.quantities[row]; if (currencies.hasRateRisk()) { exposedValues[portfolio.instrumentIndexes[row]] += currencies.getExposedValue(row); }
+                netQuantities[portfolio.instrumentIndexes[row]] += (double) portfolio.quantities[row];
+                if (currencies.hasRateRisk()) {
+                    exposedValues[portfolio.instrumentIndexes[row]] += currencies.getExposedValue(row);
+                }
             }
         }
         LowestValues instruments = new LowestValues(contributorCount);
         for (int instrument = 0; instrument < netQuantities.length; instrument++) {
-            matrix.offerContribution(instruments, instrument, netQuantities[instrument], exposedValues[instrument], tail);
+            matrix.offerContribution(
+                    instruments, instrument, netQuantities[instrument], exposedValues[instrument], tail);
         }
         return listInstruments(instruments);
     }
-
-    
 
     private List<Contributor> listInstruments(LowestValues negatedLosses) {
         List<Contributor> contributors = new ArrayList<>(negatedLosses.getCount());
@@ -186,8 +213,7 @@ Sum sum = sumSupplier.get();
     private List<Contributor> findTopAccounts(List<Integer> members, LossTail tail) {
         LowestValues negatedLosses = new LowestValues(contributorCount);
         for (int account : members) {
-            negatedLosses.offerValue(
-                    -tail.computeShortfall(getFigures(account).scenarioProfits()), account);
+            negatedLosses.offerValue(-tail.computeShortfall(getFigures(account).scenarioProfits()), account);
         }
         List<Contributor> contributors = new ArrayList<>();
         for (int rank = 0; rank < negatedLosses.getCount() && negatedLosses.getValue(rank) < 0; rank++) {

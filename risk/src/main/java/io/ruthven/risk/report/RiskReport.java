@@ -1,17 +1,16 @@
 package io.ruthven.risk.report;
 
-import io.ruthven.risk.scenario.SplitHistory;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import java.time.LocalDate;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.risk.scenario.InstrumentScenarios;
-import io.ruthven.risk.scenario.MarketData;
+import io.ruthven.risk.scenario.SplitHistory;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The risk of one cut, with what identifies its inputs.
@@ -25,32 +24,43 @@ public record RiskReport(
         CutHeader cutHeader,
         String cutChecksum,
         List<SourceStatistics> sources,
-        Map<String, String> marketDataChecksums, List<LocalDate> scenarioDates, SplitHistory splits,
+        Map<String, String> marketDataChecksums,
+        List<LocalDate> scenarioDates,
+        SplitHistory splits,
         RiskSettings settings,
         String currency,
         Map<Instrument, InstrumentScenarios> overrides,
-        List<MissingInput> missingInputs, @Nullable RiskFigures firm,
+        List<MissingInput> missingInputs,
+        @Nullable RiskFigures firm,
         List<DeskRisk> desks,
         List<AccountRisk> accounts) {
     /** From the Thursday before Easter to the Tuesday after it. */
-private static final int MAX_FRESH_HISTORY_DAYS = 5;
+    private static final int MAX_FRESH_HISTORY_DAYS = 5;
 
-public record DeskRisk(String desk, List<Account> accounts, @Nullable RiskFigures figures) {}
+    public record DeskRisk(
+            String desk, List<Account> accounts, @Nullable RiskFigures figures) {}
 
     public record AccountRisk(Account account, @Nullable RiskFigures figures) {}
 
-    public boolean isComplete() { return missingInputs.isEmpty(); }
+    public boolean isComplete() {
+        return missingInputs.isEmpty();
+    }
 
-public LocalDate getLastScenarioDate() { return scenarioDates.get(scenarioDates.size() - 1); }
+    public LocalDate getLastScenarioDate() {
+        return scenarioDates.get(scenarioDates.size() - 1);
+    }
 
-/** Returns the number of days from the last scenario to the cut's date in UTC. */
-public long getHistoryAgeDays() {
-    return TimeUnit.MICROSECONDS.toDays(cutHeader.timestampMicros()) - getLastScenarioDate().toEpochDay();
-}
+    /** Returns the number of days from the last scenario to the cut's date in UTC. */
+    public long getHistoryAgeDays() {
+        return TimeUnit.MICROSECONDS.toDays(cutHeader.timestampMicros())
+                - getLastScenarioDate().toEpochDay();
+    }
 
-public boolean isHistoryStale() { return getHistoryAgeDays() > MAX_FRESH_HISTORY_DAYS; }
+    public boolean isHistoryStale() {
+        return getHistoryAgeDays() > MAX_FRESH_HISTORY_DAYS;
+    }
 
-public List<Account> listAccounts() {
+    public List<Account> listAccounts() {
         return accounts.stream().map(AccountRisk::account).toList();
     }
 }

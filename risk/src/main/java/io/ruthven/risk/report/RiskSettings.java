@@ -1,7 +1,7 @@
 package io.ruthven.risk.report;
 
-import java.util.Set;
 import java.math.BigDecimal;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 public record RiskSettings(
         BigDecimal confidence,
         BigDecimal shortfallConfidence,
-        @Nullable String currency, Set<String> constantRateCurrencies, int contributorCount) {
+        @Nullable String currency,
+        Set<String> constantRateCurrencies,
+        int contributorCount) {
     public static final RiskSettings DEFAULT =
             new RiskSettings(new BigDecimal("0.99"), new BigDecimal("0.975"), null, Set.of(), 10);
 

@@ -1,6 +1,5 @@
 package io.ruthven.risk.report;
 
-import org.jspecify.annotations.Nullable;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import io.ruthven.csv.CsvOutput;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.io.OutputStream;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a report's scenario vectors as CSV: one row per firm, desk and account that has figures. */
 public final class ScenarioExporter {
@@ -15,8 +15,7 @@ public final class ScenarioExporter {
 
     public static void exportScenarios(RiskReport report, OutputStream output) throws IOException {
         try (CsvWriter writer = CsvOutput.openWriter(output)) {
-            Stream<String> dates =
-                    report.scenarioDates().stream().map(LocalDate::toString);
+            Stream<String> dates = report.scenarioDates().stream().map(LocalDate::toString);
             writer.writeRecord(Stream.concat(Stream.of("scope", "desk", "account_id"), dates)
                     .toList());
             writeRow(writer, "firm", "", "", report.firm());
@@ -31,7 +30,11 @@ public final class ScenarioExporter {
         }
     }
 
-    private static void writeRow(CsvWriter writer, String scope, String desk, String accountId, @Nullable RiskFigures figures) { if (figures == null) { return; }
+    private static void writeRow(
+            CsvWriter writer, String scope, String desk, String accountId, @Nullable RiskFigures figures) {
+        if (figures == null) {
+            return;
+        }
         Stream<String> profits = Arrays.stream(figures.scenarioProfits()).mapToObj(Double::toString);
         writer.writeRecord(Stream.concat(Stream.of(scope, CsvOutput.escapeFormula(desk), accountId), profits)
                 .toList());

@@ -1,23 +1,21 @@
 package io.ruthven.risk.report;
 
-import io.ruthven.risk.scenario.ScenarioSet;
-import io.ruthven.risk.scenario.InstrumentScenarios.Series;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.risk.scenario.InstrumentScenarios;
-import io.ruthven.risk.scenario.MarketData;
+import io.ruthven.risk.scenario.InstrumentScenarios.Series;
 import io.ruthven.risk.scenario.MissingDataException;
+import io.ruthven.risk.scenario.ScenarioSet;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.Collectors;
 
 /** The profit of each instrument in each scenario, per unit of unscaled quantity, in the report's currency. */
 final class ScenarioMatrix {
     private final Portfolio portfolio;
-    private final CurrencyScenarios currencies; private final int scenarioCount;
+    private final CurrencyScenarios currencies;
+    private final int scenarioCount;
     private final double[] factors;
     /** One array per instrument, because C2 vectorizes a loop over several arrays only if all use the same index. */
     private final double[][] changes;
@@ -26,9 +24,13 @@ final class ScenarioMatrix {
 
     private final SortedMap<Integer, InstrumentScenarios> overridesByIndex = new ConcurrentSkipListMap<>();
 
-
     /** Adds to {@code missing} every instrument that has an open position and no scenarios. */
-    ScenarioMatrix(Portfolio portfolio, AccountValuation valuation, ScenarioSet scenarios, CurrencyScenarios currencies, MissingInputs missing) {
+    ScenarioMatrix(
+            Portfolio portfolio,
+            AccountValuation valuation,
+            ScenarioSet scenarios,
+            CurrencyScenarios currencies,
+            MissingInputs missing) {
         this.portfolio = portfolio;
         this.currencies = currencies;
         scenarioCount = scenarios.getDates().size();
@@ -42,7 +44,10 @@ final class ScenarioMatrix {
             }
             Instrument instrument = portfolio.instruments.get(index);
             try {
-                setScenarios(index, scenarios.getScenarios(instrument, valuation.getMark(instrument)), valuation.getQuantityUnit(instrument).doubleValue());
+                setScenarios(
+                        index,
+                        scenarios.getScenarios(instrument, valuation.getMark(instrument)),
+                        valuation.getQuantityUnit(instrument).doubleValue());
             } catch (MissingDataException e) {
                 missing.addMissingPrice(index, String.valueOf(e.getMessage()));
             }
@@ -65,17 +70,22 @@ final class ScenarioMatrix {
         for (; row < endRow; row++) {
             addScaled(profits, getWeight(row), getChanges(row));
         }
-        if (currencies.hasRateRisk()) { currencies.addAccountProfits(account, profits); } return profits;
+        if (currencies.hasRateRisk()) {
+            currencies.addAccountProfits(account, profits);
+        }
+        return profits;
     }
 
-
     /** Offers the negated share of the expected shortfall of {@code tail} that is due to a holding of one instrument. */
-    void offerContribution(LowestValues negatedLosses, int instrument, double quantity, double exposedValue, LossTail tail) {
+    void offerContribution(
+            LowestValues negatedLosses, int instrument, double quantity, double exposedValue, LossTail tail) {
         Series rateReturns = exposedValue == 0 ? null : currencies.findRateReturns(instrument);
         double rateLoss = rateReturns == null ? 0 : exposedValue * tail.computeShortfall(rateReturns.values());
         // The bound rules out most holdings without reading their scenarios.
         if (-(rateLoss + Math.abs(quantity) * magnitudeBounds[instrument]) < negatedLosses.getThreshold()) {
-            negatedLosses.offerValue(-(rateLoss + quantity * factors[instrument] * tail.computeShortfall(changes[instrument])), instrument);
+            negatedLosses.offerValue(
+                    -(rateLoss + quantity * factors[instrument] * tail.computeShortfall(changes[instrument])),
+                    instrument);
         }
     }
 
@@ -88,10 +98,10 @@ final class ScenarioMatrix {
     private void setScenarios(int instrument, InstrumentScenarios scenarios, double quantityUnit) {
         factors[instrument] = scenarios.factor() * quantityUnit;
         Series rateReturns = currencies.findRateReturns(instrument);
-Series series = rateReturns == null ? scenarios.changes() : scenarios.changes().applyRateReturns(rateReturns);
-changes[instrument] = series.values();
-        magnitudeBounds[instrument] =
-                Math.abs(factors[instrument]) * series.magnitudeBound();
+        Series series =
+                rateReturns == null ? scenarios.changes() : scenarios.changes().applyRateReturns(rateReturns);
+        changes[instrument] = series.values();
+        magnitudeBounds[instrument] = Math.abs(factors[instrument]) * series.magnitudeBound();
         if (!scenarios.isDefault()) {
             overridesByIndex.put(instrument, scenarios);
         }

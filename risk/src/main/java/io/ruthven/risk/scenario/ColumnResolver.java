@@ -1,19 +1,19 @@
 package io.ruthven.risk.scenario;
 
-import java.util.stream.Collectors;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeSet;
-import java.util.OptionalInt;
-import java.util.Map;
-import java.util.Collection;
-import java.util.Set;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.risk.scenario.InstrumentScenarios.Method;
 import io.ruthven.risk.scenario.MarketData.SeriesKey;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the model and the column of market data for each instrument of one cut. Thread-safe. */
 final class ColumnResolver {
@@ -33,19 +33,25 @@ final class ColumnResolver {
         areSplitsKnown = splits.isKnown();
         splitsByInstrumentId = splits.groupByInstrumentId();
         marketData.models.bySymbol().keySet().forEach(symbol -> modelSymbolsIgnoringCase.put(symbol, symbol));
-        Set<Integer> undefinedIds = new TreeSet<>(marketData.models.byInstrumentId().keySet());
+        Set<Integer> undefinedIds =
+                new TreeSet<>(marketData.models.byInstrumentId().keySet());
         for (Instrument instrument : instruments) {
             undefinedIds.remove(instrument.id());
             List<SplitHistory.Entry> entries = splitsByInstrumentId.get(instrument.id());
             if (entries != null) {
-                String columnName = hasSharedSymbol(instrument) ? getColumnName(instrument, findModel(instrument)) : instrument.symbol();
+                String columnName = hasSharedSymbol(instrument)
+                        ? getColumnName(instrument, findModel(instrument))
+                        : instrument.symbol();
                 findColumn(marketData.prices, columnName).ifPresent(column -> splitsByPriceColumn.put(column, entries));
             }
         }
         if (!undefinedIds.isEmpty()) {
-            throw new MissingDataException("IDs in " + marketData.files.model() + " name no instrument of the cut", undefinedIds.stream().map(String::valueOf).toList());
+            throw new MissingDataException(
+                    "IDs in " + marketData.files.model() + " name no instrument of the cut",
+                    undefinedIds.stream().map(String::valueOf).toList());
         }
-        checkSymbolsDefined(marketData.files.model(), marketData.models.bySymbol().keySet());
+        checkSymbolsDefined(
+                marketData.files.model(), marketData.models.bySymbol().keySet());
         if (marketData.scenarioProfits != null) {
             checkSymbolsDefined(marketData.files.scenarioProfits(), marketData.scenarioProfits.listSymbols());
         }
@@ -55,18 +61,31 @@ final class ColumnResolver {
     SeriesKey resolveSeries(Instrument instrument) {
         InstrumentModel model = findModel(instrument);
         boolean isShared = hasSharedSymbol(instrument);
-        if (isShared && (model.proxy().isEmpty() || !marketData.models.byInstrumentId().containsKey(instrument.id()))) {
+        if (isShared
+                && (model.proxy().isEmpty()
+                        || !marketData.models.byInstrumentId().containsKey(instrument.id()))) {
             throw new MissingDataException("several instruments have the symbol " + instrument.symbol()
                     + "; name this one's column with instrument_id and proxy in --model");
         }
         String columnName = getColumnName(instrument, model);
         DateTable profits = marketData.scenarioProfits;
-        OptionalInt profitsColumn = profits == null ? OptionalInt.empty() : findColumn(profits, isShared ? columnName : instrument.symbol());
+        OptionalInt profitsColumn = profits == null
+                ? OptionalInt.empty()
+                : findColumn(profits, isShared ? columnName : instrument.symbol());
         if (profitsColumn.isPresent()) {
-            return new SeriesKey(Method.SUPPLIED, profitsColumn.getAsInt(), model, toHistory(splitsByInstrumentId.get(instrument.id())));
+            return new SeriesKey(
+                    Method.SUPPLIED,
+                    profitsColumn.getAsInt(),
+                    model,
+                    toHistory(splitsByInstrumentId.get(instrument.id())));
         }
-        int column = findColumn(marketData.prices, columnName).orElseThrow(() -> marketData.prices.createError("no column " + columnName));
-        return new SeriesKey(model.absolute() ? Method.ABSOLUTE : Method.RELATIVE, column, model, toHistory(splitsByPriceColumn.get(column)));
+        int column = findColumn(marketData.prices, columnName)
+                .orElseThrow(() -> marketData.prices.createError("no column " + columnName));
+        return new SeriesKey(
+                model.absolute() ? Method.ABSOLUTE : Method.RELATIVE,
+                column,
+                model,
+                toHistory(splitsByPriceColumn.get(column)));
     }
 
     private SplitHistory toHistory(@Nullable List<SplitHistory.Entry> entries) {
@@ -99,10 +118,13 @@ final class ColumnResolver {
 
     private void checkSymbolsDefined(@Nullable Path file, Collection<String> symbols) {
         Set<String> undefined = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-        symbols.stream().filter(symbol -> !instrumentsBySymbol.containsKey(symbol)).forEach(undefined::add);
+        symbols.stream()
+                .filter(symbol -> !instrumentsBySymbol.containsKey(symbol))
+                .forEach(undefined::add);
         instrumentsBySymbol.keySet().forEach(undefined::remove);
         if (!undefined.isEmpty()) {
-            throw new MissingDataException("symbols in " + file + " name no instrument of the cut", List.copyOf(undefined));
+            throw new MissingDataException(
+                    "symbols in " + file + " name no instrument of the cut", List.copyOf(undefined));
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.ruthven.risk.scenario;
 
-import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvException;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
@@ -37,9 +36,12 @@ final class DateTable {
     DateTable(Path file, CsvOptions options, Predicate<LocalDate> dateFilter, int maxDateCount) {
         this.file = file;
         try (CsvInput input = PriceHeader.openInput(file, options)) {
-columnNames = PriceHeader.readSymbols(input); input.acceptCurrencySigns(sign -> true); CsvField dateField = input.getField(PriceHeader.DATE);
+            columnNames = PriceHeader.readSymbols(input);
+            input.acceptCurrencySigns(sign -> true);
+            CsvField dateField = input.getField(PriceHeader.DATE);
             List<CsvField> fields = IntStream.range(0, columnNames.size())
-                    .filter(index -> index != dateField.getIndex() && !columnNames.get(index).isEmpty())
+                    .filter(index -> index != dateField.getIndex()
+                            && !columnNames.get(index).isEmpty())
                     .mapToObj(input::getNumberField)
                     .toList();
             if (fields.isEmpty()) {
@@ -94,12 +96,13 @@ columnNames = PriceHeader.readSymbols(input); input.acceptCurrencySigns(sign -> 
     }
 
     /** Returns whether a cell is not empty. An invalid cell counts, so that it is reported rather than skipped. */
-boolean hasValue(int columnIndex, LocalDate date) {
-    Row row = rows.get(date);
-    return row != null && (!Double.isNaN(row.values()[columnIndex]) || row.errors().containsKey(columnIndex));
-}
+    boolean hasValue(int columnIndex, LocalDate date) {
+        Row row = rows.get(date);
+        return row != null
+                && (!Double.isNaN(row.values()[columnIndex]) || row.errors().containsKey(columnIndex));
+    }
 
-double[] getValues(int columnIndex, List<LocalDate> dates) {
+    double[] getValues(int columnIndex, List<LocalDate> dates) {
         double[] values = new double[dates.size()];
         for (int i = 0; i < values.length; i++) {
             Row row = rows.get(dates.get(i));
@@ -131,7 +134,9 @@ double[] getValues(int columnIndex, List<LocalDate> dates) {
                     row.values()[field.getIndex()] = field.getDecimal().doubleValue();
                 }
             } catch (CsvException e) {
-                if (!MISSING_VALUE_KEYWORDS.contains(field.getKeyword())) { row.errors().put(field.getIndex(), String.valueOf(e.getMessage())); }
+                if (!MISSING_VALUE_KEYWORDS.contains(field.getKeyword())) {
+                    row.errors().put(field.getIndex(), String.valueOf(e.getMessage()));
+                }
             }
         }
         return row;

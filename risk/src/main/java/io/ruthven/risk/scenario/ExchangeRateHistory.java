@@ -1,18 +1,20 @@
 package io.ruthven.risk.scenario;
 
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalInt;
-import java.util.Map;
-import java.util.Locale;
-import java.util.List;
-import java.util.Set;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Daily returns of exchange rates, from price columns such as EURUSD, their inverses, or two of them against USD. */
 final class ExchangeRateHistory {
     private static final String CROSS_CURRENCY = "USD";
-    private static final List<String> PAIR_FORMATS = List.of("%s%s", "%s/%s", "%s.%s", "%s-%s", "%s_%s", "%s%s=X", "%s%s Curncy");
-    private static final Map<String, String> MAJOR_UNITS = Map.of("GBX", "GBP", "ZAC", "ZAR", "ILA", "ILS", "USX", "USD");
+    private static final List<String> PAIR_FORMATS =
+            List.of("%s%s", "%s/%s", "%s.%s", "%s-%s", "%s_%s", "%s%s=X", "%s%s Curncy");
+    private static final Map<String, String> MAJOR_UNITS =
+            Map.of("GBX", "GBP", "ZAC", "ZAR", "ILA", "ILS", "USX", "USD");
 
     private ExchangeRateHistory() {}
 
@@ -48,7 +50,9 @@ final class ExchangeRateHistory {
             }
             OptionalInt inverse = prices.findColumn(format.formatted(to, from), Set.of());
             if (inverse.isPresent()) {
-                return Arrays.stream(new PriceSteps(prices, inverse.getAsInt(), dates).computeReturns()).map(change -> -change / (1 + change)).toArray();
+                return Arrays.stream(new PriceSteps(prices, inverse.getAsInt(), dates).computeReturns())
+                        .map(change -> -change / (1 + change))
+                        .toArray();
             }
         }
         return null;

@@ -1,14 +1,14 @@
 package io.ruthven.risk.scenario;
 
-import org.jspecify.annotations.Nullable;
+import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
-import io.ruthven.csv.KeyedRows;
 import io.ruthven.csv.CsvOptions;
+import io.ruthven.csv.KeyedRows;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.List;
-import io.ruthven.csv.CsvColumn;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one instrument's scenarios follow from the price history.
@@ -17,10 +17,12 @@ import io.ruthven.csv.CsvColumn;
  * @param proxy the column that replaces the instrument's own, or an empty string
  * @param splitAdjusted whether the history is in the units after every split; null if the prices must show it
  */
-record InstrumentModel(boolean absolute, String proxy, @Nullable Boolean splitAdjusted) {
+record InstrumentModel(
+        boolean absolute, String proxy, @Nullable Boolean splitAdjusted) {
     static final InstrumentModel DEFAULT = new InstrumentModel(false, "", null);
 
-    private static final CsvColumn INSTRUMENT_ID = CsvColumn.ofText("instrument_id").asOptional();
+    private static final CsvColumn INSTRUMENT_ID =
+            CsvColumn.ofText("instrument_id").asOptional();
     private static final CsvColumn SYMBOL = CsvColumn.ofText("symbol", "ticker").asOptional();
     private static final CsvColumn KEY = CsvColumn.ofText("symbol", "ticker", "instrument_id");
     private static final Map<String, Boolean> PRICE_CHANGES = Map.of("relative", false, "absolute", true);
@@ -39,7 +41,8 @@ record InstrumentModel(boolean absolute, String proxy, @Nullable Boolean splitAd
             CsvField proxy = input.getField(CsvColumn.ofText("proxy"));
             CsvField splitAdjusted = input.getField(CsvColumn.ofText("split_adjusted"));
             if (!priceChange.isPresent() && !proxy.isPresent() && !splitAdjusted.isPresent()) {
-                throw input.createHeaderError("the header has none of the columns price_change, proxy and split_adjusted");
+                throw input.createHeaderError(
+                        "the header has none of the columns price_change, proxy and split_adjusted");
             }
             KeyedRows<Integer, InstrumentModel> byInstrumentId = new KeyedRows<>(instrumentId);
             KeyedRows<String, InstrumentModel> bySymbol = new KeyedRows<>(symbol);

@@ -12,17 +12,17 @@ public record InstrumentScenarios(Method method, String proxy, double factor, Se
     public record Series(double[] values, double magnitudeBound) {
         Series(double[] values) {
             this(values, Arrays.stream(values).map(Math::abs).max().orElse(0));
-}
+        }
 
-/** Returns these changes converted at each scenario's exchange rate, relative to today's rate. */
-public Series applyRateReturns(Series rateReturns) {
-    double[] converted = new double[values.length];
-    double[] returns = rateReturns.values;
-    for (int s = 0; s < converted.length; s++) {
-        converted[s] = values[s] * (1 + returns[s]);
-    }
-    return new Series(converted, magnitudeBound * (1 + rateReturns.magnitudeBound));
-}
+        /** Returns these changes converted at each scenario's exchange rate, relative to today's rate. */
+        public Series applyRateReturns(Series rateReturns) {
+            double[] converted = new double[values.length];
+            double[] returns = rateReturns.values;
+            for (int s = 0; s < converted.length; s++) {
+                converted[s] = values[s] * (1 + returns[s]);
+            }
+            return new Series(converted, magnitudeBound * (1 + rateReturns.magnitudeBound));
+        }
     }
 
     public enum Method {

@@ -1,21 +1,21 @@
 package io.ruthven.risk.scenario;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import io.ruthven.csv.CsvException;
-import java.util.Map;
-import java.util.Collections;
-import java.time.LocalDate;
 import io.ruthven.protocol.FileChecksums;
-import java.util.Set;
-import java.io.IOException;
-import java.util.LinkedHashMap;
 import io.ruthven.risk.scenario.InstrumentScenarios.Method;
 import io.ruthven.risk.scenario.InstrumentScenarios.Series;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The contents of the {@link MarketDataFiles}, which any number of reports may share. Thread-safe. */
 public final class MarketData {
@@ -49,13 +49,19 @@ public final class MarketData {
         unfilteredDates = ScenarioDates.selectSteps(dates, files.window());
         cachedDates = unfilteredDates;
         if (cachedDates.getScenarioCount() < files.window()) {
-            throw new MissingDataException(files.prices() + " has " + cachedDates.getScenarioCount() + " daily changes for a window of "
-                    + files.window() + ", because of these gaps", ScenarioDates.describeGaps(dates));
+            throw new MissingDataException(
+                    files.prices() + " has " + cachedDates.getScenarioCount() + " daily changes for a window of "
+                            + files.window() + ", because of these gaps",
+                    ScenarioDates.describeGaps(dates));
         }
         Path profitsFile = files.scenarioProfits();
-        scenarioProfits = profitsFile == null ? null : new DateTable(profitsFile, files.options(), Set.copyOf(dates)::contains, maxDateCount);
+        scenarioProfits = profitsFile == null
+                ? null
+                : new DateTable(profitsFile, files.options(), Set.copyOf(dates)::contains, maxDateCount);
         Path modelFile = files.model();
-        models = modelFile == null ? InstrumentModel.Table.EMPTY : InstrumentModel.readModels(modelFile, files.options());
+        models = modelFile == null
+                ? InstrumentModel.Table.EMPTY
+                : InstrumentModel.readModels(modelFile, files.options());
         for (Map.Entry<String, Path> file : files.listFiles().entrySet()) {
             checksums.put(file.getKey(), computeChecksum(file.getValue()));
         }

@@ -1,15 +1,15 @@
 package io.ruthven.risk.scenario;
 
-import io.ruthven.csv.CsvField;
-import io.ruthven.csv.CsvInput;
-import java.util.Map;
-import io.ruthven.csv.CsvOptions;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.IntStream;
 import io.ruthven.csv.ColumnOverrides;
 import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.CsvField;
+import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.CsvOptions;
+import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Finds the date column and the symbol of every other column in the header of a {@link DateTable}. */
 final class PriceHeader {
@@ -34,7 +34,15 @@ final class PriceHeader {
         Map<String, String> headers = new HashMap<>(stated.headers());
         headers.putIfAbsent("date", dateHeaders.get(0));
         ColumnOverrides overrides = new ColumnOverrides(headers, stated.values(), stated.ignoredHeaders());
-        return CsvInput.open(file, new CsvOptions(options.decimalSeparator(), options.dateOrder(), overrides, options.exactIds(), options.notices()), List.of(DATE));
+        return CsvInput.open(
+                file,
+                new CsvOptions(
+                        options.decimalSeparator(),
+                        options.dateOrder(),
+                        overrides,
+                        options.exactIds(),
+                        options.notices()),
+                List.of(DATE));
     }
 
     /** Returns each column's symbol, normalized like a field, or an empty string if it holds no prices. */
@@ -51,7 +59,9 @@ final class PriceHeader {
     private static List<String> selectPriceColumns(CsvInput input, List<List<String>> upperRows) {
         for (String priceField : PRICE_FIELDS) {
             for (int row = 0; row < 2 && upperRows.size() == 2; row++) {
-                List<String> fields = upperRows.get(row).stream().map(CsvColumn::normalizeName).toList();
+                List<String> fields = upperRows.get(row).stream()
+                        .map(CsvColumn::normalizeName)
+                        .toList();
                 List<String> symbols = upperRows.get(1 - row);
                 if (fields.contains(priceField) && fields.size() == symbols.size()) {
                     return IntStream.range(0, fields.size())
@@ -60,6 +70,7 @@ final class PriceHeader {
                 }
             }
         }
-        throw input.createHeaderError("a multi-row header needs one row of symbols and one of fields such as Close or Adj Close");
+        throw input.createHeaderError(
+                "a multi-row header needs one row of symbols and one of fields such as Close or Adj Close");
     }
 }

@@ -1,9 +1,9 @@
 package io.ruthven.risk.scenario;
 
-import java.util.stream.Collectors;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** One column's prices at the start and at the end of each scenario. Methods throw {@link MissingDataException}. */
 final class PriceSteps {
@@ -23,15 +23,18 @@ final class PriceSteps {
     }
 
     double[] computeDifferences() {
-        return IntStream.range(0, ends.length).mapToDouble(s -> ends[s] - starts[s]).toArray();
+        return IntStream.range(0, ends.length)
+                .mapToDouble(s -> ends[s] - starts[s])
+                .toArray();
     }
 
     double[] computeReturns() {
         double[] returns = new double[ends.length];
         for (int s = 0; s < returns.length; s++) {
             if (starts[s] <= 0 || ends[s] <= 0) {
-                throw prices.createError("the price of " + (starts[s] > 0 ? dates.endDates() : dates.startDates()).get(s)
-                        + " is not positive and needs price_change absolute in --model");
+                throw prices.createError(
+                        "the price of " + (starts[s] > 0 ? dates.endDates() : dates.startDates()).get(s)
+                                + " is not positive and needs price_change absolute in --model");
             }
             returns[s] = ends[s] / starts[s] - 1;
         }
@@ -42,7 +45,8 @@ final class PriceSteps {
     void convertUnits(List<SplitHistory.Entry> splits, InstrumentModel model) {
         for (SplitHistory.Entry split : splits) {
             // A return has no unit, so only a step across the ex-date depends on the split.
-            boolean affectsScenarios = model.absolute() ? dates.startDates().get(0).isBefore(split.exDate()) : findStep(split) >= 0;
+            boolean affectsScenarios =
+                    model.absolute() ? dates.startDates().get(0).isBefore(split.exDate()) : findStep(split) >= 0;
             Boolean stated = model.splitAdjusted();
             if (affectsScenarios && !(stated != null ? stated : inferAdjusted(split, splits))) {
                 for (int s = 0; s < ends.length; s++) {
@@ -58,8 +62,10 @@ final class PriceSteps {
         for (int s = 0; s < ends.length; s++) {
             double move = Math.abs(computeLogReturn(s));
             if (move > Math.log(2) - SPLIT_TOLERANCE || Math.abs(move - Math.log(1.5)) < SPLIT_TOLERANCE) {
-                throw prices.createError("the change from " + starts[s] + " to " + ends[s] + " on " + dates.endDates().get(s)
-                        + " may be a split, and the cut has no list of splits; download it with 'cut get', or pass --splits");
+                throw prices.createError(
+                        "the change from " + starts[s] + " to " + ends[s] + " on "
+                                + dates.endDates().get(s)
+                                + " may be a split, and the cut has no list of splits; download it with 'cut get', or pass --splits");
             }
         }
     }
@@ -72,10 +78,12 @@ final class PriceSteps {
             double largestOtherMove = IntStream.range(0, ends.length)
                     .filter(s -> !splitSteps.contains(s))
                     .mapToDouble(s -> Math.abs(computeLogReturn(s)))
-                    .max().orElse(0);
+                    .max()
+                    .orElse(0);
             double moveIfAdjusted = Math.abs(computeLogReturn(step));
             double moveIfUnadjusted = Math.abs(computeLogReturn(step) + Math.log(split.getRatio()));
-            if (Math.max(moveIfAdjusted, moveIfUnadjusted) > Math.max(largestOtherMove, 2 * Math.min(moveIfAdjusted, moveIfUnadjusted))) {
+            if (Math.max(moveIfAdjusted, moveIfUnadjusted)
+                    > Math.max(largestOtherMove, 2 * Math.min(moveIfAdjusted, moveIfUnadjusted))) {
                 return moveIfAdjusted < moveIfUnadjusted;
             }
         }
@@ -83,7 +91,8 @@ final class PriceSteps {
     }
 
     static MissingDataException createAmbiguityError(DateTable table, SplitHistory.Entry split) {
-        return table.createError("the values do not show whether they are adjusted for " + split.describeSplit() + "; state split_adjusted in --model");
+        return table.createError("the values do not show whether they are adjusted for " + split.describeSplit()
+                + "; state split_adjusted in --model");
     }
 
     private double computeLogReturn(int step) {
@@ -93,7 +102,9 @@ final class PriceSteps {
     /** Returns the scenario that starts before the ex-date and does not end before it, or -1. */
     private int findStep(SplitHistory.Entry split) {
         return IntStream.range(0, ends.length)
-                .filter(s -> dates.startDates().get(s).isBefore(split.exDate()) && !dates.endDates().get(s).isBefore(split.exDate()))
-                .findFirst().orElse(-1);
+                .filter(s -> dates.startDates().get(s).isBefore(split.exDate())
+                        && !dates.endDates().get(s).isBefore(split.exDate()))
+                .findFirst()
+                .orElse(-1);
     }
 }

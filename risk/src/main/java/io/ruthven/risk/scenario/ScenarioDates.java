@@ -1,8 +1,8 @@
 package io.ruthven.risk.scenario;
 
+import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.time.LocalDate;
 
 /** Scenario s is the change from {@code startDates[s]} to {@code endDates[s]}. Both lists ascend. */
 record ScenarioDates(List<LocalDate> startDates, List<LocalDate> endDates) {
@@ -11,9 +11,14 @@ record ScenarioDates(List<LocalDate> startDates, List<LocalDate> endDates) {
 
     /** Selects up to {@code window} of the latest steps between {@code dates}. A gap of weeks is no daily change. */
     static ScenarioDates selectSteps(List<LocalDate> dates, int window) {
-        List<Integer> ends = IntStream.range(1, dates.size()).filter(end -> !isGap(dates, end)).boxed().toList();
+        List<Integer> ends = IntStream.range(1, dates.size())
+                .filter(end -> !isGap(dates, end))
+                .boxed()
+                .toList();
         List<Integer> latest = ends.subList(Math.max(0, ends.size() - window), ends.size());
-        return new ScenarioDates(latest.stream().map(end -> dates.get(end - 1)).toList(), latest.stream().map(dates::get).toList());
+        return new ScenarioDates(
+                latest.stream().map(end -> dates.get(end - 1)).toList(),
+                latest.stream().map(dates::get).toList());
     }
 
     static List<String> describeGaps(List<LocalDate> dates) {

@@ -1,19 +1,19 @@
 package io.ruthven.risk.scenario;
 
-import java.math.BigDecimal;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntPredicate;
-import java.util.Objects;
-import java.util.Map;
-import java.time.LocalDate;
-import java.util.Set;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.risk.scenario.InstrumentScenarios.Method;
 import io.ruthven.risk.scenario.InstrumentScenarios.Series;
 import io.ruthven.risk.scenario.MarketData.SeriesKey;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The scenarios of one cut: one per day on which an instrument that it holds has a price. Thread-safe. */
 public final class ScenarioSet {
@@ -23,7 +23,8 @@ public final class ScenarioSet {
     private final Map<SeriesKey, Series> seriesCache;
 
     /** Throws {@link MissingDataException} if an override names none of {@code instruments}. */
-    public ScenarioSet(MarketData marketData, List<Instrument> instruments, IntPredicate isHeldByIndex, SplitHistory splits) {
+    public ScenarioSet(
+            MarketData marketData, List<Instrument> instruments, IntPredicate isHeldByIndex, SplitHistory splits) {
         this.marketData = marketData;
         resolver = new ColumnResolver(marketData, instruments, splits);
         dates = marketData.selectDates(IntStream.range(0, instruments.size())
@@ -44,25 +45,33 @@ public final class ScenarioSet {
     public InstrumentScenarios getScenarios(Instrument instrument, BigDecimal mark) {
         SeriesKey key = resolver.resolveSeries(instrument);
         if (key.method() == Method.RELATIVE && mark.signum() < 0) {
-            throw new MissingDataException("mark " + mark.toPlainString() + " is negative and needs price_change absolute in --model");
+            throw new MissingDataException(
+                    "mark " + mark.toPlainString() + " is negative and needs price_change absolute in --model");
         }
         BigDecimal factor = switch (key.method()) {
             case RELATIVE -> instrument.multiplier().multiply(mark);
             case ABSOLUTE -> instrument.multiplier();
             case SUPPLIED -> BigDecimal.ONE;
         };
-        return new InstrumentScenarios(key.method(), key.method() == Method.SUPPLIED ? "" : key.model().proxy(),
-                factor.doubleValue(), seriesCache.computeIfAbsent(key, this::computeSeries));
+        return new InstrumentScenarios(
+                key.method(),
+                key.method() == Method.SUPPLIED ? "" : key.model().proxy(),
+                factor.doubleValue(),
+                seriesCache.computeIfAbsent(key, this::computeSeries));
     }
 
     /**
      * Returns the relative changes of the rate from {@code currency} to {@code reportCurrency}, or null if the rate is
      * fixed. Throws {@link MissingDataException} if it has no history.
      */
-    public @Nullable Series findRateReturns(String currency, String reportCurrency, Set<String> constantRateCurrencies) {
+    public @Nullable Series findRateReturns(
+            String currency, String reportCurrency, Set<String> constantRateCurrencies) {
         String from = ExchangeRateHistory.toMajorUnit(currency);
         String to = ExchangeRateHistory.toMajorUnit(reportCurrency);
-        if (from.equals(to) || constantRateCurrencies.stream().map(ExchangeRateHistory::toMajorUnit).anyMatch(from::equals)) {
+        if (from.equals(to)
+                || constantRateCurrencies.stream()
+                        .map(ExchangeRateHistory::toMajorUnit)
+                        .anyMatch(from::equals)) {
             return null;
         }
         return new Series(ExchangeRateHistory.computeReturns(marketData.prices, dates, from, to));

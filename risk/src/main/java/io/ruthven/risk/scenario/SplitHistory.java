@@ -1,26 +1,26 @@
 package io.ruthven.risk.scenario;
 
-import io.ruthven.protocol.command.Split;
-import io.ruthven.csv.CsvField;
-import io.ruthven.protocol.command.BookedAction;
-import java.util.ArrayList;
 import de.siegmar.fastcsv.writer.CsvWriter;
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.CsvField;
+import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.CsvOptions;
 import io.ruthven.csv.CsvOutput;
+import io.ruthven.csv.booking.Columns;
+import io.ruthven.csv.booking.ReferenceIndex;
+import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.cut.Cut;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import io.ruthven.protocol.cut.Cut;
-import io.ruthven.csv.CsvColumn;
-import io.ruthven.csv.booking.Columns;
-import io.ruthven.csv.CsvInput;
-import java.util.stream.Collectors;
-import java.util.Map;
-import io.ruthven.csv.CsvOptions;
-import java.io.OutputStream;
-import io.ruthven.csv.booking.ReferenceIndex;
 import java.time.LocalDate;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The splits that were booked at or below a cut's position. Cut format 1 has no section for them, so a file beside the
@@ -47,11 +47,14 @@ public record SplitHistory(boolean isKnown, List<Entry> entries) {
     }
 
     public static SplitHistory of(List<BookedAction<Split>> splits, long cutPosition) {
-        return new SplitHistory(true, splits.stream()
-                .filter(booked -> booked.position() <= cutPosition)
-                .map(BookedAction::action)
-                .map(split -> new Entry(split.instrumentId(), split.id().tradeDate(), split.numerator(), split.denominator()))
-                .toList());
+        return new SplitHistory(
+                true,
+                splits.stream()
+                        .filter(booked -> booked.position() <= cutPosition)
+                        .map(BookedAction::action)
+                        .map(split -> new Entry(
+                                split.instrumentId(), split.id().tradeDate(), split.numerator(), split.denominator()))
+                        .toList());
     }
 
     public static Path getSidecarFile(Path cutFile) {
@@ -61,7 +64,8 @@ public record SplitHistory(boolean isKnown, List<Entry> entries) {
     /** Returns {@link #UNKNOWN} if the file beside {@code cutFile} is missing or belongs to another cut. */
     public static SplitHistory readSidecar(Path cutFile, Cut cut) throws IOException {
         Path file = getSidecarFile(cutFile);
-        return Files.isRegularFile(file) && Files.readString(file, StandardCharsets.ISO_8859_1).contains(cut.getChecksum())
+        return Files.isRegularFile(file)
+                        && Files.readString(file, StandardCharsets.ISO_8859_1).contains(cut.getChecksum())
                 ? readFile(file, CsvOptions.DEFAULT, cut)
                 : UNKNOWN;
     }
@@ -69,14 +73,19 @@ public record SplitHistory(boolean isKnown, List<Entry> entries) {
     /** Reads the columns of {@code load splits}. */
     public static SplitHistory readFile(Path file, CsvOptions options, Cut cut) {
         ReferenceIndex instruments = ReferenceIndex.ofInstruments(cut::decodeInstruments);
-        try (CsvInput input = CsvInput.open(file, options, List.of(Columns.TRADE_DATE, ReferenceIndex.INSTRUMENT_COLUMN, NUMERATOR, DENOMINATOR))) {
+        try (CsvInput input = CsvInput.open(
+                file, options, List.of(Columns.TRADE_DATE, ReferenceIndex.INSTRUMENT_COLUMN, NUMERATOR, DENOMINATOR))) {
             CsvField exDate = input.getField(Columns.TRADE_DATE);
             CsvField instrument = input.getField(ReferenceIndex.INSTRUMENT_COLUMN);
             CsvField numerator = input.getField(NUMERATOR);
             CsvField denominator = input.getField(DENOMINATOR);
             List<Entry> entries = new ArrayList<>();
             while (input.nextRow()) {
-                entries.add(new Entry(instruments.getId(instrument), exDate.getDate(), numerator.getInt(1, Integer.MAX_VALUE), denominator.getInt(1, Integer.MAX_VALUE)));
+                entries.add(new Entry(
+                        instruments.getId(instrument),
+                        exDate.getDate(),
+                        numerator.getInt(1, Integer.MAX_VALUE),
+                        denominator.getInt(1, Integer.MAX_VALUE)));
             }
             return new SplitHistory(true, entries);
         }
@@ -87,7 +96,11 @@ public record SplitHistory(boolean isKnown, List<Entry> entries) {
             writer.writeRecord("Splits of cut " + cut.getChecksum());
             writer.writeRecord("trade_date", "instrument_id", "numerator", "denominator");
             for (Entry entry : entries) {
-                writer.writeRecord(entry.exDate().toString(), Integer.toString(entry.instrumentId()), Integer.toString(entry.numerator()), Integer.toString(entry.denominator()));
+                writer.writeRecord(
+                        entry.exDate().toString(),
+                        Integer.toString(entry.instrumentId()),
+                        Integer.toString(entry.numerator()),
+                        Integer.toString(entry.denominator()));
             }
         }
     }

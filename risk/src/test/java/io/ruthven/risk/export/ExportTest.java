@@ -29,7 +29,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ExportTest {
-    private static final String HEADER = "account_id,instrument_id,symbol,currency,quantity,cash,mark,profit,account_name,desk,multiplier";
+    private static final String HEADER =
+            "account_id,instrument_id,symbol,currency,quantity,cash,mark,profit,account_name,desk,multiplier";
 
     private final TestBook book = new TestBook();
 
@@ -43,7 +44,8 @@ class ExportTest {
 
     @Test
     void onlyAnOpenPositionNeedsAMark() throws Exception {
-        int account = book.addAccount("rates"); book.addRow(account, book.addInstrument("ÉS", "EUR", "12.5", 2, "-0.04"), "-1.5", "0.001");
+        int account = book.addAccount("rates");
+        book.addRow(account, book.addInstrument("ÉS", "EUR", "12.5", 2, "-0.04"), "-1.5", "0.001");
         book.addRow(account, book.addStock("ZERO", "0"), "10", "-100");
         book.addRow(account, book.addStock("OPEN", null), "10", "-100");
         book.addRow(account, book.addStock("FLAT", null), "0", "25.5");
@@ -62,7 +64,9 @@ class ExportTest {
         book.addRow(book.addAccount(""), book.addStock("X", "1"), "-9223372036854775808", cash);
 
         assertBothExports(List.of(
-                HEADER, "1,1,X,USD,-9223372036854775808," + cash + ",1,-170141183469692603768542079523.884105728,account-1,,1"));
+                HEADER,
+                "1,1,X,USD,-9223372036854775808," + cash
+                        + ",1,-170141183469692603768542079523.884105728,account-1,,1"));
     }
 
     @Test
@@ -81,8 +85,18 @@ class ExportTest {
                 BigDecimal profit =
                         mark == null ? null : cash.add(quantity.multiply(mark).multiply(instrument.multiplier()));
                 book.addRow(account, instrument, quantity.toPlainString(), cash.toPlainString());
-                expectedLines.add(
-                        formatLine(account, instrument.id(), instrument.symbol(), "USD", quantity, cash, mark, profit, "account-" + account, "", "0.5"));
+                expectedLines.add(formatLine(
+                        account,
+                        instrument.id(),
+                        instrument.symbol(),
+                        "USD",
+                        quantity,
+                        cash,
+                        mark,
+                        profit,
+                        "account-" + account,
+                        "",
+                        "0.5"));
             }
         }
 
@@ -93,14 +107,15 @@ class ExportTest {
     @ValueSource(ints = {1, 2, 8, 255, 256, 16_384, 16_385, 65_536, 65_537})
     void dictionariesOfAnySizeSurvivePartialPages(int rowCount) throws Exception {
         Random random = new Random(rowCount);
-        
+
         List<String> expectedLines = new ArrayList<>(List.of(HEADER));
         for (int row = 0; row < rowCount; row++) {
             long limit = 999_999_999_999_999_999L >> (row / 256 % 60);
             long quantity = random.nextLong(-limit, limit) | 1;
             int account = book.addAccount("");
             book.addRow(account, book.addStock("X" + account, null), Long.toString(quantity), "0");
-            expectedLines.add(account + "," + account + ",X" + account + ",USD," + quantity + ",0,,,account-" + account + ",,1");
+            expectedLines.add(
+                    account + "," + account + ",X" + account + ",USD," + quantity + ",0,,,account-" + account + ",,1");
         }
 
         assertBothExports(expectedLines);
@@ -111,7 +126,8 @@ class ExportTest {
         book.addRow(book.addAccount(""), book.addStock("=A(\"x\",1)", "1"), "1", "0");
 
         assertThat(exportCsv()).containsExactly(HEADER, "1,1,\"'=A(\"\"x\"\",1)\",USD,1,0,1,1,account-1,,1");
-        assertThat(exportParquetAndReadWithDuckDb()).containsExactly(HEADER, "1,1,=A(\"x\",1),USD,1,0,1,1,account-1,,1");
+        assertThat(exportParquetAndReadWithDuckDb())
+                .containsExactly(HEADER, "1,1,=A(\"x\",1),USD,1,0,1,1,account-1,,1");
     }
 
     private void assertBothExports(List<String> expectedLines) throws IOException, SQLException {

@@ -1,8 +1,5 @@
 package io.ruthven.risk.report;
 
-import io.ruthven.risk.scenario.SplitHistory;
-import java.util.Set;
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +12,7 @@ import io.ruthven.risk.report.RiskFigures.Contributor;
 import io.ruthven.risk.scenario.MarketData;
 import io.ruthven.risk.scenario.MarketDataFiles;
 import io.ruthven.risk.scenario.MissingDataException;
+import io.ruthven.risk.scenario.SplitHistory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -24,7 +22,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -159,7 +159,8 @@ class RiskCalculatorTest {
         for (int index = 0; index < 200; index++) {
             marks.add(BigDecimal.valueOf(random.nextLong() >> random.nextInt(1, 64), random.nextInt(19)));
             instruments.add(book.addInstrument(
-                    "S" + index, index % 2 == 0 ? "USD" : "EUR",
+                    "S" + index,
+                    index % 2 == 0 ? "USD" : "EUR",
                     "0.5",
                     random.nextInt(9),
                     marks.get(index).toString()));
@@ -183,7 +184,11 @@ class RiskCalculatorTest {
             expected.add(sum);
         }
 
-        RiskReport report = computeReport(instruments.stream().map(instrument -> instrument.symbol() + ",absolute,OIL\n").collect(Collectors.joining("", "symbol,price_change,proxy\n", "")), null);
+        RiskReport report = computeReport(
+                instruments.stream()
+                        .map(instrument -> instrument.symbol() + ",absolute,OIL\n")
+                        .collect(Collectors.joining("", "symbol,price_change,proxy\n", "")),
+                null);
 
         for (int account = 0; account < expected.size(); account++) {
             Amounts amounts = expected.get(account);
@@ -219,11 +224,16 @@ class RiskCalculatorTest {
                     instrument -> book.addRow(accountId, instrument, Integer.toString(random.nextInt()), "1"));
         }
         Cut cut = book.renderCut();
-        MarketData marketData = readMarketData(instruments.stream().map(instrument -> instrument.id() + "," + instrument.symbol() + "\n").collect(Collectors.joining("", "instrument_id,proxy\n", "")), null);
+        MarketData marketData = readMarketData(
+                instruments.stream()
+                        .map(instrument -> instrument.id() + "," + instrument.symbol() + "\n")
+                        .collect(Collectors.joining("", "instrument_id,proxy\n", "")),
+                null);
         List<String> exports = new ArrayList<>();
         for (int threadCount : new int[] {1, 2, 7}) {
             ForkJoinPool pool = new ForkJoinPool(threadCount);
-            RiskReport report = pool.submit(() -> RiskCalculator.computeReport(cut, SplitHistory.EMPTY, marketData, SETTINGS))
+            RiskReport report = pool.submit(
+                            () -> RiskCalculator.computeReport(cut, SplitHistory.EMPTY, marketData, SETTINGS))
                     .get();
             pool.shutdown();
             ByteArrayOutputStream export = new ByteArrayOutputStream();
@@ -234,7 +244,11 @@ class RiskCalculatorTest {
         assertThat(exports.stream().distinct().count()).isEqualTo(1);
     }
 
-    private void assertMissingData(String... expectedFragments) throws IOException { RiskReport report = computeReport(null, null); assertThat(report.firm()).isNull(); assertThat(report.accounts().get(0).figures()).isNull(); assertThat(MissingInput.summarizeInputs(report.missingInputs())).contains(expectedFragments);
+    private void assertMissingData(String... expectedFragments) throws IOException {
+        RiskReport report = computeReport(null, null);
+        assertThat(report.firm()).isNull();
+        assertThat(report.accounts().get(0).figures()).isNull();
+        assertThat(MissingInput.summarizeInputs(report.missingInputs())).contains(expectedFragments);
     }
 
     @Test
@@ -272,7 +286,8 @@ class RiskCalculatorTest {
     }
 
     private RiskReport computeReport(String model, String scenarioProfits) throws IOException {
-        return RiskCalculator.computeReport(book.renderCut(), SplitHistory.EMPTY, readMarketData(model, scenarioProfits), SETTINGS);
+        return RiskCalculator.computeReport(
+                book.renderCut(), SplitHistory.EMPTY, readMarketData(model, scenarioProfits), SETTINGS);
     }
 
     private MarketData readMarketData(String model, String scenarioProfits) throws IOException {
