@@ -89,6 +89,11 @@ final class DictionaryEncoder extends ColumnEncoder {
 
     @Override
     void finishRowGroup() {
+        if (entryCount == 0) {
+            // Only marks can all be null. fastparquet cannot read an empty page, so this one gets an unused zero.
+            column.writeDecimal(new MutableDecimal(), entries);
+            entryCount = 1;
+        }
         writeDictionaryPage(entryCount, entries);
         entries.clear();
         entryCount = 0;

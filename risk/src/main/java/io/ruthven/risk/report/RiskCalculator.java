@@ -131,7 +131,7 @@ public final class RiskCalculator {
                 .toList();
     }
 
-    private RiskFigures computeFirm(List<DeskRisk> desks) {
+    private @Nullable RiskFigures computeFirm(List<DeskRisk> desks) {
         return describeGroup(
                 IntStream.range(0, accounts.length).boxed().toList(),
                 () -> addSums(desks.stream()
