@@ -104,3 +104,17 @@ tests:
           - {labels: '{alertname="RuthvenClientCertificateExpiring"}', value: 1}
           - {labels: '{alertname="RuthvenClockSkew"}', value: 1}
           - {labels: '{alertname="RuthvenLogTimeAhead"}', value: 1}
+
+  - name: A refusing leader and a slow replica raise their alerts
+    interval: 1m
+    input_series:
+      - {series: 'ruthven_leader{instance="host1"}', values: 1x5}
+      - {series: 'ruthven_accepts_fills{instance="host1"}', values: 0x5}
+      - {series: 'ruthven_condition{instance="host1", condition="healthy"}', values: 1x5}
+      - {series: 'ruthven_condition{instance="host2", condition="slow_disk"}', values: 1x5}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="RuthvenFillsRefused", instance="host1"}', value: 1}
+          - {labels: '{alertname="RuthvenReplicaDegraded", instance="host2"}', value: 1}

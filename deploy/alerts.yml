@@ -37,6 +37,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The cluster refuses fills. `ruthven status` says what it waits for.
+      - alert: RuthvenFillsRefused
+        expr: ruthven_accepts_fills == 0 and ruthven_leader == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: The leader refuses fills. `ruthven status` gives the reason and the action.
+      - alert: RuthvenReplicaDegraded
+        expr: ruthven_condition{condition=~"slow_.*|lagging|.*_full"} == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.condition }}. `ruthven status` gives the action."
       - alert: RuthvenReplicaUnavailable
         expr: up{job="ruthven"} == 0 or ruthven_ready == 0
         for: 1m

@@ -1,8 +1,11 @@
 package io.ruthven.client;
 
+import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 
@@ -16,6 +19,38 @@ public record ClusterStatus(List<ReplicaStatus> replicas, SortedMap<Integer, Str
                 .max();
     }
 
+    /**
+     * Returns the assessment of the leader, or else of the replica that hears the most voters. It is empty if only
+     * replicas of release 0.1.0 answered.
+     */
+    public Optional<ClusterHealth> findHealth() {
+        if (replicas.isEmpty()) {
+            return Optional.of(new ClusterHealth(
+                    ClusterHealth.Availability.NO_QUORUM,
+                    "Start the replicas, or reconnect this machine to them.",
+                    List.of()));
+        }
+        int leaderId = findLeaderId().orElse(0);
+        return replicas.stream()
+                .filter(replica -> replica.health() != null)
+                .max(Comparator.comparingLong(ReplicaStatus::term)
+                        .thenComparing(replica -> replica.replicaId() == leaderId)
+                        .thenComparingLong(ClusterStatus::countReachableVoters))
+                .map(ReplicaStatus::health);
+    }
+
+    public Optional<ClusterHealth.Voter> findVoter(int replicaId) {
+        return findHealth().flatMap(health -> health.findVoter(replicaId));
+    }
+
+    /** Returns by how many positions {@code replica} trails the most advanced replica. */
+    public long computeLag(ReplicaStatus replica) {
+        return replicas.stream()
+                .mapToLong(other -> other.appliedPosition() - replica.appliedPosition())
+                .max()
+                .orElse(0);
+    }
+
     /** Returns the leader with the highest term, since a deposed one may not know yet. */
     public OptionalInt findLeaderId() {
         return replicas.stream()
@@ -23,5 +58,11 @@ public record ClusterStatus(List<ReplicaStatus> replicas, SortedMap<Integer, Str
                 .max(Comparator.comparingLong(ReplicaStatus::term))
                 .map(replica -> OptionalInt.of(replica.replicaId()))
                 .orElse(OptionalInt.empty());
+    }
+
+    private static long countReachableVoters(ReplicaStatus replica) {
+        return Objects.requireNonNull(replica.health()).voters().stream()
+                .filter(voter -> voter.condition() != ClusterHealth.Condition.UNREACHABLE)
+                .count();
     }
 }

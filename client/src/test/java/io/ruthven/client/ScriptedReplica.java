@@ -144,7 +144,8 @@ final class ScriptedReplica {
                                 0,
                                 0,
                                 "",
-                                1));
+                                1,
+                                null));
             } else {
                 calls.add(new Call((Request) frame.message(), response -> {
                     sendResponse(frame.requestId(), response);

@@ -83,7 +83,7 @@ final class Candidate implements Role {
             if (ballot != null && response.granted()) {
                 ballot.recordGrant(slot, envelope.senderState());
             }
-        } else if (envelope.message() instanceof AppendRequest) {
+        } else if (envelope.message() instanceof AppendRequest && context.getUnansweredNs(slot) == 0) {
             context.becomeFollower("this term has a leader");
             context.getRole().onMessage(slot, envelope);
         }

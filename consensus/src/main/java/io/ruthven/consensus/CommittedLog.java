@@ -20,6 +20,7 @@ final class CommittedLog {
 
     private final Queue<LogEntry> readBatch = new ArrayDeque<>();
     private long commitIndex;
+    private long leaderCommitIndex;
     private long appliedIndex;
     private long appliedTerm;
     private boolean loaded;
@@ -40,6 +41,14 @@ final class CommittedLog {
         return commitIndex;
     }
 
+    long getClusterCommitIndex() {
+        return Math.max(commitIndex, leaderCommitIndex);
+    }
+
+    void setLeaderCommitIndex(long index) {
+        leaderCommitIndex = index;
+    }
+
     long getAppliedIndex() {
         return appliedIndex;
     }
@@ -53,7 +62,7 @@ final class CommittedLog {
         return loaded;
     }
 
-    /** Returns whether the state has reached the commit index, at or after this incarnation's JOIN, since its load. */
+    /** Returns whether the state has reached the leader's commit index, and this incarnation's JOIN, since its load. */
     boolean isCurrent() {
         return current;
     }
@@ -86,7 +95,7 @@ final class CommittedLog {
             return null;
         }
         LogEntry entry = appliedIndex < commitIndex ? readNextEntry(isReady) : null;
-        current |= appliedIndex == commitIndex && getCommittedJoinIndex() > 0;
+        current |= appliedIndex == getClusterCommitIndex() && getCommittedJoinIndex() > 0;
         return entry;
     }
 

@@ -59,18 +59,18 @@ final class Follower implements Role {
             // The candidate or leader has not received this voter's response yet, so its silence means nothing.
             lastContactNs = context.getRunningTimeNs();
         } else if (isCampaignDue()) {
-            startPreVote(
-                    leaderDisconnected
-                            ? "the connection to leader " + context.voters.getId(leaderSlot) + " closed"
-                            : "no message from a leader for " + getSilenceNs() / 1_000_000 + " ms");
+            startPreVote(describeLeaderLoss());
         }
     }
 
     @Override
     public void onMessage(int slot, Envelope envelope) {
         if (envelope.message() instanceof AppendRequest request) {
-            recordLeaderContact(slot);
-            onAppendRequest(request);
+            // Further entries would make this voter refuse the vote that its pre-vote has promised.
+            if (!hasGrantedPreVote || context.getUnansweredNs(slot) == 0) {
+                recordLeaderContact(slot);
+                onAppendRequest(request);
+            }
         } else if (envelope.message() instanceof TimeoutNow) {
             new Candidate(context, false)
                     .startElection("leader " + context.voters.getId(slot) + " transferred leadership");
@@ -106,8 +106,18 @@ final class Follower implements Role {
         }
     }
 
+    private String describeLeaderLoss() {
+        if (leaderDisconnected) {
+            return "the connection to leader " + context.voters.getId(leaderSlot) + " closed";
+        }
+        String cause = context.getUnansweredNs(leaderSlot) > 0
+                ? "the leader has heard no majority"
+                : "no message from a leader";
+        return cause + " for " + getSilenceNs() / 1_000_000 + " ms";
+    }
+
     private long getSilenceNs() {
-        return context.getRunningTimeNs() - lastContactNs;
+        return Math.max(context.getRunningTimeNs() - lastContactNs, context.getUnansweredNs(getLeaderSlot()));
     }
 
     private long getElectionTimeoutNs() {
@@ -120,10 +130,13 @@ final class Follower implements Role {
         return !hasRecentContact && getSilenceNs() >= getCampaignDelayNs();
     }
 
-    /** Followers campaign in the order of their slots after the leader's, and last if they could not serve yet. */
+    /** Followers campaign in the order of their slots after the leader's, and last if slow or not yet serving. */
     private long getCampaignDelayNs() {
         VoterSet voters = context.voters;
         int rank = Math.floorMod(voters.getOwnSlot() - leaderSlot - 1, voters.getCount());
+        if (context.slowVoters.get(voters.getOwnSlot())) {
+            rank += voters.getCount();
+        }
         long delayNs = rank * settings.getTickIntervalNs();
         if (!leaderDisconnected && voters.getCount() > 1) {
             delayNs += getElectionTimeoutNs() + jitterNs;
@@ -140,7 +153,7 @@ final class Follower implements Role {
     }
 
     private void recordLeaderContact(int slot) {
-        long silenceNs = getSilenceNs();
+        long silenceNs = context.getRunningTimeNs() - lastContactNs;
         hasGrantedPreVote = false;
         lastContactNs = context.getRunningTimeNs();
         if (slot == getLeaderSlot()) {
@@ -161,6 +174,7 @@ final class Follower implements Role {
     }
 
     private void onAppendRequest(AppendRequest request) {
+        context.committed.setLeaderCommitIndex(request.commitIndex());
         if (!containsEntry(request.previousIndex(), request.previousTerm())) {
             if (isReplaceable(request.previousIndex(), request)) {
                 rejectRequest(request);

@@ -32,6 +32,7 @@ final class Leader implements Role {
     private final long termStartIndex;
     private final long termStartNs;
     private final Replicator[] replicators;
+    private final long[] lastMessageNs;
     private final QuorumTracker durableIndexes;
     private final QuorumTracker acknowledgedRounds;
     private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
@@ -50,6 +51,7 @@ final class Leader implements Role {
     Leader(RaftContext context) {
         this.context = context;
         context.committed.relaxCheckpointRequest();
+        context.committed.setLeaderCommitIndex(0);
         log = context.log;
         ownSlot = context.voters.getOwnSlot();
         termStartIndex = log.getLastIndex() + 1;
@@ -59,6 +61,9 @@ final class Leader implements Role {
         acknowledgedRounds = new QuorumTracker(context.voters);
         termStartNs = context.getRunningTimeNs();
         confirmedNs = termStartNs;
+        lastMessageNs = new long[replicators.length];
+        Arrays.fill(lastMessageNs, termStartNs);
+        lastMessageNs[ownSlot] = Long.MAX_VALUE;
     }
 
     void startTerm() {
@@ -70,6 +75,19 @@ final class Leader implements Role {
 
     boolean isTransferring() {
         return transferSlot != NO_SLOT;
+    }
+
+    /** Returns whether no majority has sent anything for two heartbeats and a tick. */
+    boolean isUnanswered() {
+        long silenceNs =
+                context.getRunningTimeNs() - QuorumTracker.selectHighest(lastMessageNs, context.voters.getMajority());
+        return silenceNs > 2 * context.settings.heartbeatIntervalNs() + context.settings.getTickIntervalNs();
+    }
+
+    long getMajoritySentIndex() {
+        long[] sentIndexes = new long[replicators.length];
+        Arrays.setAll(sentIndexes, slot -> slot == ownSlot ? log.getLastIndex() : replicators[slot].getSentIndex());
+        return QuorumTracker.selectHighest(sentIndexes, context.voters.getMajority());
     }
 
     long appendEntry(EntryType type, byte[] payload) {
@@ -145,6 +163,7 @@ final class Leader implements Role {
 
     @Override
     public void onMessage(int slot, Envelope envelope) {
+        lastMessageNs[slot] = Math.max(lastMessageNs[slot], context.getRunningTimeNs());
         Message message = envelope.message();
         if (message instanceof AppendAccepted accepted) {
             replicators[slot].onAccepted(accepted);

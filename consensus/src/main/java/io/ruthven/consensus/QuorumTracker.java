@@ -51,7 +51,7 @@ final class QuorumTracker {
     }
 
     /** Returns the highest value that at least {@code requiredCount} elements reach. */
-    private static long selectHighest(long[] elements, int requiredCount) {
+    static long selectHighest(long[] elements, int requiredCount) {
         long highest = 0;
         for (long candidate : elements) {
             int count = 0;

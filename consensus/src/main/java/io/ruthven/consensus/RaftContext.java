@@ -1,5 +1,6 @@
 package io.ruthven.consensus;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -20,6 +21,11 @@ final class RaftContext {
     /** The slots of the peers that could take over the leadership without first replaying their log. */
     final BitSet servingPeers = new BitSet();
 
+    final BitSet slowVoters = new BitSet();
+
+    /** By slot, when a leader reported that it hears no majority; {@link Long#MAX_VALUE} unless that still holds. */
+    private final long[] unansweredSinceNs;
+
     private Role role;
     private boolean active;
     private long forcedTerm = -1;
@@ -39,6 +45,8 @@ final class RaftContext {
         messenger = new Messenger(voters, self.id(), persistent, host);
         committed = new CommittedLog(log, host, self);
         electionTimeout = new ElectionTimeout(settings);
+        unansweredSinceNs = new long[voters.getCount()];
+        Arrays.fill(unansweredSinceNs, Long.MAX_VALUE);
         role = new Follower(this);
     }
 
@@ -68,6 +76,20 @@ final class RaftContext {
         if (electionTimeout.recordInterval(intervalNs, runningTimeNs)) {
             host.onStatusChanged("extended the election timeout, because this replica or its leader stalls repeatedly");
         }
+    }
+
+    void setUnanswered(int slot, boolean isUnanswered) {
+        unansweredSinceNs[slot] = isUnanswered ? Math.min(unansweredSinceNs[slot], runningTimeNs) : Long.MAX_VALUE;
+    }
+
+    /**
+     * Returns for how long the leader in {@code slot} has heard no majority, or 0. Only this voter's running time counts,
+     * so a stall of the followers does not count against their leader.
+     */
+    long getUnansweredNs(int slot) {
+        return slot == VoterSet.NO_SLOT || unansweredSinceNs[slot] == Long.MAX_VALUE
+                ? 0
+                : runningTimeNs - unansweredSinceNs[slot] + 2 * settings.heartbeatIntervalNs();
     }
 
     boolean isDiskStalled() {

@@ -67,9 +67,24 @@ public final class RaftNode {
         context.getRole().onPeerConnected(slot, context.messenger.onConnected(slot, incarnation));
     }
 
-    /** Reports the latest result of a connected peer's {@link #isServing}. It only selects targets of a transfer. */
+    /** Reports whether a connected peer serves and is close to the commit index. It only selects targets of a transfer. */
     public void setPeerServing(int peerId, boolean isServing) {
         context.servingPeers.set(voters.getSlot(peerId), isServing);
+    }
+
+    /** Reports whether a voter, possibly this one, is slow. It is then the last choice as a leader. */
+    public void setSlow(int voterId, boolean isSlow) {
+        context.slowVoters.set(voters.getSlot(voterId), isSlow);
+    }
+
+    /** Reports the latest result of a peer's {@link #isUnansweredLeader}. While it is true, that leader counts as silent. */
+    public void setPeerUnanswered(int peerId, boolean isUnanswered) {
+        context.setUnanswered(voters.getSlot(peerId), isUnanswered);
+    }
+
+    /** Returns whether this voter leads and no longer hears a majority. The host tells the peers of each change at once. */
+    public boolean isUnansweredLeader() {
+        return context.getRole() instanceof Leader leader && leader.isUnanswered();
     }
 
     /** Reports a closed connection. If the peer is the leader, a pre-vote starts without the election timeout. */
@@ -229,6 +244,20 @@ public final class RaftNode {
 
     public long getCommitIndex() {
         return context.committed.getCommitIndex();
+    }
+
+    /** Returns the highest index that is known to be committed, even if this voter has not received that entry. */
+    public long getClusterCommitIndex() {
+        return context.committed.getClusterCommitIndex();
+    }
+
+    /** Returns the highest index that has been sent to enough followers for a commit; on a follower, the last index. */
+    public long getMajoritySentIndex() {
+        return context.getRole() instanceof Leader leader ? leader.getMajoritySentIndex() : context.log.getLastIndex();
+    }
+
+    public VoterState getVoterState() {
+        return context.getVoterState();
     }
 
     public long getAppliedIndex() {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param damaged whether a restart could find the damaged flag set; also true while an ACTIVE voter repairs a file
  * @param term 0 if and only if this voter's disk has no record of any election
  * @param leaderId {@link RaftNode#NO_NODE} if no leader is known
- * @param waitingFor why the voter cannot serve and what an operator can do; empty if it serves and knows a leader
+ * @param waitingFor why the voter cannot serve; empty if it serves and knows a leader
  */
 public record RaftStatus(
         int nodeId,

@@ -122,9 +122,7 @@ final class Recovery {
         return "a leader, which needs " + voters.getMajority() + " ACTIVE voters, or all " + voters.getCount()
                 + " with at most " + (voters.getMajority() - 1) + " DAMAGED (" + describeSelf() + " is "
                 + context.getVoterState() + "; " + context.messenger.describePeers()
-                + "). Start or reconnect the missing voters. If they are lost, replace them with empty disks, or force"
-                + " a quorum of an undamaged majority, which loses fills if one of its disks is old. If a majority is"
-                + " DAMAGED, restore a backup";
+                + ")";
     }
 
     private void continueJoin() {

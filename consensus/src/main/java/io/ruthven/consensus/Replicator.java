@@ -39,6 +39,10 @@ final class Replicator {
         sentIndex = log.getLastIndex();
     }
 
+    long getSentIndex() {
+        return sentIndex;
+    }
+
     void sendPending(long round) {
         if (sentIndex < log.getBaseIndex()) {
             startProbe(log.getBaseIndex(), round);

@@ -127,12 +127,17 @@ class ElectionTest extends ThreeVoterFixture {
     }
 
     @Test
-    void leaderThatReceivesNothingStepsDown() {
+    void leaderThatReceivesNothingIsReplacedAndStepsDown() {
         cluster.dropFilter = packet -> packet.recipientId() == a.id;
-        cluster.runUntilLeaderChanges(a);
+        int elapsedMs = cluster.runUntil(() -> {
+            cluster.proposeEntries(a, 1);
+            return b.node.isLeader() || c.node.isLeader();
+        });
 
-        assertThat(a.node.isLeader()).isFalse();
+        assertThat(elapsedMs).isLessThan(200);
         cluster.commitEntries(1);
+        cluster.runForMillis(1000);
+        assertThat(a.node.isLeader()).isFalse();
     }
 
     /** F05. */

@@ -64,6 +64,7 @@ final class TestVoter implements RaftHost {
         for (TestVoter peer : cluster.voters) {
             if (peer.id != id) {
                 peer.node.setPeerServing(id, node.isServing());
+                peer.node.setPeerUnanswered(id, node.isUnansweredLeader());
             }
         }
     }

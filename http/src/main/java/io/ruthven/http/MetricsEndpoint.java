@@ -19,6 +19,7 @@ import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.ReplicaStatus;
@@ -65,9 +66,28 @@ record MetricsEndpoint(ReplicaProcess process, ReplicaMetrics metrics, Path data
     }
 
     private static List<MetricSnapshot> collectConsensusMetrics(ReplicaStatus status) {
+        ClusterHealth.Voter own = StatusEndpoints.getOwnHealth(status);
         return List.of(
                 createGauge(
-                        "ruthven_ready", "1 if active with a known leader", StatusEndpoints.isReady(status) ? 1 : 0),
+                        "ruthven_accepts_fills",
+                        "1 if the cluster accepts fills",
+                        StatusEndpoints.getClusterHealth(status).acceptsFills() ? 1 : 0),
+                createGauge(
+                        "ruthven_safe_to_stop",
+                        "1 if the other voters would continue at once",
+                        own.isSafeToStop() ? 1 : 0),
+                createGauge(
+                        "ruthven_lag_seconds",
+                        "Age of the oldest commit that is not stored and applied",
+                        toSeconds(1000 * own.lagMs())),
+                GaugeSnapshot.builder()
+                        .name("ruthven_condition")
+                        .help("1 for this replica's present condition")
+                        .dataPoint(new GaugeDataPointSnapshot(
+                                1, Labels.of("condition", own.condition().getLabel()), null))
+                        .build(),
+                createGauge(
+                        "ruthven_ready", "1 if current with a known leader", StatusEndpoints.isReady(status) ? 1 : 0),
                 createGauge("ruthven_leader", "1 on the leader", status.role() == ReplicaStatus.Role.LEADER ? 1 : 0),
                 createGauge(
                         "ruthven_damaged", "1 until an empty or corrupt disk is repaired", status.damaged() ? 1 : 0),

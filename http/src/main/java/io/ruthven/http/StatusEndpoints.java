@@ -5,6 +5,7 @@ import io.ruthven.client.ClusterStatus;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import java.io.IOException;
@@ -14,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +24,18 @@ import org.jspecify.annotations.Nullable;
 final class StatusEndpoints {
     private static final ClientSettings PEER_SETTINGS = ClientSettings.DEFAULT.withTimeout(Duration.ofSeconds(2));
 
+    private static final long MAX_READY_LAG_MS = 1000;
+
+    record ReadinessBody(
+            String role, boolean acceptsFills, @Nullable String reason, boolean safeToStop) {}
+
     record ClusterBody(
             @Nullable UUID clusterId,
             int replicaId,
             @Nullable Integer leader,
+            @Nullable Boolean acceptsFills,
+            @Nullable String reason,
+            @Nullable String action,
             List<ReplicaBody> replicas) {}
 
     record ReplicaBody(
@@ -33,6 +44,9 @@ final class StatusEndpoints {
             String role,
             @Nullable Long term,
             @Nullable Long appliedPosition,
+            @Nullable Long lag,
+            @Nullable String condition,
+            @Nullable Boolean safeToStop,
             String detail) {}
 
     private final ClusterConfig config;
@@ -52,14 +66,33 @@ final class StatusEndpoints {
     static void getReadiness(ApiCall call) throws IOException {
         ReplicaStatus status = call.getStatus();
         if (!isReady(status)) {
-            throw new ApiException(
-                    ErrorCode.UNAVAILABLE, status.waitingFor().isEmpty() ? "no leader is known" : status.waitingFor());
+            String cause = !status.isServing() || status.leaderId() == 0
+                    ? status.waitingFor()
+                    : "this replica is " + getOwnHealth(status).lagMs() + " ms behind the leader";
+            throw new ApiException(ErrorCode.UNAVAILABLE, cause);
         }
-        getHealth(call);
+        ClusterHealth health = getClusterHealth(status);
+        call.sendJson(new ReadinessBody(
+                status.role().getLabel(),
+                health.acceptsFills(),
+                health.getReason(),
+                getOwnHealth(status).isSafeToStop()));
     }
 
+    /** A full disk or heap leaves a replica ready, because it still answers reads and cuts. */
     static boolean isReady(ReplicaStatus status) {
-        return status.isServing() && status.leaderId() != 0;
+        return status.isServing()
+                && status.leaderId() != 0
+                && getOwnHealth(status).lagMs() < MAX_READY_LAG_MS;
+    }
+
+    /** {@code status} is that of this process, so it has an assessment. */
+    static ClusterHealth getClusterHealth(ReplicaStatus status) {
+        return Objects.requireNonNull(status.health());
+    }
+
+    static ClusterHealth.Voter getOwnHealth(ReplicaStatus status) {
+        return getClusterHealth(status).findVoter(status.replicaId()).orElseThrow();
     }
 
     static @Nullable String formatUrl(ClusterConfig config, int replicaId) {
@@ -76,23 +109,36 @@ final class StatusEndpoints {
     void getClusterStatus(ApiCall call) throws IOException {
         ClusterStatus cluster = LocalSession.awaitResult(openClient().getStatus());
         List<ReplicaBody> replicas = new ArrayList<>();
-        for (ReplicaStatus status : cluster.replicas()) {
-            int id = status.replicaId();
-            replicas.add(new ReplicaBody(
-                    id,
-                    formatUrl(config, id),
-                    status.role().getLabel(),
-                    status.term(),
-                    status.appliedPosition(),
-                    status.waitingFor()));
-        }
-        cluster.unreachable()
-                .forEach((id, cause) ->
-                        replicas.add(new ReplicaBody(id, formatUrl(config, id), "unreachable", null, null, cause)));
+        cluster.replicas()
+                .forEach(status ->
+                        replicas.add(describeReplica(cluster, status.replicaId(), status, status.waitingFor())));
+        cluster.unreachable().forEach((id, cause) -> replicas.add(describeReplica(cluster, id, null, cause)));
         replicas.sort(Comparator.comparingInt(ReplicaBody::id));
-        Integer leaderId = cluster.findLeaderId().stream().boxed().findFirst().orElse(null);
-        call.sendJson(
-                new ClusterBody(call.getStatus().clusterId(), call.getStatus().replicaId(), leaderId, replicas));
+        Optional<ClusterHealth> health = cluster.findHealth();
+        call.sendJson(new ClusterBody(
+                call.getStatus().clusterId(),
+                call.getStatus().replicaId(),
+                cluster.findLeaderId().stream().boxed().findFirst().orElse(null),
+                health.map(ClusterHealth::acceptsFills).orElse(null),
+                health.map(ClusterHealth::getReason).orElse(null),
+                health.map(ClusterHealth::action)
+                        .filter(text -> !text.isEmpty())
+                        .orElse(null),
+                replicas));
+    }
+
+    private ReplicaBody describeReplica(ClusterStatus cluster, int id, @Nullable ReplicaStatus status, String detail) {
+        Optional<ClusterHealth.Voter> voter = cluster.findVoter(id);
+        return new ReplicaBody(
+                id,
+                formatUrl(config, id),
+                status == null ? "unreachable" : status.role().getLabel(),
+                status == null ? null : status.term(),
+                status == null ? null : status.appliedPosition(),
+                status == null ? null : cluster.computeLag(status),
+                voter.map(health -> health.condition().getLabel()).orElse(null),
+                voter.map(ClusterHealth.Voter::isSafeToStop).orElse(null),
+                detail);
     }
 
     synchronized void close() {

@@ -16,7 +16,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /ready:
     get:
-      summary: Succeeds while the replica is active and knows a leader
+      summary: Succeeds while the replica is active, knows a leader and is less than 1 s behind it
       responses:
         "200": {$ref: "#/components/responses/Health"}
         default: {$ref: "#/components/responses/Error"}
@@ -168,8 +168,16 @@ components:
       schema: {$ref: "#/components/schemas/Count"}
   responses:
     Health:
-      description: The replica's role
-      content: {application/json: {schema: {type: object, properties: {role: {type: string}}}}}
+      description: The replica's role. Only /ready has the other properties.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              role: {type: string}
+              accepts_fills: {type: boolean}
+              reason: {type: [string, "null"]}
+              safe_to_stop: {type: boolean}
     NotLeader:
       description: Nothing was submitted. Repeat the request at the leader.
       headers:
@@ -190,6 +198,9 @@ components:
         cluster_id: {type: [string, "null"], format: uuid}
         replica_id: {type: integer}
         leader: {type: [integer, "null"]}
+        accepts_fills: {type: [boolean, "null"]}
+        reason: {enum: [not_bootstrapped, no_quorum, no_leader, leader_replaying, disk_full, memory_full, null]}
+        action: {type: [string, "null"]}
         replicas:
           type: array
           items:
@@ -200,6 +211,10 @@ components:
               role: {enum: [leader, follower, candidate, recovering, replaying, unreachable]}
               term: {type: [integer, "null"]}
               applied_position: {type: [integer, "null"]}
+              lag: {type: [integer, "null"]}
+              condition:
+                enum: [healthy, slow_disk, slow_cpu, slow_link, lagging, disk_full, memory_full, catching_up, unreachable, null]
+              safe_to_stop: {type: [boolean, "null"]}
               detail: {type: string}
     Activity:
       type: object

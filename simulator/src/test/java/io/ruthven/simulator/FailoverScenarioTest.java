@@ -97,6 +97,7 @@ class FailoverScenarioTest extends ThreeReplicaFixture {
                         recipient.equals(a.getHost()) && (sender.equals(b.getHost()) || sender.equals(c.getHost())));
         CompletableFuture<Result> call = gateway.submitCommand(fill);
         awaitOtherLeader();
+        cluster.runUntil("A to step down", () -> a.getLeaderTerm() == 0);
         return call;
     }
 

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId null while the disk belongs to no cluster
  * @param incarnation the random ID of this process start
  * @param leaderId 0 if no leader is known
- * @param waitingFor what a replica that does not serve is waiting for and what an operator can do; otherwise empty
- * @param stateMachineVersion the version that is active at {@code appliedPosition}; encoded only if above 1
+ * @param waitingFor what a replica that does not serve is waiting for; otherwise empty
+ * @param stateMachineVersion the version that is active at {@code appliedPosition}; absent in protocol version 1
+ * @param health null in protocol version 1
  */
 public record ReplicaStatus(
         int replicaId,
@@ -28,7 +29,8 @@ public record ReplicaStatus(
         long appliedPosition,
         long checkpointPosition,
         String waitingFor,
-        int stateMachineVersion)
+        int stateMachineVersion,
+        @Nullable ClusterHealth health)
         implements Response {
 
     /** The ordinal is the wire value. */
@@ -60,8 +62,8 @@ public record ReplicaStatus(
         writer.writeVarLong(term).writeByte(leaderId);
         writer.writeVarLong(commitIndex).writeVarLong(appliedIndex);
         writer.writeVarLong(appliedPosition).writeVarLong(checkpointPosition).writeString(waitingFor);
-        if (stateMachineVersion > 1) {
-            writer.writeVarLong(stateMachineVersion);
+        if (health != null) {
+            health.encode(writer.writeVarLong(stateMachineVersion));
         }
     }
 
@@ -80,7 +82,8 @@ public record ReplicaStatus(
                 appliedPosition,
                 checkpointPosition,
                 waitingFor,
-                1);
+                1,
+                null);
     }
 
     static ReplicaStatus decode(ByteReader reader) {
@@ -97,6 +100,7 @@ public record ReplicaStatus(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readString(),
-                reader.getRemaining() > 0 ? reader.readVarInt(Integer.MAX_VALUE) : 1);
+                reader.getRemaining() > 0 ? reader.readVarInt(Integer.MAX_VALUE) : 1,
+                reader.hasRemaining() ? ClusterHealth.decode(reader) : null);
     }
 }

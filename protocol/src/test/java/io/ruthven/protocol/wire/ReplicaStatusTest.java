@@ -6,6 +6,7 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.ReplicaStatus.Role;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,8 +16,22 @@ class ReplicaStatusTest {
     @ParameterizedTest
     @CsvSource({"LEADER, 00", "FOLLOWER, 01", "CANDIDATE, 02", "RECOVERING, 03", "REPLAYING, 04"})
     void keepsTheLayoutOfProtocolVersion1(Role role, String roleHex) {
-        ReplicaStatus status =
-                new ReplicaStatus(1, null, new UUID(0, 0), role, false, 2, 3, 7, 6, 5, 4, "x", 2).downgradeTo(1);
+        ReplicaStatus status = new ReplicaStatus(
+                        1,
+                        null,
+                        new UUID(0, 0),
+                        role,
+                        false,
+                        2,
+                        3,
+                        7,
+                        6,
+                        5,
+                        4,
+                        "x",
+                        2,
+                        new ClusterHealth(ClusterHealth.Availability.NO_LEADER, "", List.of()))
+                .downgradeTo(1);
         byte[] expected = HexFormat.of().parseHex("0100" + "00".repeat(16) + roleHex + "000203070605040178");
 
         ByteWriter writer = new ByteWriter();

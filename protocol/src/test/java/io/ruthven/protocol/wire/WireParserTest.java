@@ -45,7 +45,24 @@ class WireParserTest {
             new Response.Done(),
             new Response.Failure(ErrorCode.OVERLOADED, "text"),
             new Response.LeaderNotice(2, 3, true),
-            new ReplicaStatus(1, ID, ID, ReplicaStatus.Role.LEADER, false, 2, 1, 5, 4, 300, 200, "text", 2));
+            new ReplicaStatus(
+                    1,
+                    ID,
+                    ID,
+                    ReplicaStatus.Role.LEADER,
+                    false,
+                    2,
+                    1,
+                    5,
+                    4,
+                    300,
+                    200,
+                    "text",
+                    2,
+                    new ClusterHealth(
+                            ClusterHealth.Availability.DISK_FULL,
+                            "action",
+                            List.of(new ClusterHealth.Voter(1, ClusterHealth.Condition.LAGGING, 700, true)))));
 
     private static final List<HandshakeMessage> HANDSHAKE_MESSAGES = List.of(
             new HandshakeMessage.Hello(2, Purpose.BULK, 2, ID, "fingerprint", ID),

@@ -66,7 +66,8 @@ record ControlService(
                 applier.getWatermark().position(),
                 internalCommands.getCheckpointPosition(),
                 detail,
-                status.serving() ? applier.getState().getVersion() : 1);
+                status.serving() ? applier.getState().getVersion() : 1,
+                peers.assessHealth().toClusterHealth());
     }
 
     private static Role toRole(RaftStatus status) {

@@ -10,9 +10,11 @@ import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.handshake.HandshakeMessage.Refusal;
 import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
 import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ClusterHealth.Condition;
 import io.ruthven.runtime.Connection;
 import io.ruthven.runtime.ConnectionHandler;
 import io.ruthven.runtime.EventLoop;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,12 @@ final class PeerLink implements DialHandler {
 
     /** Silence is counted in ticks of this process, so that its own pause does not count against the peer. */
     private static final int MAX_SILENT_TICKS = 30;
+
+    /** A peer that is silent for longer counts as unreachable, although its connection stays open. */
+    private static final int MAX_STATUS_AGE_TICKS = 5;
+
+    /** A leader admits nothing while the target of a transfer catches up. */
+    private static final long MAX_SUCCESSOR_LAG_MS = 500;
 
     /** Far above Raft's window. Beyond it frames are dropped, which Raft tolerates. */
     private static final int MAX_UNSENT_BYTES = 32 << 20;
@@ -78,8 +86,8 @@ final class PeerLink implements DialHandler {
         return peerId;
     }
 
-    ResourcePressure getPeerPressure() {
-        return peerStatus == null ? ResourcePressure.NONE : peerStatus.pressure();
+    Optional<PeerStatus> findRecentStatus() {
+        return silentTickCount > MAX_STATUS_AGE_TICKS ? Optional.empty() : Optional.ofNullable(peerStatus);
     }
 
     /** Returns the highest state machine version that the connected incarnation accepts, or 1 if none is connected. */
@@ -87,7 +95,7 @@ final class PeerLink implements DialHandler {
         return peerStatus == null ? 1 : peerStatus.supportedVersion();
     }
 
-    boolean isConnected() {
+    private boolean isConnected() {
         return peerStatus != null;
     }
 
@@ -209,7 +217,9 @@ final class PeerLink implements DialHandler {
             detectDuplicate(status.incarnation());
             raft.onPeerConnected(peerId, status.incarnation());
         }
-        raft.setPeerServing(peerId, status.isServing());
+        raft.setPeerServing(peerId, status.isServing() && status.health().lagMs() <= MAX_SUCCESSOR_LAG_MS);
+        raft.setSlow(peerId, status.health().slowness() != Condition.HEALTHY);
+        raft.setPeerUnanswered(peerId, status.health().isUnansweredLeader());
         clusterClock.addSample(peerId, status.epochMicros());
     }
 

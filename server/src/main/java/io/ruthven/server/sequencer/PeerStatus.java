@@ -11,19 +11,29 @@ import java.util.UUID;
  * @param epochMicros the sender's clock
  */
 record PeerStatus(
-        UUID incarnation, ResourcePressure pressure, boolean isServing, int supportedVersion, long epochMicros) {
+        UUID incarnation,
+        ResourcePressure pressure,
+        boolean isServing,
+        int supportedVersion,
+        long epochMicros,
+        VoterHealth health) {
     void encode(ByteWriter writer) {
         writer.writeUuid(incarnation).writeEnum(pressure).writeBoolean(isServing);
         writer.writeVarLong(supportedVersion).writeLong(epochMicros);
+        health.encode(writer);
     }
 
     /** Release 0.1.0 sends no clock, so it counts as agreeing with the receiver's {@code ownEpochMicros}. */
     static PeerStatus decode(ByteReader reader, long ownEpochMicros) {
+        UUID incarnation = reader.readUuid();
+        ResourcePressure pressure = reader.readEnum(ResourcePressure.values());
+        boolean isServing = reader.readBoolean();
         return new PeerStatus(
-                reader.readUuid(),
-                reader.readEnum(ResourcePressure.values()),
-                reader.readBoolean(),
+                incarnation,
+                pressure,
+                isServing,
                 reader.hasRemaining() ? reader.readVarInt(Integer.MAX_VALUE) : 1,
-                reader.hasRemaining() ? reader.readLong() : ownEpochMicros);
+                reader.hasRemaining() ? reader.readLong() : ownEpochMicros,
+                reader.hasRemaining() ? VoterHealth.decode(reader) : VoterHealth.ofVersion1(isServing));
     }
 }

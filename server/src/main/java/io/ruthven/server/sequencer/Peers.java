@@ -2,7 +2,9 @@ package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.runtime.Clock;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -12,6 +14,11 @@ final class Peers {
     private final int ownSupportedVersion;
     private final ClusterClock clusterClock;
     private final PeerLink[] links;
+    private final List<Integer> voterIds;
+    private final RaftNode raft;
+    private final SlownessDetector slownessDetector;
+    private final Supplier<PeerStatus> ownStatus;
+    private boolean isUnansweredLeader;
 
     Peers(Sequencer.Environment environment, RaftNode raft, Supplier<ResourcePressure> ownPressure) {
         ownId = environment.replicaId();
@@ -20,12 +27,17 @@ final class Peers {
         List<Integer> peerIds =
                 environment.voterIds().stream().filter(id -> id != ownId).toList();
         clusterClock = new ClusterClock(clock, peerIds, raft.getMajority());
-        Supplier<PeerStatus> ownStatus = () -> new PeerStatus(
+        this.raft = raft;
+        voterIds = environment.voterIds();
+        slownessDetector = new SlownessDetector(
+                raft, environment.log(), environment.settings().raft().getTickIntervalNs(), clock.getMonotonicNs());
+        ownStatus = () -> new PeerStatus(
                 raft.getIncarnation(),
                 ownPressure.get(),
                 raft.isServing(),
                 ownSupportedVersion,
-                clock.getEpochMicros());
+                clock.getEpochMicros(),
+                slownessDetector.getHealth());
         links = peerIds.stream()
                 .map(id -> new PeerLink(
                         id,
@@ -39,6 +51,19 @@ final class Peers {
 
     ClusterClock getClusterClock() {
         return clusterClock;
+    }
+
+    SlownessDetector getSlownessDetector() {
+        return slownessDetector;
+    }
+
+    HealthAssessment assessHealth() {
+        Map<Integer, PeerStatus> statuses = new HashMap<>();
+        statuses.put(ownId, ownStatus.get());
+        for (PeerLink link : links) {
+            link.findRecentStatus().ifPresent(status -> statuses.put(link.getPeerId(), status));
+        }
+        return new HealthAssessment(voterIds, statuses, raft.getLeaderId(), raft.getClusterId() != null);
     }
 
     /** Returns what an operator must correct on the peers' machines. */
@@ -65,6 +90,10 @@ final class Peers {
     }
 
     void flush() {
+        if (raft.isUnansweredLeader() != isUnansweredLeader) {
+            isUnansweredLeader = !isUnansweredLeader;
+            broadcastPeerStatus();
+        }
         for (PeerLink link : links) {
             link.flush();
         }
@@ -83,9 +112,5 @@ final class Peers {
             version = Math.min(version, link.getSupportedVersion());
         }
         return version;
-    }
-
-    List<PeerLink> getLinks() {
-        return List.of(links);
     }
 }

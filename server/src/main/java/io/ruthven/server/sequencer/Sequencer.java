@@ -64,7 +64,7 @@ public final class Sequencer {
     private final StateStore store;
     private final RaftMembership membership;
     private final Peers peers;
-    private final ResourceGuard resources;
+    private final HealthMonitor health;
     private final Proposals proposals;
     private final Applier applier;
     private final ReadBarriers barriers;
@@ -98,7 +98,7 @@ public final class Sequencer {
         membership = new RaftMembership(environment, raft);
         store = environment.storeFactory.apply(callbacks);
         peers = new Peers(environment, raft, this::measurePressure);
-        resources = new ResourceGuard(environment, raft, peers.getLinks(), this::measurePressure);
+        health = new HealthMonitor(environment, raft, peers, this::measurePressure);
         proposals = new Proposals(
                 raft,
                 clock,
@@ -238,7 +238,7 @@ public final class Sequencer {
         barriers.handleTimeouts(clock.getMonotonicNs());
         long agreedMicros = peers.getClusterClock().advanceTime();
         internalCommands.proposeIfDue(peers.getCommonVersion());
-        resources.transferLeadershipIfLimited();
+        health.tick(clock.getMonotonicNs());
         activity = new ReplicaActivity(
                 raft.isServing(),
                 raft.isLeader(),
@@ -290,7 +290,7 @@ public final class Sequencer {
                     ErrorCode.OVERLOADED,
                     environment.settings.cuts().maxCutsInProgress() + " cuts are in progress, which is the limit");
         }
-        Failure refusal = batch.addsData() ? resources.findRefusal() : null;
+        Failure refusal = batch.addsData() ? health.findRefusal() : null;
         return refusal != null ? refusal : marksRestorer.findRefusal(batch.commands);
     }
 

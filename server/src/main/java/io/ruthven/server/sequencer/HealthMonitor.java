@@ -1,0 +1,94 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.consensus.RaftNode;
+import io.ruthven.protocol.wire.ClusterHealth.Condition;
+import io.ruthven.protocol.wire.Response.Failure;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Acts on the {@link HealthAssessment}: a leader that is slow or near a limit hands over, or else refuses growth. */
+final class HealthMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
+
+    /** A failed transfer blocks proposals for one quorum timeout, and an end of day must commit between two. */
+    private static final int QUORUM_TIMEOUTS_PER_TRANSFER = 5;
+
+    /**
+     * Only leading tests a voter's link. If another leader's link was too slow this recently, the load exceeds both
+     * links, and a further handover would not help.
+     */
+    private static final long LINK_BACKOFF_NS = 600_000_000_000L;
+
+    private final int ownId;
+    private final long transferIntervalNs;
+    private final RaftNode raft;
+    private final Peers peers;
+    private final Supplier<ResourcePressure> ownPressure;
+    private @Nullable Failure followerRefusal;
+    private Condition slowness = Condition.HEALTHY;
+    private long nextTransferNs;
+    private long nextLinkTransferNs;
+    private int transferCount;
+
+    HealthMonitor(
+            Sequencer.Environment environment, RaftNode raft, Peers peers, Supplier<ResourcePressure> ownPressure) {
+        this.raft = raft;
+        this.peers = peers;
+        this.ownPressure = ownPressure;
+        ownId = environment.replicaId();
+        transferIntervalNs =
+                QUORUM_TIMEOUTS_PER_TRANSFER * environment.settings().raft().quorumTimeoutNs();
+        nextTransferNs = environment.platform().getClock().getMonotonicNs();
+        nextLinkTransferNs = nextTransferNs;
+    }
+
+    /** Returns why this leader must refuse commands that add data, or null. */
+    @Nullable
+    Failure findRefusal() {
+        ResourcePressure pressure = ownPressure.get();
+        return pressure == ResourcePressure.NONE ? followerRefusal : pressure.toRefusal(ownId);
+    }
+
+    /** Must be called once per tick interval. */
+    void tick(long nowNs) {
+        if (!peers.getSlownessDetector().takeSample(nowNs)) {
+            return;
+        }
+        publishSlowness(peers.getSlownessDetector().getSlowness());
+        HealthAssessment assessment = peers.assessHealth();
+        if (assessment.voterIds().stream()
+                .anyMatch(id -> id != ownId && assessment.getCondition(id) == Condition.SLOW_LINK)) {
+            nextLinkTransferNs = nowNs + LINK_BACKOFF_NS;
+        }
+        followerRefusal =
+                raft.isLeader() && ownPressure.get() == ResourcePressure.NONE ? assessment.findRefusal() : null;
+        Condition condition = assessment.getCondition(ownId);
+        boolean isBackingOff =
+                nowNs - nextTransferNs < 0 || (condition == Condition.SLOW_LINK && nowNs - nextLinkTransferNs < 0);
+        if (condition != Condition.HEALTHY
+                && raft.canPropose()
+                && !isBackingOff
+                && tryTransfer(assessment.listSuccessors())) {
+            LOG.warn("Transferring leadership because of this replica's condition {}", condition.getLabel());
+            nextTransferNs = nowNs + transferIntervalNs;
+        }
+    }
+
+    private void publishSlowness(Condition current) {
+        if (current != slowness) {
+            LOG.info("This replica's speed changed from {} to {}", slowness.getLabel(), current.getLabel());
+            slowness = current;
+            raft.setSlow(ownId, current != Condition.HEALTHY);
+            peers.broadcastPeerStatus();
+        }
+    }
+
+    /** Successive calls try the successors in turn. */
+    private boolean tryTransfer(List<Integer> successorIds) {
+        return !successorIds.isEmpty()
+                && raft.transferLeadership(successorIds.get(Math.floorMod(transferCount++, successorIds.size())));
+    }
+}
