@@ -27,6 +27,16 @@
         <include>ruthven-client-${project.version}-javadoc.jar</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../clients/python</directory>
+      <outputDirectory>clients/python</outputDirectory>
+      <includes>
+        <include>README.md</include>
+        <include>pyproject.toml</include>
+        <include>src/ruthven/*.py</include>
+        <include>src/ruthven/py.typed</include>
+      </includes>
+    </fileSet>
   </fileSets>
   <files>
     <file>
