@@ -15,6 +15,13 @@
         <include>bin/jvm/*</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>journal/**</include>
+        <!-- The specifications that the docs link to. -->
+        <include>http/src/main/resources/**/openapi.yaml</include>
+        <include>protocol/src/main/java/**/CommandType.java</include>
+        <include>protocol/src/main/java/**/ErrorCode.java</include>
+        <include>protocol/src/main/java/**/Query.java</include>
+        <include>protocol/src/main/java/**/Reason.java</include>
       </includes>
       <excludes>
         <exclude>deploy/alerts-test.yml</exclude>

@@ -29,7 +29,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +59,7 @@ public final class RuthvenClient implements AutoCloseable {
 
     // Guarded by this.
     private @Nullable CutClient cutClient;
+    private @Nullable HistoryClient historyClient;
 
     /** Creates a client on an existing loop, which any number of clients may share. */
     public RuthvenClient(Platform platform, EventLoop loop, ClusterConfig config, ClientSettings settings) {
@@ -169,9 +169,12 @@ public final class RuthvenClient implements AutoCloseable {
         return cutClient;
     }
 
-    /** Returns a client for the booking history, which decodes on the common pool and needs no closing. */
-    public HistoryClient getHistoryClient() {
-        return new HistoryClient(this, ForkJoinPool.commonPool());
+    /** Returns a client for the booking history, which decodes on two threads that stop with this client. */
+    public synchronized HistoryClient getHistoryClient() {
+        if (historyClient == null) {
+            historyClient = new HistoryClient(this, getPlatform().startWorkerPool("history-decoder", 2));
+        }
+        return historyClient;
     }
 
     /** Returns a token that covers every result, read and cut delivered so far, or null before the first contact. */
