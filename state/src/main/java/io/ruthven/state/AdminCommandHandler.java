@@ -197,6 +197,7 @@ final class AdminCommandHandler {
 
     private void resetLogTime() {
         log.resetTime();
+        catalogs.limitTimestamps();
         state.getLedger().limitSourceTimestamps(log.getTimestampMicros());
     }
 

@@ -11,6 +11,7 @@ import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.ResetLogTime;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Split;
 import java.math.BigDecimal;
@@ -60,6 +61,18 @@ class MarksTest {
         assertThat(takeCut("")).containsExactly(createMark(0, "1"));
         setLogTime(CLOSE.plusHours(14));
         loadMarks("current", "", CLOSE.plusHours(13), createMark(0, "3"));
+        assertThat(takeCut("")).containsExactly(createMark(0, "3"));
+    }
+
+    @Test
+    void marksLoadedBeforeAResetOfLogTimeCountAsLoadedAtTheReset() {
+        setLogTime(CLOSE.plusYears(10));
+        loadMarks("intraday", "", null, createMark(0, "1"));
+        setLogTime(CLOSE.plusHours(12));
+        state.requireApplied(new ResetLogTime());
+        loadMarks("close", "", CLOSE, createMark(0, "2"));
+        assertThat(takeCut("")).containsExactly(createMark(0, "1"));
+        loadMarks("current", "", null, createMark(0, "3"));
         assertThat(takeCut("")).containsExactly(createMark(0, "3"));
     }
 

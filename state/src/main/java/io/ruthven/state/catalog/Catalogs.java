@@ -131,6 +131,12 @@ public final class Catalogs {
         return isCut;
     }
 
+    /** Lowers the times that order marks and expire history to the log time, after that has been reset. */
+    public void limitTimestamps() {
+        marks.limitTimestamps();
+        checkpoints.limitTimestamps(log.getTimestampMicros());
+    }
+
     public void releaseExpiredCuts() {
         cuts.releaseExpiredCuts(log.getTimestampMicros());
         cuts.releaseExpiredStoredCuts(log.getTimestampMicros());

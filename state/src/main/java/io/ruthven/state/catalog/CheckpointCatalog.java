@@ -181,6 +181,14 @@ public final class CheckpointCatalog {
         checkpoints.values().forEach(checkpoint -> retainCheckpoint(checkpoint.position(), nowMicros, cuts));
     }
 
+    void limitTimestamps(long nowMicros) {
+        for (RetainedCheckpoint checkpoint : checkpoints.values()) {
+            if (checkpoint.timestampMicros() > nowMicros) {
+                putCheckpoint(new RetainedCheckpoint(checkpoint.position(), nowMicros, checkpoint.isPinned()));
+            }
+        }
+    }
+
     /** Returns the newest checkpoint up to {@code maxPosition} whose time is expired and whose history is not deleted, or 0. */
     long findExpiredPosition(long maxPosition, LongPredicate isExpired) {
         long expiredPosition = 0;

@@ -34,14 +34,10 @@ public final class MarksCatalog {
 
     /** The version that a cut gets by default. */
     private record LiveVersion(String name, long asOfMicros, long loadMicros) {
-        /**
-         * A time in the future cannot freeze the live marks: they also yield to marks observed since they were loaded,
-         * and to any marks once log time has been reset to before their load.
-         */
+        /** Marks observed since this version was loaded also supersede it, so a future time cannot keep it live. */
         boolean isSupersededBy(LiveVersion other) {
             return other.asOfMicros >= asOfMicros
-                    || (other.asOfMicros >= loadMicros && other.asOfMicros <= other.loadMicros)
-                    || other.loadMicros < loadMicros;
+                    || (other.asOfMicros >= loadMicros && other.asOfMicros <= other.loadMicros);
         }
     }
 
@@ -218,6 +214,12 @@ public final class MarksCatalog {
         live = new LiveVersion(live.name(), live.name().isEmpty() ? Long.MIN_VALUE : nowMicros, nowMicros);
         version1Commands = new PersistentMap<>();
         unloadExcessVersions();
+    }
+
+    void limitTimestamps() {
+        long nowMicros = log.getTimestampMicros();
+        live = new LiveVersion(
+                live.name(), Math.min(live.asOfMicros(), nowMicros), Math.min(live.loadMicros(), nowMicros));
     }
 
     int getRecentCount() {
