@@ -53,6 +53,9 @@ class BookingModelTest {
     private static final int DATE_COUNT = 8;
     private static final int BOOKINGS_PER_DATE = 120;
 
+    /** In 2033, after every trade date of the workload. */
+    private static final long LOG_TIME_MICROS = 2_000_000_000_000_000L;
+
     private final Set<Reason> reasons = new HashSet<>();
     private final Set<CommandType> appliedTypes = new HashSet<>();
 
@@ -163,7 +166,7 @@ class BookingModelTest {
 
         Replica() {
             machine.setListener(this);
-            machine.beginEntry(1, 1_000_000);
+            machine.beginEntry(1, LOG_TIME_MICROS);
         }
 
         Result applyCommand(Command command) {

@@ -26,13 +26,14 @@ final class OrderChecker {
         boolean isOwnRetry = result.status() == Status.DUPLICATE
                 && submissionCounts.getOrDefault(command, 0) == 1
                 && model.isValidResult(command, Result.ofApplied(result.position()));
-        if (result.status() == Status.APPLIED || isOwnRetry) {
+        if ((result.status() == Status.APPLIED || isOwnRetry) && !model.wasRejectedInVersion1(command)) {
             // A definition has no identity, so its retry applies again, after the commands that followed it.
-            long position = submissionCounts.getOrDefault(command, 0) == 1
-                    ? model.getFirstAppliedPosition(command)
-                    : result.position();
-            Long previous = lastPositionsByClient.put(client, position);
-            if (previous != null && previous >= position) {
+            long previous = lastPositionsByClient.getOrDefault(client, 0L);
+            long position = Math.min(
+                    result.position(),
+                    model.findAppliedPosition(command, previous).orElse(result.position()));
+            lastPositionsByClient.put(client, position);
+            if (previous >= position) {
                 throw new AssertionError("submission order: " + command + " of " + client + " has position " + position
                         + ", but an earlier command has " + previous);
             }

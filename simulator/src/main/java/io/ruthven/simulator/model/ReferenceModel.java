@@ -50,6 +50,7 @@ public final class ReferenceModel {
     private final Set<String> stagedMarksVersions = new HashSet<>();
     private final Map<String, Long> marksPositions = new HashMap<>();
 
+    private final Set<Command> version1Rejections = new HashSet<>();
     private long position;
     private LocalDate firstUnarchivedDate = LocalDate.EPOCH;
     private long closurePosition;
@@ -104,7 +105,11 @@ public final class ReferenceModel {
     /** Applies the command at the next log position. */
     public void applyCommand(Command command) {
         book.position = ++position;
-        loggedResults.computeIfAbsent(command, key -> new ArrayList<>()).add(decideResult(command));
+        Result result = decideResult(command);
+        loggedResults.computeIfAbsent(command, key -> new ArrayList<>()).add(result);
+        if (book.isVersion1() && result.equals(REJECTED)) {
+            version1Rejections.add(command);
+        }
     }
 
     /** Returns whether a client that submitted {@code command} may receive {@code result} by now. */
@@ -129,13 +134,17 @@ public final class ReferenceModel {
                         && (candidate.equals(REJECTED) || candidate.position() == result.position()));
     }
 
-    /** Returns the position at which a logged {@code command} first took effect. */
-    public long getFirstAppliedPosition(Command command) {
+    /** Returns the first position above {@code minPosition} at which {@code command} was applied, if any. */
+    public Optional<Long> findAppliedPosition(Command command, long minPosition) {
         return loggedResults.getOrDefault(command, List.of()).stream()
-                .filter(result -> result.status() == Status.APPLIED)
-                .findFirst()
-                .orElseThrow()
-                .position();
+                .filter(result -> result.status() == Status.APPLIED && result.position() > minPosition)
+                .map(Result::position)
+                .findFirst();
+    }
+
+    /** Version 1 retains no rejection, so a retry of such a command is evaluated again. */
+    public boolean wasRejectedInVersion1(Command command) {
+        return version1Rejections.contains(command);
     }
 
     public String describeResults(Command command) {
