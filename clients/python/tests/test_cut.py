@@ -1,7 +1,9 @@
 """Cuts from a real replica, compared with the Java exporter and with Python's integers."""
 
 import csv
+import hashlib
 import random
+import struct
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -11,8 +13,10 @@ from pathlib import Path
 from threading import Thread
 
 import numpy as np
+import pandas as pd  # type: ignore[import-untyped]
 import polars as pl
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from local_cluster import LocalCluster, start_cluster
 
@@ -82,6 +86,35 @@ def test_pandas_and_polars_keep_every_value(cuts: dict[str, Cut]) -> None:
     assert list(frame.sort_values("symbol")["symbol"]) == sorted(table["symbol"].to_pylist())
 
 
+@pytest.mark.parametrize("name", ["empty", "ordinary"])
+def test_parquet_export_has_fixed_types_and_equals_table(
+    cluster: LocalCluster, cuts: dict[str, Cut], tmp_path: Path, name: str
+) -> None:
+    export_file = tmp_path / "book.parquet"
+    cuts[name].write_file(tmp_path / "book.cut")
+    cluster.run_command("cut", "export", tmp_path / "book.cut", "--format", "parquet", "--output", export_file)
+    exported = pq.read_table(export_file)
+    assert [exported[column].type.scale for column in DECIMAL_COLUMNS] == [8, 18, 18, 18, 8]
+    assert exported.to_pylist() == pl.read_parquet(export_file).to_dicts() == cuts[name].to_table().to_pylist()
+
+
+def test_standard_types_allow_arrow_arithmetic(cuts: dict[str, Cut]) -> None:
+    row = {"quantity": Decimal(100), "mark": Decimal("0.4375"), "cash": Decimal(-40), "profit": Decimal("3.75")}
+    book = pa.Table.from_pylist([row], cuts["empty"].to_table().schema).to_pandas(types_mapper=pd.ArrowDtype)
+    assert (book.quantity * book.mark)[0] == (book.profit - book.cash)[0] == Decimal("43.75")
+    assert (book.quantity * 2)[0] == 200
+
+
+@pytest.mark.parametrize("row_count", [16_384, 2**62])
+def test_refuses_row_count_that_the_bytes_cannot_hold(row_count: int) -> None:
+    varint = {16_384: b"\x80\x80\x01", 2**62: b"\x80" * 8 + b"\x40"}[row_count]
+    parts = [bytes(46) + varint, struct.pack("<II", 6, 16_384)]
+    manifest = b"RUTHVCUT" + struct.pack("<IIQQ", 1, len(parts), 0, row_count)
+    manifest += b"".join(struct.pack("<I", len(part)) + hashlib.sha256(part).digest() for part in parts)
+    with pytest.raises(CorruptCutError, match=r"cannot hold|entry counts"):
+        Cut(manifest + hashlib.sha256(manifest).digest() + b"".join(parts))
+
+
 def test_widening_keeps_earlier_and_later_rows() -> None:
     factors = [-7, 10**40, -(10**30), 5]
     ones = Int128Array.from_zigzag(np.array([2], np.uint64))
@@ -149,6 +182,7 @@ def test_repeats_truncated_corrupt_and_misdirected_download(cuts: dict[str, Cut]
             length, body = responses.pop(0)
             self.send_response(200)
             self.send_header("Content-Length", str(length))
+            self.send_header("Ruthven-History-Token", f"{cuts['ordinary'].cluster_id}:1:1")
             self.end_headers()
             self.wfile.write(body)
 

@@ -111,6 +111,18 @@ class RiskCommandTest {
                     .getJson();
             assertThat(offline.at("/firm/profit_since_eod").stringValue()).isEqualTo("20");
 
+            cluster.loadCsv("accounts", "account_id,name\n2,migrated\n").assertExitStatus(0);
+            cluster.loadCsv(
+                            "positions",
+                            "account_id,instrument_id,quantity,cash\n2,1,3,-1\n",
+                            "--trade-date=2024-02-01")
+                    .assertExitStatus(0);
+            for (int run = 0; run < 2; run++) {
+                assertThat(watcher.runReport(cutSupplier).profitSinceEndOfDay())
+                        .as("of an opening position, only the day's price change counts")
+                        .isEqualByComparingTo("26");
+            }
+
             cluster.loadCsv("fills", FILL_HEADER + "2024-02-01,1,b,1,2,1,1\n").assertExitStatus(0);
             CommandResult failed = cluster.runCommand(
                     "risk",

@@ -9,6 +9,7 @@ import io.ruthven.csv.CsvOutput;
 import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.cut.Cut;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -91,11 +93,18 @@ public record SplitHistory(boolean isKnown, List<Entry> entries) {
         }
     }
 
+    /** Leaves out the splits of instruments that {@code cut} no longer defines. */
     public void writeSidecar(Cut cut, OutputStream output) throws IOException {
+        Set<Integer> definedIds = entries.isEmpty()
+                ? Set.of()
+                : cut.decodeInstruments().stream().map(Instrument::id).collect(Collectors.toSet());
         try (CsvWriter writer = CsvOutput.openWriter(output)) {
             writer.writeRecord("Splits of cut " + cut.getChecksum());
             writer.writeRecord("trade_date", "instrument_id", "numerator", "denominator");
             for (Entry entry : entries) {
+                if (!definedIds.contains(entry.instrumentId())) {
+                    continue;
+                }
                 writer.writeRecord(
                         entry.exDate().toString(),
                         Integer.toString(entry.instrumentId()),

@@ -59,6 +59,7 @@ class ComparisonTest {
             strings = {
                 "account_id,instrument_id,quantity\n1,1,60\n3,1,5\n1,2,-0.50\n1,1,40\n2,2,0\n",
                 "Account;Symbol;Side;Qty\naccount-1;ibm;Long;100\naccount-1;BTC;SHORT;0,5\naccount-3;IBM;L;5\n",
+                "account,symbol,quantity,LevelOfDetail\n1,IBM,100,SUMMARY\n1,IBM,70,LOT\n1,IBM,30,LOT\n1,BTC,-0.5,LOT\n3,IBM,5,\n",
                 "account,symbol,long,short\n1,IBM,120,20\n1,BTC,,0.5\n3,IBM,5,\n"
             })
     void equalPositionsHaveNoBreaks(String csv) throws IOException {
@@ -66,6 +67,15 @@ class ComparisonTest {
 
         assertThat(reconciliation.breaks()).isEmpty();
         assertThat(reconciliation.matchedCount()).isEqualTo(3);
+    }
+
+    @Test
+    void comparesCashWhereTheStatementHasIt() throws IOException {
+        String csv =
+                "account,symbol,quantity,cash\n1,IBM,60,-600\n1,IBM,40,-400\n1,BTC,-0.5,\n2,IBM,0,8\n3,IBM,5,-51\n";
+        assertThat(reconcileCsv(csv, false).breaks())
+                .extracting(Break::kind, Break::accountId)
+                .containsExactly(tuple(Kind.CASH_DIFFERS, 2), tuple(Kind.CASH_DIFFERS, 3));
     }
 
     @Test

@@ -1,0 +1,150 @@
+package io.ruthven.risk.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.ruthven.csv.CsvOptions;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.history.RowChange;
+import io.ruthven.risk.scenario.MarketData;
+import io.ruthven.risk.scenario.MarketDataFiles;
+import io.ruthven.risk.scenario.SplitHistory;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PriceHistoryTest {
+    private static final LocalDate EX_DATE = LocalDate.of(2024, 1, 3);
+    private static final String UNADJUSTED = "date,A\n2024-01-01,200\n2024-01-02,196\n2024-01-03,98\n";
+
+    private final TestBook book = new TestBook();
+    private final Instrument stock = book.addStock("A", "100");
+    private SplitHistory splits = SplitHistory.EMPTY;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void addPosition() {
+        book.addRow(book.addAccount("equities"), stock, "1", "0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "date,A,B\n2023-12-29,100,1\n2023-12-31,#N/A,\n2024-01-01,,1\n2024-01-02,98,1\n2024-01-03,98,1\n",
+                "date,A\n2021-01-04,250\n2021-01-05,245\n2024-01-02,98\n2024-01-03,98\n",
+                "Price,Close,Volume\nTicker,A,A\nDate,,\n2024-01-01,100,5\n2024-01-02,98,6\n2024-01-03,98,7\n",
+                "Ticker,A,A\nPrice,Close,Adj Close\nDate,,\n2024-01-01,5,100\n2024-01-02,6,98\n2024-01-03,7,98\n"
+            })
+    void vendorsFilesGiveTheDailyReturns(String prices) throws IOException {
+        assertScenarios(prices, null, -2, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"trade_date,DATE,DATE", "date,DATE,DATE", "date,BRK\u00a0B,BRK B", "date,E\u0301S,\u00c9S"})
+    void headersMatchSymbols(String dateHeader, String header, String symbol) throws IOException {
+        book.addRow(1, book.addStock(symbol, "10"), "1", "0");
+        assertScenarios(
+                dateHeader + ",A," + header + "\n2024-01-01,1,10\n2024-01-02,1,9\n2024-01-03,1,9\n", null, -1, 0);
+    }
+
+    @Test
+    void convertsPricesBeforeASplitOnlyOnce() throws IOException {
+        splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, EX_DATE, 2, 1)));
+        for (String model : List.of("symbol,price_change\nA,relative\n", "symbol,price_change\nA,absolute\n")) {
+            assertScenarios(UNADJUSTED, model, -2, 0);
+            assertScenarios("date,A\n2024-01-01,100\n2024-01-02,98\n2024-01-03,98\n", model, -2, 0);
+        }
+        book.addRow(1, book.addStock("NEW", "50"), "1", "0");
+        assertScenarios(UNADJUSTED, "symbol,proxy\nNEW,A\n", -3, 0);
+    }
+
+    @Test
+    void refusesToGuessAtUnknownOrSmallSplits() throws IOException {
+        splits = SplitHistory.UNKNOWN;
+        assertIncomplete(UNADJUSTED, "may be a split");
+        splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, EX_DATE, 101, 100)));
+        String prices = "date,A\n2024-01-01,100\n2024-01-02,98\n2024-01-03,98\n";
+        assertIncomplete(prices, "101-for-100 split");
+        assertScenarios(prices, "symbol,split_adjusted\nA,no\n", -2, 1);
+    }
+
+    @Test
+    void sidecarBelongsToOneCutAndOmitsRetiredInstruments() throws IOException {
+        SplitHistory.Entry live = new SplitHistory.Entry(1, EX_DATE, 2, 1);
+        splits = new SplitHistory(true, List.of(live, new SplitHistory.Entry(99, EX_DATE, 3, 2)));
+        Path cutFile = directory.resolve("book.cut");
+        splits.writeSidecar(book.renderCut(), Files.newOutputStream(SplitHistory.getSidecarFile(cutFile)));
+        assertThat(SplitHistory.readSidecar(cutFile, book.renderCut()))
+                .isEqualTo(new SplitHistory(true, List.of(live)));
+        book.addRow(1, stock, "1", "0");
+        assertThat(SplitHistory.readSidecar(cutFile, book.renderCut())).isEqualTo(SplitHistory.UNKNOWN);
+    }
+
+    @Test
+    void sharedSymbolLeavesOtherAccountsAndDesksTheirFigures() throws IOException {
+        book.addRow(book.addAccount("pairs"), book.addStock("B", "1"), "1", "0");
+        book.addRow(2, book.addStock("B", "1"), "-1", "0");
+        RiskReport report = assertIncomplete(
+                "date,A,B\n2024-01-01,100,1\n2024-01-02,98,1\n2024-01-03,98,1\n",
+                "several instruments have the symbol B");
+        assertThat(report.desks().get(0).figures().valueAtRisk()).isCloseTo(2, within(1e-9));
+        assertThat(report.desks().get(1).figures()).isNull();
+    }
+
+    @Test
+    void exchangeRatesMoveCashAndCountAsItsContribution() throws IOException {
+        book.addRow(1, book.addInstrument("FLAT", "GBX", "1", 0, null), "0", "8000");
+        book.addRate("GBX", "USD", "0.0125");
+        assertIncomplete(UNADJUSTED, "no column GBPUSD");
+        String prices = "date,A,GBP/USD\n2024-01-01,1,1.25\n2024-01-02,1,1.2\n2024-01-03,1,1.2\n";
+        assertScenarios(prices, null, -4, 0);
+        assertThat(computeReport(prices, null).firm().topInstruments())
+                .map(RiskFigures.Contributor::name)
+                .containsExactly("FLAT");
+    }
+
+    @Test
+    void openingPositionJoinsTheBaselineInTheUnitsOfItsMarks() {
+        EndOfDayProfits profits = new EndOfDayProfits(book.renderCut(), EX_DATE.minusDays(1), "USD");
+        profits.addOpening(
+                new RowChange(1, 1, BigDecimal.valueOf(30), BigDecimal.valueOf(-400)),
+                stock,
+                EX_DATE,
+                List.of(new SplitHistory.Entry(1, EX_DATE, 3, 1)));
+        assertThat(profits.sumProfits(book.renderCut().decodeAccounts())).isEqualByComparingTo("700");
+    }
+
+    private void assertScenarios(String prices, String model, double... expected) throws IOException {
+        RiskReport report = computeReport(prices, model);
+        assertThat(report.missingInputs()).isEmpty();
+        assertThat(report.firm().scenarioProfits()).containsExactly(expected, within(1e-9));
+    }
+
+    private RiskReport assertIncomplete(String prices, String expectedReason) throws IOException {
+        RiskReport report = computeReport(prices, null);
+        assertThat(report.firm()).isNull();
+        assertThat(MissingInput.summarizeInputs(report.missingInputs())).contains(expectedReason);
+        return report;
+    }
+
+    private RiskReport computeReport(String prices, String model) throws IOException {
+        MarketDataFiles files = new MarketDataFiles(
+                Files.writeString(directory.resolve("prices.csv"), prices),
+                model == null ? null : Files.writeString(directory.resolve("model.csv"), model),
+                null,
+                2,
+                CsvOptions.DEFAULT);
+        return RiskCalculator.computeReport(book.renderCut(), splits, new MarketData(files), RiskSettings.DEFAULT);
+    }
+}
