@@ -3,7 +3,9 @@ package io.ruthven.fix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.apache.mina.core.filterchain.IoFilterAdapter;
 import org.apache.mina.core.session.IoSession;
@@ -77,7 +79,9 @@ final class ReportFilter extends IoFilterAdapter {
         /** Bounded by the session's queue, because the session layer either accepts the Logon or disconnects. */
         private final List<ReceivedReport> reportsBeforeAcceptance = new ArrayList<>();
 
-        private volatile String logon = "";
+        /** A Logon that resets the sequence can arrive before the session layer has processed the previous one. */
+        private final Queue<String> unprocessedLogons = new ConcurrentLinkedQueue<>();
+
         private boolean isAccepted;
 
         // The consecutive sequence numbers received since the Logon. Only the connection's I/O thread writes them.
@@ -90,7 +94,7 @@ final class ReportFilter extends IoFilterAdapter {
         }
 
         private void addLogon(String message, int sequenceNumber) {
-            logon = message;
+            unprocessedLogons.add(message);
             firstNumber = sequenceNumber;
             endNumber = sequenceNumber;
         }
@@ -112,7 +116,7 @@ final class ReportFilter extends IoFilterAdapter {
         /** Compares references, because a refused connection can send the same text. */
         @SuppressWarnings("ReferenceEquality")
         private boolean tryAcceptLogon(String message) {
-            if (message != logon) {
+            if (!unprocessedLogons.removeIf(logon -> logon == message)) {
                 return false;
             }
             synchronized (this) {

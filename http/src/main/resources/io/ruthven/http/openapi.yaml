@@ -300,6 +300,7 @@ components:
       properties:
         cluster_id: {$ref: "#/components/schemas/ClusterId"}
         position: {$ref: "#/components/schemas/Count"}
+        retained_count: {$ref: "#/components/schemas/Count"}
         cuts:
           type: array
           items:
