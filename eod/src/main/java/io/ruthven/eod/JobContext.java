@@ -1,5 +1,7 @@
 package io.ruthven.eod;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
@@ -20,22 +22,22 @@ import java.util.function.LongConsumer;
 /**
  * What blocking code needs to work with a cluster.
  *
+ * @param cutReader downloads the cut at a position
  * @param workers converts and verifies pages of history in parallel
  * @param progressFactory given the unit of a long step, returns the receiver of its growing count
  * @param onWarning receives what the operator should know about a run that succeeds
  */
 public record JobContext(
-        RuthvenClient client,
-        Executor workers,
+        RuthvenClient client, LongFunction<CompletableFuture<Cut>> cutReader, Executor workers,
         Awaiter awaiter,
         Function<String, LongConsumer> progressFactory,
         Consumer<String> onWarning) {
-    private static final int CUT_STREAMS_PER_REPLICA = 2;
+    
 
     /** Returns a context that blocks the calling thread and computes on the common pool. */
     public static JobContext of(
             RuthvenClient client, Function<String, LongConsumer> progressFactory, Consumer<String> onWarning) {
-        return new JobContext(client, ForkJoinPool.commonPool(), Awaiter.BLOCKING, progressFactory, onWarning);
+        return new JobContext(client, position -> client.getCutClient().getCut(position), ForkJoinPool.commonPool(), Awaiter.BLOCKING, progressFactory, onWarning);
     }
 
     public LedgerSummary readSummary() {
@@ -55,9 +57,7 @@ public record JobContext(
     }
 
     Cut downloadCut(long position) {
-        try (CutClient cuts = new CutClient(client, CUT_STREAMS_PER_REPLICA)) {
-            return awaiter.await(cuts.getCut(position));
-        }
+        return awaiter.await(cutReader.apply(position));
     }
 
     /** Rethrows {@code failure} unless the cluster answered with {@code expectedCode}. */

@@ -1,5 +1,7 @@
 package io.ruthven.simulator;
 
+import io.ruthven.simulator.workload.EndOfDayOperator;
+import org.jspecify.annotations.Nullable;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
@@ -46,9 +48,14 @@ public final class Simulation {
     }
 
     private Trace runPhases(List<Runnable> phaseSetups) {
+try (EndOfDayOperator operator = cluster.getRandom().nextInt(3) == 0 ? new EndOfDayOperator(cluster) : null) { return runAndAudit(phaseSetups, operator); }
+}
+
+private Trace runAndAudit(List<Runnable> phaseSetups, @Nullable EndOfDayOperator operator) {
         cluster.bootstrap();
         Workload workload = new Workload(cluster);
-        FaultInjector faults = new FaultInjector(cluster, workload);
+        if (operator != null) { workload.setOperator(operator); }
+FaultInjector faults = new FaultInjector(cluster, workload);
         workload.start(Duration.ofMillis(cluster.getRandom().nextInt(5, 20)));
         for (Runnable setup : phaseSetups) {
             setup.run();
@@ -62,7 +69,9 @@ public final class Simulation {
             // The audit then sees only what is durable.
             cluster.getReplicas().forEach(SimulatedReplica::losePower);
         }
-        new FinalAudit(cluster, workload.getGenerator()).auditCluster();
+        if (operator != null) { cluster.awaitHealthyReplicas(); operator.waitForRuns(); }
+new FinalAudit(cluster, workload.getGenerator()).auditCluster();
+if (operator != null) { operator.auditArchives(workload.getGenerator().getTradeDate()); }
         return cluster.getTrace();
     }
 

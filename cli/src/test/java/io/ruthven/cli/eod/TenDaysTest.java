@@ -1,5 +1,6 @@
 package io.ruthven.cli.eod;
 
+import io.ruthven.loadgen.measure.Resources;
 import static io.ruthven.cli.eod.Bookings.applyCommands;
 import static io.ruthven.cli.eod.Bookings.createFill;
 import static io.ruthven.cli.eod.Bookings.getDate;
@@ -47,13 +48,13 @@ class TenDaysTest {
             long baselineHeapBytes = 0;
             for (int day = 1; day <= 10; day++) {
                 runDay(cluster, client, day);
-                baselineHeapBytes = day == 3 ? measureLiveHeapBytes(replica) : baselineHeapBytes;
+                baselineHeapBytes = day == 3 ? Resources.measureLiveHeapBytes(replica.getPid()) : baselineHeapBytes;
             }
             for (int attempt = 0; attempt < 300 && measureStateBytes(replica) > MAX_DISK_BYTES; attempt++) {
                 Thread.sleep(100);
             }
             long diskBytes = measureStateBytes(replica);
-            long heapBytes = measureLiveHeapBytes(replica);
+            long heapBytes = Resources.measureLiveHeapBytes(replica.getPid());
             System.out.printf(
                     "disk after day 10: %d B; heap after day 3: %d B, day 10: %d B%n",
                     diskBytes, baselineHeapBytes, heapBytes);
@@ -117,10 +118,4 @@ class TenDaysTest {
                 .sum();
     }
 
-    private static long measureLiveHeapBytes(LocalReplica replica) throws IOException {
-        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-        Process process = new ProcessBuilder(jcmd, Long.toString(replica.getPid()), "GC.class_histogram").start();
-        String histogram = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
-        return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
-    }
 }

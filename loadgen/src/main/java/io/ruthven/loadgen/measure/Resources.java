@@ -1,5 +1,6 @@
 package io.ruthven.loadgen.measure;
 
+import java.nio.charset.StandardCharsets;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,4 +53,12 @@ public final class Resources {
             throw new UncheckedIOException(e);
         }
     }
+
+/** Returns the heap of the JVM with {@code pid} after a full collection. */
+public static long measureLiveHeapBytes(long pid) throws IOException {
+String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+Process process = new ProcessBuilder(jcmd, Long.toString(pid), "GC.class_histogram").start();
+String histogram = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
+}
 }

@@ -1,5 +1,6 @@
 package io.ruthven.simulator.workload;
 
+import org.jspecify.annotations.Nullable;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Checkpoint;
@@ -45,7 +46,8 @@ public final class Workload {
     private final CommandGenerator generator;
     private final List<SimulatedClient> clients = new ArrayList<>();
     private int nextLateAccountId = 1_000_000;
-    private boolean running;
+    private @Nullable EndOfDayOperator operator;
+private boolean running;
 
     /** Starts the clients and loads the reference data. */
     public Workload(SimulatedCluster cluster) {
@@ -70,7 +72,10 @@ public final class Workload {
         return Collections.unmodifiableList(clients);
     }
 
-    public void start(Duration meanInterval) {
+    /** Leaves each end of day to {@code operator}, instead of sending its two commands without an archive. */
+public void setOperator(EndOfDayOperator operator) { this.operator = operator; }
+
+public void start(Duration meanInterval) {
         running = true;
         scheduleOperation(meanInterval.toNanos());
     }
@@ -190,7 +195,8 @@ public final class Workload {
         if (random.nextInt(4) > 0) {
             generator.advanceTradeDate();
         }
-        Command pin = new PinEndOfDay(
+        if (operator != null) { operator.startRuns(tradeDate); return; }
+Command pin = new PinEndOfDay(
                 tradeDate, generator.createName("eod"), "", CreateCut.FORMAT_VERSION, random.nextBoolean(), true);
         client.submitCommand(pin).thenAccept(result -> {
             if (result.isSuccess()) {
