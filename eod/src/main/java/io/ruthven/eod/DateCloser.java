@@ -26,7 +26,7 @@ final class DateCloser {
     private final Path directory;
     private final LocalDate tradeDate;
     private final Map<LocalDate, FillArchive> writtenArchives = new TreeMap<>();
-    private boolean isClosedByThisRun;
+    
 
     DateCloser(JobContext context, Path directory, LocalDate tradeDate) {
         this.context = context;
@@ -47,7 +47,7 @@ final class DateCloser {
             Result result = context.submitCommand(
                     new CloseDates(tradeDate, summary.position(), FileChecksums.computeSha256(files), confirmed));
             if (result.reason() != Reason.ARCHIVE_INCOMPLETE || attempt == MAX_ATTEMPT_COUNT) {
-                isClosedByThisRun = result.status() == Status.APPLIED && files.size() == writtenArchives.size();
+                
                 return result;
             }
             if (attempt == 1) {
@@ -66,7 +66,7 @@ final class DateCloser {
 
     /**
      * Lists the directory's archives in {@code manifest}. A run with another directory may have closed a date after more
-     * fills arrived, so an archive that the cluster has not accepted is first completed up to {@code closingPosition}.
+     * fills arrived, even if this run's closing was applied, so each is first completed up to {@code closingPosition}.
      */
     void addArchives(Manifest manifest, long closingPosition) throws IOException {
         SortedSet<LocalDate> dates = new TreeSet<>(manifest.getClosedDates());
@@ -81,7 +81,7 @@ final class DateCloser {
                         + " is missing or does not match its checksum in the manifest; restore it");
             }
             if (isListed
-                    || (isClosedByThisRun && writtenArchives.containsKey(date))
+                    
                     || archive.tryCompleteTo(closingPosition)) {
                 closedDates.add(date);
             } else {

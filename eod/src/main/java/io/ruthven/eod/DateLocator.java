@@ -1,5 +1,7 @@
 package io.ruthven.eod;
 
+import io.ruthven.client.CutLister;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.LedgerSummary;
@@ -27,7 +29,7 @@ public final class DateLocator {
             return findFirstPosition(summary.sources(), summary.position(), firstDate);
         }
         Optional<CutInfo> earlierCut =
-                findEndOfDayCut(context, cut -> !getEndOfDay(cut).tradeDate().isAfter(firstDate));
+                findCutAtOrBefore(context.client(), summary, firstDate);
         if (earlierCut.isEmpty()) {
             return 1;
         }
@@ -47,20 +49,10 @@ public final class DateLocator {
                 .orElse(sourcesPosition + 1);
     }
 
-    /** Returns the last pinned cut that meets {@code condition}. Only an old one needs the list of all cuts. */
-    static Optional<CutInfo> findEndOfDayCut(JobContext context, Predicate<CutInfo> condition) {
-        return findLast(context.readSummary().endOfDayCuts(), condition)
-                .or(() -> findLast(
-                        context.awaiter().await(context.client().listCuts()).value(), condition));
-    }
-
-    static EndOfDay getEndOfDay(CutInfo pinnedCut) {
-        return Objects.requireNonNull(pinnedCut.endOfDay());
-    }
-
-    private static Optional<CutInfo> findLast(List<CutInfo> cuts, Predicate<CutInfo> condition) {
-        return cuts.stream()
-                .filter(cut -> cut.endOfDay() != null && condition.test(cut))
-                .reduce((earlier, later) -> later);
-    }
+/** The summary has the recent dates, so only an old date needs the list of all cuts. */
+private static Optional<CutInfo> findCutAtOrBefore(RuthvenClient client, LedgerSummary summary, LocalDate date) {
+Predicate<CutInfo> isEarlier = cut -> cut.endOfDay() != null && !cut.endOfDay().tradeDate().isAfter(date);
+return summary.endOfDayCuts().stream().filter(isEarlier).reduce((earlier, later) -> later)
+.or(() -> new CutLister(client).streamCuts(Long.MAX_VALUE, true).filter(isEarlier).findFirst());
+}
 }

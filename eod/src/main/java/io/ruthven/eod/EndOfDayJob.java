@@ -1,5 +1,10 @@
 package io.ruthven.eod;
 
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.command.CutPage;
+import java.util.Objects;
+import java.util.function.Predicate;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.client.RetirementClient;
 import io.ruthven.eod.EndOfDayRequest.Option;
 import io.ruthven.protocol.command.Checkpoint;
@@ -41,7 +46,7 @@ public final class EndOfDayJob {
         try (DirectoryLock lock = DirectoryLock.acquire(request.outputDirectory())) {
             Extract extract = new Extract(lock.getDirectory(), tradeDate);
             CutInfo pinnedCut = pinCut();
-            EndOfDay endOfDay = DateLocator.getEndOfDay(pinnedCut);
+            EndOfDay endOfDay = getEndOfDay(pinnedCut);
             Manifest manifest;
             try (Cut cut = context.downloadCut(pinnedCut.position())) {
                 manifest = extract.writeCut(context, cut, endOfDay);
@@ -74,7 +79,7 @@ public final class EndOfDayJob {
                 request.hasOption(Option.RESTATE),
                 request.hasOption(Option.CONFIRM)));
         requireSuccess(result, "pin the cut of " + tradeDate);
-        CutInfo pinnedCut = DateLocator.findEndOfDayCut(context, cut -> cut.position() == result.position())
+        CutInfo pinnedCut = findCut(result.position())
                 .orElseThrow(() -> new EndOfDayException("the pinned cut " + result.position() + " was released"));
         if (!request.marksVersion().isEmpty() && !request.marksVersion().equals(pinnedCut.marksVersion())) {
             throw new EndOfDayException("the cut of " + tradeDate + " is already pinned with marks version '"
@@ -83,14 +88,25 @@ public final class EndOfDayJob {
         return pinnedCut;
     }
 
-    /** The latest marks may be those of a later day, so a restatement never takes them by default. */
+    /** The summary lacks old dates, and a revision that another run has just superseded. */
+private Optional<CutInfo> findCut(long position) {
+Predicate<CutInfo> isAtPosition = cut -> cut.position() == position;
+return context.readSummary().endOfDayCuts().stream().filter(isAtPosition).findAny().or(() -> {
+byte[] page = context.awaiter().await(context.client().query(new Query.Cuts(position, 1, false))).value();
+return CutPage.decode(new ByteReader(page)).cuts().stream().filter(isAtPosition).findAny();
+});
+}
+
+private static EndOfDay getEndOfDay(CutInfo pinnedCut) { return Objects.requireNonNull(pinnedCut.endOfDay()); }
+
+/** The latest marks may be those of a later day, so a restatement never takes them by default. */
     private String selectMarksVersion() {
         if (!request.hasOption(Option.RESTATE) || !request.marksVersion().isEmpty()) {
             return request.marksVersion();
         }
         LedgerSummary summary = context.readSummary();
         Optional<String> earlierVersion = summary.endOfDayCuts().stream()
-                .filter(cut -> DateLocator.getEndOfDay(cut).tradeDate().equals(tradeDate))
+                .filter(cut -> getEndOfDay(cut).tradeDate().equals(tradeDate))
                 .map(CutInfo::marksVersion)
                 .findAny();
         if (earlierVersion.filter(String::isEmpty).isPresent()
