@@ -50,9 +50,7 @@ public final class TradeDateView {
         builder.addSection(CutSection.ACCOUNTS, cut.decodeAccounts(), Account::encode);
         builder.addSection(
                 CutSection.MARKS,
-                cut.decodeMarks().stream()
-                        .flatMap(mark -> marks.convertMark(mark).stream())
-                        .toList(),
+                marks.convertMarks(cut.decodeMarks()),
                 Mark::encode);
         builder.addSection(CutSection.EXCHANGE_RATES, cut.decodeExchangeRates(), ExchangeRate::encode);
         rows.drainTo(builder);

@@ -1,5 +1,6 @@
 package io.ruthven.client.history;
 
+import java.util.OptionalInt;
 import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Booking;
@@ -95,7 +96,10 @@ public final class HistoryClient {
         startScan(firstPosition, lastPosition, filter, mapper).forEachRemaining(consumer);
     }
 
-    private <T> Iterator<T> startScan(
+    /** Returns the state machine version under which new entries are recorded, if a replica reports it. Blocks. */
+public OptionalInt findActiveVersion() { return awaiter.await(client.getStatus()).findStateMachineVersion(); }
+
+private <T> Iterator<T> startScan(
             long firstPosition, long lastPosition, HistoryFilter filter, Function<List<HistoryEntry>, T> mapper) {
         return new HistoryScan<>(
                 new Query.History(firstPosition, lastPosition, filter),

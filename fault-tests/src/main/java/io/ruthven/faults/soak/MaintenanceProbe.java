@@ -65,7 +65,7 @@ sample.put("cut_p50_ms", durationsMs[TIMED_CUT_COUNT / 2]).put("cut_max_ms", dur
 
 private double measureBackupMs(Path backup) {
 List<String> arguments = new ArrayList<>(List.of("backup", "--config=" + cluster.getConfigFile(), "--output-directory=" + backup));
-if (previousBackup != null) { arguments.add("--previous=" + previousBackup); }
+
 StringWriter output = new StringWriter();
 long startNs = System.nanoTime();
 if (Main.runCommand(new PrintWriter(output), new PrintWriter(output), arguments.toArray(String[]::new)) != 0) { throw new AssertionError("the backup failed: " + output); }
