@@ -6,7 +6,6 @@ import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.Status;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -26,7 +25,6 @@ final class DateCloser {
     private final Path directory;
     private final LocalDate tradeDate;
     private final Map<LocalDate, FillArchive> writtenArchives = new TreeMap<>();
-    
 
     DateCloser(JobContext context, Path directory, LocalDate tradeDate) {
         this.context = context;
@@ -47,7 +45,7 @@ final class DateCloser {
             Result result = context.submitCommand(
                     new CloseDates(tradeDate, summary.position(), FileChecksums.computeSha256(files), confirmed));
             if (result.reason() != Reason.ARCHIVE_INCOMPLETE || attempt == MAX_ATTEMPT_COUNT) {
-                
+
                 return result;
             }
             if (attempt == 1) {
@@ -80,9 +78,7 @@ final class DateCloser {
                 throw new EndOfDayException("archive " + archive.getFile()
                         + " is missing or does not match its checksum in the manifest; restore it");
             }
-            if (isListed
-                    
-                    || archive.tryCompleteTo(closingPosition)) {
+            if (isListed || archive.tryCompleteTo(closingPosition)) {
                 closedDates.add(date);
             } else {
                 unverifiedDates.add(date);

@@ -3,14 +3,12 @@ package io.ruthven.eod;
 import io.ruthven.client.CutLister;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.CutInfo;
-import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
@@ -28,8 +26,7 @@ public final class DateLocator {
         if (!firstDate.isBefore(summary.firstOpenDate())) {
             return findFirstPosition(summary.sources(), summary.position(), firstDate);
         }
-        Optional<CutInfo> earlierCut =
-                findCutAtOrBefore(context.client(), summary, firstDate);
+        Optional<CutInfo> earlierCut = findCutAtOrBefore(context.client(), summary, firstDate);
         if (earlierCut.isEmpty()) {
             return 1;
         }
@@ -49,10 +46,16 @@ public final class DateLocator {
                 .orElse(sourcesPosition + 1);
     }
 
-/** The summary has the recent dates, so only an old date needs the list of all cuts. */
-private static Optional<CutInfo> findCutAtOrBefore(RuthvenClient client, LedgerSummary summary, LocalDate date) {
-Predicate<CutInfo> isEarlier = cut -> cut.endOfDay() != null && !cut.endOfDay().tradeDate().isAfter(date);
-return summary.endOfDayCuts().stream().filter(isEarlier).reduce((earlier, later) -> later)
-.or(() -> new CutLister(client).streamCuts(Long.MAX_VALUE, true).filter(isEarlier).findFirst());
-}
+    /** The summary has the recent dates, so only an old date needs the list of all cuts. */
+    private static Optional<CutInfo> findCutAtOrBefore(RuthvenClient client, LedgerSummary summary, LocalDate date) {
+        Predicate<CutInfo> isEarlier =
+                cut -> cut.endOfDay() != null && !cut.endOfDay().tradeDate().isAfter(date);
+        return summary.endOfDayCuts().stream()
+                .filter(isEarlier)
+                .reduce((earlier, later) -> later)
+                .or(() -> new CutLister(client)
+                        .streamCuts(Long.MAX_VALUE, true)
+                        .filter(isEarlier)
+                        .findFirst());
+    }
 }

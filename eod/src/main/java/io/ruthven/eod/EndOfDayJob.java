@@ -1,15 +1,12 @@
 package io.ruthven.eod;
 
-import io.ruthven.protocol.ByteReader;
-import io.ruthven.protocol.command.CutPage;
-import java.util.Objects;
-import java.util.function.Predicate;
-import io.ruthven.protocol.wire.Query;
 import io.ruthven.client.RetirementClient;
 import io.ruthven.eod.EndOfDayRequest.Option;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.LedgerSummary;
@@ -19,11 +16,14 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.wire.Query;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -89,17 +89,26 @@ public final class EndOfDayJob {
     }
 
     /** The summary lacks old dates, and a revision that another run has just superseded. */
-private Optional<CutInfo> findCut(long position) {
-Predicate<CutInfo> isAtPosition = cut -> cut.position() == position;
-return context.readSummary().endOfDayCuts().stream().filter(isAtPosition).findAny().or(() -> {
-byte[] page = context.awaiter().await(context.client().query(new Query.Cuts(position, 1, false))).value();
-return CutPage.decode(new ByteReader(page)).cuts().stream().filter(isAtPosition).findAny();
-});
-}
+    private Optional<CutInfo> findCut(long position) {
+        Predicate<CutInfo> isAtPosition = cut -> cut.position() == position;
+        return context.readSummary().endOfDayCuts().stream()
+                .filter(isAtPosition)
+                .findAny()
+                .or(() -> {
+                    byte[] page = context.awaiter()
+                            .await(context.client().query(new Query.Cuts(position, 1, false)))
+                            .value();
+                    return CutPage.decode(new ByteReader(page)).cuts().stream()
+                            .filter(isAtPosition)
+                            .findAny();
+                });
+    }
 
-private static EndOfDay getEndOfDay(CutInfo pinnedCut) { return Objects.requireNonNull(pinnedCut.endOfDay()); }
+    private static EndOfDay getEndOfDay(CutInfo pinnedCut) {
+        return Objects.requireNonNull(pinnedCut.endOfDay());
+    }
 
-/** The latest marks may be those of a later day, so a restatement never takes them by default. */
+    /** The latest marks may be those of a later day, so a restatement never takes them by default. */
     private String selectMarksVersion() {
         if (!request.hasOption(Option.RESTATE) || !request.marksVersion().isEmpty()) {
             return request.marksVersion();

@@ -59,6 +59,11 @@ public final class Extract {
         }
     }
 
+    /** Returns whether {@code directory} holds a complete extract. */
+    public static boolean existsIn(Path directory) {
+        return Files.exists(directory.resolve(MANIFEST_NAME));
+    }
+
     /** Returns the trade date of the complete extract in {@code directory}. */
     public static LocalDate readTradeDate(Path directory) throws IOException {
         return Manifest.readFile(directory.resolve(MANIFEST_NAME)).getTradeDate();

@@ -1,10 +1,7 @@
 package io.ruthven.eod;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.history.HistoryClient;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.LedgerSummary;
@@ -12,12 +9,14 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 
 /**
  * What blocking code needs to work with a cluster.
@@ -28,16 +27,23 @@ import java.util.function.LongConsumer;
  * @param onWarning receives what the operator should know about a run that succeeds
  */
 public record JobContext(
-        RuthvenClient client, LongFunction<CompletableFuture<Cut>> cutReader, Executor workers,
+        RuthvenClient client,
+        LongFunction<CompletableFuture<Cut>> cutReader,
+        Executor workers,
         Awaiter awaiter,
         Function<String, LongConsumer> progressFactory,
         Consumer<String> onWarning) {
-    
 
     /** Returns a context that blocks the calling thread and computes on the common pool. */
     public static JobContext of(
             RuthvenClient client, Function<String, LongConsumer> progressFactory, Consumer<String> onWarning) {
-        return new JobContext(client, position -> client.getCutClient().getCut(position), ForkJoinPool.commonPool(), Awaiter.BLOCKING, progressFactory, onWarning);
+        return new JobContext(
+                client,
+                position -> client.getCutClient().getCut(position),
+                ForkJoinPool.commonPool(),
+                Awaiter.BLOCKING,
+                progressFactory,
+                onWarning);
     }
 
     public LedgerSummary readSummary() {

@@ -48,13 +48,20 @@ final class MarkConverter {
     }
 
     /** Omits a mark whose units are unknown, as under state machine version 1, which does not convert marks. */
-List<Mark> convertMarks(List<Mark> marks) {
-boolean areUnitsKnown = ratiosByInstrumentId.isEmpty() || history.findActiveVersion().orElseThrow(() -> new EndOfDayException("no replica reports its state machine version")) > 1;
-return marks.stream().filter(mark -> areUnitsKnown || !ratiosByInstrumentId.containsKey(mark.instrumentId())).flatMap(mark -> convertMark(mark).stream()).toList();
-}
+    List<Mark> convertMarks(List<Mark> marks) {
+        boolean areUnitsKnown = ratiosByInstrumentId.isEmpty()
+                || history.findActiveVersion()
+                                .orElseThrow(
+                                        () -> new EndOfDayException("no replica reports its state machine version"))
+                        > 1;
+        return marks.stream()
+                .filter(mark -> areUnitsKnown || !ratiosByInstrumentId.containsKey(mark.instrumentId()))
+                .flatMap(mark -> convertMark(mark).stream())
+                .toList();
+    }
 
-/** Returns nothing if the converted mark is inexact: a rounded one would give a wrong profit. */
-private Optional<Mark> convertMark(Mark mark) {
+    /** Returns nothing if the converted mark is inexact: a rounded one would give a wrong profit. */
+    private Optional<Mark> convertMark(Mark mark) {
         Ratio ratio = ratiosByInstrumentId.get(mark.instrumentId());
         try {
             return Optional.of(

@@ -48,10 +48,7 @@ public final class TradeDateView {
                 SourceStatistics::encode);
         builder.addSection(CutSection.INSTRUMENTS, cut.decodeInstruments(), Instrument::encode);
         builder.addSection(CutSection.ACCOUNTS, cut.decodeAccounts(), Account::encode);
-        builder.addSection(
-                CutSection.MARKS,
-                marks.convertMarks(cut.decodeMarks()),
-                Mark::encode);
+        builder.addSection(CutSection.MARKS, marks.convertMarks(cut.decodeMarks()), Mark::encode);
         builder.addSection(CutSection.EXCHANGE_RATES, cut.decodeExchangeRates(), ExchangeRate::encode);
         rows.drainTo(builder);
         return builder.buildCut(cut.getHeader());

@@ -1,18 +1,18 @@
 package io.ruthven.simulator;
 
-import io.ruthven.simulator.workload.EndOfDayOperator;
-import org.jspecify.annotations.Nullable;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import io.ruthven.simulator.fault.FaultInjector;
 import io.ruthven.simulator.platform.Scheduler;
 import io.ruthven.simulator.trace.Trace;
+import io.ruthven.simulator.workload.EndOfDayOperator;
 import io.ruthven.simulator.workload.Workload;
 import io.ruthven.state.StateMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** One seed: a cluster with random settings runs a random workload under random faults, and is then audited. */
 public final class Simulation {
@@ -48,14 +48,18 @@ public final class Simulation {
     }
 
     private Trace runPhases(List<Runnable> phaseSetups) {
-try (EndOfDayOperator operator = cluster.getRandom().nextInt(3) == 0 ? new EndOfDayOperator(cluster) : null) { return runAndAudit(phaseSetups, operator); }
-}
+        try (EndOfDayOperator operator = cluster.getRandom().nextInt(3) == 0 ? new EndOfDayOperator(cluster) : null) {
+            return runAndAudit(phaseSetups, operator);
+        }
+    }
 
-private Trace runAndAudit(List<Runnable> phaseSetups, @Nullable EndOfDayOperator operator) {
+    private Trace runAndAudit(List<Runnable> phaseSetups, @Nullable EndOfDayOperator operator) {
         cluster.bootstrap();
         Workload workload = new Workload(cluster);
-        if (operator != null) { workload.setOperator(operator); }
-FaultInjector faults = new FaultInjector(cluster, workload);
+        if (operator != null) {
+            workload.setOperator(operator);
+        }
+        FaultInjector faults = new FaultInjector(cluster, workload);
         workload.start(Duration.ofMillis(cluster.getRandom().nextInt(5, 20)));
         for (Runnable setup : phaseSetups) {
             setup.run();
@@ -69,9 +73,14 @@ FaultInjector faults = new FaultInjector(cluster, workload);
             // The audit then sees only what is durable.
             cluster.getReplicas().forEach(SimulatedReplica::losePower);
         }
-        if (operator != null) { cluster.awaitHealthyReplicas(); operator.waitForRuns(); }
-new FinalAudit(cluster, workload.getGenerator()).auditCluster();
-if (operator != null) { operator.auditArchives(workload.getGenerator().getTradeDate()); }
+        if (operator != null) {
+            cluster.awaitHealthyReplicas();
+            operator.waitForRuns();
+        }
+        new FinalAudit(cluster, workload.getGenerator()).auditCluster();
+        if (operator != null) {
+            operator.auditArchives(workload.getGenerator().getTradeDate());
+        }
         return cluster.getTrace();
     }
 

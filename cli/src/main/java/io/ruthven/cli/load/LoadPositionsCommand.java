@@ -6,6 +6,7 @@ import static io.ruthven.csv.booking.ReferenceIndex.ACCOUNT_COLUMN;
 import static io.ruthven.csv.booking.ReferenceIndex.INSTRUMENT_COLUMN;
 
 import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
@@ -15,6 +16,7 @@ import io.ruthven.eod.Extract;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
 import io.ruthven.protocol.cut.RowCursor;
@@ -22,6 +24,7 @@ import io.ruthven.protocol.cut.RowKey;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
@@ -55,11 +58,12 @@ final class LoadPositionsCommand extends CsvLoadCommand {
 
     @Override
     ExitStatus loadFile(List<RuthvenClient> clients) throws IOException {
-        boolean isExtract = Files.isDirectory(file);
-        if (!isExtract && !file.toString().endsWith(".cut")) {
+        Path cutFile = Files.isDirectory(file) ? file.resolve("positions.cut") : file;
+        if (!cutFile.toString().endsWith(".cut")) {
             return super.loadFile(clients);
         }
-        try (Cut cut = isExtract ? Extract.readTradeDateView(file) : CutFile.readCut(file)) {
+        try (Cut cut = Extract.existsIn(file) ? Extract.readTradeDateView(file) : CutFile.readCut(cutFile)) {
+            requireEarlierDates(cut);
             CutReferenceData.defineMissingEntries(clients.get(0), cut);
             return submitCommands(clients, file + ", row ", List.of(consumer -> readRows(cut, consumer)));
         }
@@ -97,6 +101,17 @@ final class LoadPositionsCommand extends CsvLoadCommand {
                     cash.getDecimal(),
                     reason.isEmpty() ? defaultReason : reason.getText());
         };
+    }
+
+    /** An opening position stands for the dates before its own, so a later fill in it would be booked twice. */
+    private void requireEarlierDates(Cut cut) {
+        for (SourceStatistics source : cut.decodeSources()) {
+            if (!source.tradeDate().isBefore(tradeDate)) {
+                throw new UsageException(file + " includes bookings of trade date " + source.tradeDate()
+                        + ", which is not before --trade-date " + tradeDate
+                        + "; use a later date, or the directory of an earlier end-of-day extract");
+            }
+        }
     }
 
     private void readRows(Cut cut, Consumer<InputCommand> consumer) {

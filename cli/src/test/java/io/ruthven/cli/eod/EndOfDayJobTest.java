@@ -1,41 +1,5 @@
 package io.ruthven.cli.eod;
 
-import io.ruthven.protocol.command.Account;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.ruthven.protocol.command.Checkpoint;
-import io.ruthven.cli.testing.ClusterFixture;
-import java.util.Collections;
-import io.ruthven.cli.testing.CommandResult;
-import java.time.Duration;
-import io.ruthven.eod.EndOfDayJob;
-import io.ruthven.eod.EndOfDayRequest;
-import io.ruthven.protocol.command.Expiry;
-import io.ruthven.eod.Extract;
-import java.nio.file.Files;
-import io.ruthven.protocol.command.Fill;
-import io.ruthven.protocol.command.FillId;
-import java.io.IOException;
-import io.ruthven.protocol.command.Instrument;
-import java.util.stream.IntStream;
-import io.ruthven.eod.JobContext;
-import java.util.List;
-import io.ruthven.cli.local.LocalClusterSettings;
-import java.time.LocalDate;
-import java.nio.file.Path;
-import io.ruthven.cli.framework.Polling;
-import io.ruthven.protocol.command.PutAccount;
-import io.ruthven.protocol.command.Reason;
-import io.ruthven.protocol.command.Reversal;
-import io.ruthven.client.RuthvenClient;
-import java.util.Set;
-import io.ruthven.protocol.command.Split;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.time.ZoneOffset;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.ruthven.cli.eod.Bookings.applyCommands;
 import static io.ruthven.cli.eod.Bookings.createFill;
 import static io.ruthven.cli.eod.Bookings.createId;
@@ -43,158 +7,286 @@ import static io.ruthven.cli.eod.Bookings.getDate;
 import static io.ruthven.cli.eod.Bookings.readColumns;
 import static java.math.BigDecimal.ONE;
 import static java.math.BigDecimal.TEN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ruthven.cli.framework.Polling;
+import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.cli.testing.ClusterFixture;
+import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.eod.EndOfDayJob;
+import io.ruthven.eod.EndOfDayRequest;
 import io.ruthven.eod.EndOfDayRequest.Option;
+import io.ruthven.eod.Extract;
+import io.ruthven.eod.JobContext;
 import io.ruthven.eod.Manifest;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Reversal;
+import io.ruthven.protocol.command.Split;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the end-of-day library against one replica process, and acts between its steps. */
 class EndOfDayJobTest {
-private static final Runnable NO_ACTION = () -> {};
+    private static final Runnable NO_ACTION = () -> {};
 
-@TempDir
-private Path directory;
+    @TempDir
+    private Path directory;
 
-private ClusterFixture cluster;
-private RuthvenClient client;
+    private ClusterFixture cluster;
+    private RuthvenClient client;
 
-@AfterEach
-void stopCluster() { client.close(); cluster.close(); }
+    @AfterEach
+    void stopCluster() {
+        client.close();
+        cluster.close();
+    }
 
-@Test
-void freezesADateWhoseFillsKeepArriving() throws IOException {
-startCluster(2);
-applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
-List<Reason> reasons = new ArrayList<>();
+    @Test
+    void freezesADateWhoseFillsKeepArriving() throws IOException {
+        startCluster(2);
+        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
+        List<Reason> reasons = new ArrayList<>();
 
-runJob(2, "out", () -> reasons.add(client.submit(createFill(1, "late-" + reasons.size(), 4)).join().reason()));
+        runJob(
+                2,
+                "out",
+                () -> reasons.add(client.submit(createFill(1, "late-" + reasons.size(), 4))
+                        .join()
+                        .reason()));
 
-assertThat(reasons).containsExactly(Reason.NONE, Reason.DATE_CLOSED);
-assertThat(readArchive("out", 1)).containsExactly("a", "late-0");
-}
+        assertThat(reasons).containsExactly(Reason.NONE, Reason.DATE_CLOSED);
+        assertThat(readArchive("out", 1)).containsExactly("a", "late-0");
+    }
 
-@Test
-void version1ExtendsTheArchiveOrLeavesTheDateOpen() throws IOException {
-startCluster(1);
-applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
-AtomicInteger lateCount = new AtomicInteger();
+    @Test
+    void version1ExtendsTheArchiveOrLeavesTheDateOpen() throws IOException {
+        startCluster(1);
+        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
+        AtomicInteger lateCount = new AtomicInteger();
 
-assertThatThrownBy(() -> runJob(2, "out", () -> applyCommands(client, createFill(1, "late-" + lateCount.incrementAndGet(), 4)))).hasMessageContaining("archive_incomplete");
-runJob(2, "out", () -> client.submit(createFill(1, "last", 4)).join());
+        assertThatThrownBy(() -> runJob(
+                        2, "out", () -> applyCommands(client, createFill(1, "late-" + lateCount.incrementAndGet(), 4))))
+                .hasMessageContaining("archive_incomplete");
+        runJob(2, "out", () -> client.submit(createFill(1, "last", 4)).join());
 
-assertThat(readArchive("out", 1)).startsWith("a", "late-1").endsWith("last").hasSize(lateCount.get() + 2);
-}
+        assertThat(readArchive("out", 1))
+                .startsWith("a", "late-1")
+                .endsWith("last")
+                .hasSize(lateCount.get() + 2);
+    }
 
-@Test
-void version1ArchivesADateWhoseRangeHasADeletedSegment() throws IOException {
-startCluster(1);
-applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 1), createFill(3, "night", 1), new Checkpoint(), createFill(1, "late", 1));
-runJob(2, "second", NO_ACTION);
-assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> client.submit(new Checkpoint()).join().isSuccess()
-&& cluster.runCommand("fills", "export", "--output", directory.resolve("all.csv")).err().contains("was deleted"))).isTrue();
-applyCommands(client, createFill(3, "day", 1), createFill(4, "c", 1));
+    @Test
+    void version1ArchivesADateWhoseRangeHasADeletedSegment() throws IOException {
+        startCluster(1);
+        applyCommands(
+                client,
+                createFill(1, "a", 1),
+                createFill(2, "b", 1),
+                createFill(3, "night", 1),
+                new Checkpoint(),
+                createFill(1, "late", 1));
+        runJob(2, "second", NO_ACTION);
+        assertThat(Polling.waitUntil(
+                        Duration.ofMinutes(1),
+                        () -> client.submit(new Checkpoint()).join().isSuccess()
+                                && cluster.runCommand("fills", "export", "--output", directory.resolve("all.csv"))
+                                        .err()
+                                        .contains("was deleted")))
+                .isTrue();
+        applyCommands(client, createFill(3, "day", 1), createFill(4, "c", 1));
 
-runJob(4, "fourth", NO_ACTION, Option.CONFIRM);
+        runJob(4, "fourth", NO_ACTION, Option.CONFIRM);
 
-assertThat(readArchive("fourth", 3)).containsExactly("night", "day");
-}
+        assertThat(readArchive("fourth", 3)).containsExactly("night", "day");
+    }
 
-@Test
-void concurrentAndInterruptedRunsLeaveOnlyCompleteArchives() throws IOException {
-startCluster(2);
-applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2), createFill(3, "c", 3));
-runJob(2, "first", () -> {
-if (client.submit(createFill(1, "late", 4)).join().isSuccess()) {
-assertThat(runCommand(2, "first").assertExitStatus(1).err()).contains("another eod is running");
-runCommand(2, "second").assertExitStatus(0);
-}
-});
-assertThat(readArchive("first", 1)).containsExactly("a", "late").isEqualTo(readArchive("second", 1));
+    @Test
+    void concurrentAndInterruptedRunsLeaveOnlyCompleteArchives() throws IOException {
+        startCluster(2);
+        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2), createFill(3, "c", 3));
+        runJob(2, "first", () -> {
+            if (client.submit(createFill(1, "late", 4)).join().isSuccess()) {
+                assertThat(runCommand(2, "first").assertExitStatus(1).err()).contains("another eod is running");
+                runCommand(2, "second").assertExitStatus(0);
+            }
+        });
+        assertThat(readArchive("first", 1)).containsExactly("a", "late").isEqualTo(readArchive("second", 1));
 
-// Stops after the freeze. The next day's run archives the frozen date.
-assertThatThrownBy(() -> runJob(3, "stopped", () -> applyCommands(client, createFill(2, "late", 1)))).isInstanceOf(AssertionError.class);
-applyCommands(client, createFill(4, "d", 4));
-assertThat(runJob(4, "next", NO_ACTION).getClosedDates()).containsExactly(getDate(2), getDate(3));
-assertThat(readArchive("stopped", 2)).containsExactly("b");
-runJob(3, "stopped", NO_ACTION);
-assertThat(readArchive("stopped", 2)).containsExactly("b", "late").isEqualTo(readArchive("next", 2));
-}
+        // Stops after the freeze. The next day's run archives the frozen date.
+        assertThatThrownBy(() -> runJob(3, "stopped", () -> applyCommands(client, createFill(2, "late", 1))))
+                .isInstanceOf(AssertionError.class);
+        applyCommands(client, createFill(4, "d", 4));
+        assertThat(runJob(4, "next", NO_ACTION).getClosedDates()).containsExactly(getDate(2), getDate(3));
+        assertThat(readArchive("stopped", 2)).containsExactly("b");
+        runJob(3, "stopped", NO_ACTION);
+        assertThat(readArchive("stopped", 2)).containsExactly("b", "late").isEqualTo(readArchive("next", 2));
+    }
 
-@Test
-void refusesFutureDatesAndReplacesNoForeignFile() throws IOException {
-startCluster(2);
-LocalDate mistypedDate = LocalDate.now(ZoneOffset.UTC).plusYears(45);
-applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2), createFill(3, "c", 3), Fill.of(new FillId(mistypedDate, 7, "typo"), 1, 1, ONE, ONE));
-for (LocalDate date : List.of(mistypedDate, LocalDate.now(ZoneOffset.UTC).plusDays(2))) {
-assertThat(cluster.runCommand("eod", "--trade-date", date, "--output-directory", directory.resolve("out"), "--confirm").assertExitStatus(1).err()).contains("date_in_future");
-}
-runJob(2, "out", NO_ACTION);
-assertThatThrownBy(() -> runJob(3, "out", NO_ACTION)).hasMessageContaining("the extract of 2026-03-02");
+    @Test
+    void refusesFutureDatesAndReplacesNoForeignFile() throws IOException {
+        startCluster(2);
+        LocalDate mistypedDate = LocalDate.now(ZoneOffset.UTC).plusYears(45);
+        applyCommands(
+                client,
+                createFill(1, "a", 1),
+                createFill(2, "b", 2),
+                createFill(3, "c", 3),
+                Fill.of(new FillId(mistypedDate, 7, "typo"), 1, 1, ONE, ONE));
+        for (LocalDate date :
+                List.of(mistypedDate, LocalDate.now(ZoneOffset.UTC).plusDays(2))) {
+            assertThat(cluster.runCommand(
+                                    "eod",
+                                    "--trade-date",
+                                    date,
+                                    "--output-directory",
+                                    directory.resolve("out"),
+                                    "--confirm")
+                            .assertExitStatus(1)
+                            .err())
+                    .contains("date_in_future");
+        }
+        runJob(2, "out", NO_ACTION);
+        assertThatThrownBy(() -> runJob(3, "out", NO_ACTION)).hasMessageContaining("the extract of 2026-03-02");
 
-Path other = Files.createDirectory(directory.resolve("other"));
-Path foreignExport = Files.writeString(other.resolve("positions.csv"), "foreign");
-assertThatThrownBy(() -> runJob(3, "other", NO_ACTION)).hasMessageContaining("positions.csv that no manifest describes");
-Files.delete(foreignExport);
-Files.copy(directory.resolve("out/fills-2026-03-01.csv.gz"), other.resolve("fills-2026-03-02.csv.gz"));
-assertThatThrownBy(() -> runJob(3, "other", NO_ACTION)).hasMessageContaining("has lines that the cluster's history lacks");
-assertThat(readArchive("other", 2)).containsExactly("a");
-applyCommands(client, createFill(2, "still-open", 1));
-}
+        Path other = Files.createDirectory(directory.resolve("other"));
+        Path foreignExport = Files.writeString(other.resolve("positions.csv"), "foreign");
+        assertThatThrownBy(() -> runJob(3, "other", NO_ACTION))
+                .hasMessageContaining("positions.csv that no manifest describes");
+        Files.delete(foreignExport);
+        Files.copy(directory.resolve("out/fills-2026-03-01.csv.gz"), other.resolve("fills-2026-03-02.csv.gz"));
+        assertThatThrownBy(() -> runJob(3, "other", NO_ACTION))
+                .hasMessageContaining("has lines that the cluster's history lacks");
+        assertThat(readArchive("other", 2)).containsExactly("a");
+        applyCommands(client, createFill(2, "still-open", 1));
+    }
 
-@Test
-void restatementAddsLateBookingsAndKeepsMarksUnitsAndRevisions() throws IOException {
-startCluster(2);
-applyCommands(client, createFill(1, "a", 100), Fill.of(createId(2, "night"), 2, 1, TEN, TEN));
-cluster.loadCsv("marks", "instrument_id,mark\n1,12\n", "--marks-version", "close").assertExitStatus(0);
-runJob(1, "out", NO_ACTION);
-applyCommands(client, new Split(FillId.ofBackOffice(getDate(2), "split"), 1, 4, 1, "ratio"), createFill(2, "b", 8), createFill(1, "late", 1));
-cluster.loadCsv("marks", "instrument_id,mark\n1,5\n", "--marks-version", "next-day").assertExitStatus(0);
+    @Test
+    void restatementAddsLateBookingsAndKeepsMarksUnitsAndRevisions() throws IOException {
+        startCluster(2);
+        applyCommands(client, createFill(1, "a", 100), Fill.of(createId(2, "night"), 2, 1, TEN, TEN));
+        cluster.loadCsv("marks", "instrument_id,mark\n1,12\n", "--marks-version", "close")
+                .assertExitStatus(0);
+        runJob(1, "out", NO_ACTION);
+        applyCommands(
+                client,
+                new Split(FillId.ofBackOffice(getDate(2), "split"), 1, 4, 1, "ratio"),
+                createFill(2, "b", 8),
+                createFill(1, "late", 1));
+        cluster.loadCsv("marks", "instrument_id,mark\n1,5\n", "--marks-version", "next-day")
+                .assertExitStatus(0);
 
-runJob(1, "out", NO_ACTION, Option.RESTATE);
+        runJob(1, "out", NO_ACTION, Option.RESTATE);
 
-String[] columns = {"account_id", "quantity", "cash", "mark", "profit"};
-assertThat(readColumns(directory.resolve("out/trade-date-positions.csv"), columns)).containsExactly("1,101,-1010,12,202");
-assertThat(readColumns(directory.resolve("out/revision-1/trade-date-positions.csv"), columns)).containsExactly("1,100,-1000,12,200");
-assertThat(Extract.readTradeDateView(directory.resolve("out/revision-1")).getRowCount()).isEqualTo(1);
+        assertThat(cluster.runCommand(
+                                "load", "positions", directory.resolve("out/positions.cut"), "--trade-date", getDate(2))
+                        .assertExitStatus(2)
+                        .err())
+                .contains("includes bookings of trade date 2026-03-02");
+        String[] columns = {"account_id", "quantity", "cash", "mark", "profit"};
+        assertThat(readColumns(directory.resolve("out/trade-date-positions.csv"), columns))
+                .containsExactly("1,101,-1010,12,202");
+        assertThat(readColumns(directory.resolve("out/revision-1/trade-date-positions.csv"), columns))
+                .containsExactly("1,100,-1000,12,200");
+        assertThat(Extract.readTradeDateView(directory.resolve("out/revision-1"))
+                        .getRowCount())
+                .isEqualTo(1);
 
-applyCommands(client, new Reversal(FillId.ofBackOffice(getDate(3), "undo"), FillId.ofBackOffice(getDate(2), "split"), "mistake"));
-runJob(1, "out", NO_ACTION, Option.RESTATE);
-assertThat(readColumns(directory.resolve("out/trade-date-positions.csv"), columns)).containsExactly("1,101,-1010,12,202");
-}
+        applyCommands(
+                client,
+                new Reversal(
+                        FillId.ofBackOffice(getDate(3), "undo"), FillId.ofBackOffice(getDate(2), "split"), "mistake"));
+        runJob(1, "out", NO_ACTION, Option.RESTATE);
+        assertThat(readColumns(directory.resolve("out/trade-date-positions.csv"), columns))
+                .containsExactly("1,101,-1010,12,202");
+    }
 
-@Test
-void largeExpiryIsReadAcrossPagesAndThenRetired() throws IOException {
-startCluster(2);
-int holderCount = 70_000;
-applyCommands(client, IntStream.rangeClosed(3, holderCount).mapToObj(id -> new PutAccount(new Account(id, "account-" + id, ""))));
-applyCommands(client, IntStream.rangeClosed(1, holderCount).mapToObj(id -> Fill.of(createId(1, "fill-" + id), id, 2, ONE, TEN)));
-applyCommands(client, new Expiry(FillId.ofBackOffice(getDate(2), "expiry"), 2, ONE, "expiry"), createFill(3, "c", 1), createFill(4, "d", 1));
-assertThat(cluster.runJson("fills", "get", "--trade-date", getDate(2), "--source", 0, "--fill-id", "expiry").get("changes").findValuesAsString("account_id"))
-.isEqualTo(IntStream.rangeClosed(1, holderCount).mapToObj(Integer::toString).toList());
+    @Test
+    void largeExpiryIsReadAcrossPagesAndThenRetired() throws IOException {
+        startCluster(2);
+        int holderCount = 70_000;
+        applyCommands(
+                client,
+                IntStream.rangeClosed(3, holderCount)
+                        .mapToObj(id -> new PutAccount(new Account(id, "account-" + id, ""))));
+        applyCommands(
+                client,
+                IntStream.rangeClosed(1, holderCount)
+                        .mapToObj(id -> Fill.of(createId(1, "fill-" + id), id, 2, ONE, TEN)));
+        applyCommands(
+                client,
+                new Expiry(FillId.ofBackOffice(getDate(2), "expiry"), 2, ONE, "expiry"),
+                createFill(3, "c", 1),
+                createFill(4, "d", 1));
+        assertThat(cluster.runJson("fills", "get", "--trade-date", getDate(2), "--source", 0, "--fill-id", "expiry")
+                        .get("changes")
+                        .findValuesAsString("account_id"))
+                .isEqualTo(IntStream.rangeClosed(1, holderCount)
+                        .mapToObj(Integer::toString)
+                        .toList());
 
-runJob(2, "second", NO_ACTION);
-runJob(3, "third", NO_ACTION, Option.KEEP_EXPIRED);
-assertThat(client.listInstruments().join().value()).extracting(Instrument::symbol).contains("BBB");
-runJob(3, "third", NO_ACTION);
-assertThat(client.listInstruments().join().value()).extracting(Instrument::symbol).doesNotContain("BBB");
-runJob(4, "fourth", NO_ACTION);
-assertThat(readArchive("fourth", 3)).contains("c", "retire:2");
+        runJob(2, "second", NO_ACTION);
+        runJob(3, "third", NO_ACTION, Option.KEEP_EXPIRED);
+        assertThat(client.listInstruments().join().value())
+                .extracting(Instrument::symbol)
+                .contains("BBB");
+        runJob(3, "third", NO_ACTION);
+        assertThat(client.listInstruments().join().value())
+                .extracting(Instrument::symbol)
+                .doesNotContain("BBB");
+        runJob(4, "fourth", NO_ACTION);
+        assertThat(readArchive("fourth", 3)).contains("c", "retire:2");
 
-Path file = directory.resolve("closed.csv");
-cluster.runJson("fills", "export", "--from-date", getDate(2), "--to-date", getDate(2), "--output", file);
-assertThat(readColumns(file, "fill_id")).isEqualTo(Collections.nCopies(holderCount, "expiry"));
-}
+        Path file = directory.resolve("closed.csv");
+        cluster.runJson("fills", "export", "--from-date", getDate(2), "--to-date", getDate(2), "--output", file);
+        assertThat(readColumns(file, "fill_id")).isEqualTo(Collections.nCopies(holderCount, "expiry"));
+    }
 
-private void startCluster(int stateMachineVersion) throws IOException {
-cluster = ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1).withServerSetting("max_state_machine_version", Integer.toString(stateMachineVersion)));
-client = Bookings.openBook(cluster);
-}
+    private void startCluster(int stateMachineVersion) throws IOException {
+        cluster = ClusterFixture.start(
+                directory,
+                LocalClusterSettings.DEFAULT
+                        .withReplicaCount(1)
+                        .withServerSetting("max_state_machine_version", Integer.toString(stateMachineVersion)));
+        client = Bookings.openBook(cluster);
+    }
 
-/** Runs {@code afterReadBack} each time that an archive has been read back, before its date is closed. */
-private Manifest runJob(int day, String outputName, Runnable afterReadBack, Option... options) throws IOException {
-JobContext context = JobContext.of(client, unit -> count -> (unit.endsWith("verified") ? afterReadBack : NO_ACTION).run(), warning -> {});
-return new EndOfDayJob(context, new EndOfDayRequest(getDate(day), directory.resolve(outputName), "", Set.of(options))).run();
-}
+    /** Runs {@code afterReadBack} each time that an archive has been read back, before its date is closed. */
+    private Manifest runJob(int day, String outputName, Runnable afterReadBack, Option... options) throws IOException {
+        JobContext context = JobContext.of(
+                client, unit -> count -> (unit.endsWith("verified") ? afterReadBack : NO_ACTION).run(), warning -> {});
+        return new EndOfDayJob(
+                        context, new EndOfDayRequest(getDate(day), directory.resolve(outputName), "", Set.of(options)))
+                .run();
+    }
 
-private CommandResult runCommand(int day, String outputName) { return cluster.runCommand("eod", "--trade-date", getDate(day), "--output-directory", directory.resolve(outputName)); }
+    private CommandResult runCommand(int day, String outputName) {
+        return cluster.runCommand(
+                "eod", "--trade-date", getDate(day), "--output-directory", directory.resolve(outputName));
+    }
 
-private List<String> readArchive(String outputName, int day) throws IOException { return readColumns(directory.resolve(outputName + "/fills-" + getDate(day) + ".csv.gz"), "fill_id"); }
+    private List<String> readArchive(String outputName, int day) throws IOException {
+        return readColumns(directory.resolve(outputName + "/fills-" + getDate(day) + ".csv.gz"), "fill_id");
+    }
 }

@@ -1,18 +1,16 @@
 package io.ruthven.cli.eod;
 
-import io.ruthven.loadgen.measure.Resources;
 import static io.ruthven.cli.eod.Bookings.applyCommands;
 import static io.ruthven.cli.eod.Bookings.createFill;
 import static io.ruthven.cli.eod.Bookings.getDate;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.cli.local.LocalReplica;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.loadgen.measure.Resources;
 import io.ruthven.protocol.command.CutInfo;
 import java.io.File;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -117,5 +115,4 @@ class TenDaysTest {
                 .mapToLong(File::length)
                 .sum();
     }
-
 }

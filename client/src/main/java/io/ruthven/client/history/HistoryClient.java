@@ -1,6 +1,5 @@
 package io.ruthven.client.history;
 
-import java.util.OptionalInt;
 import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Booking;
@@ -15,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -97,9 +97,11 @@ public final class HistoryClient {
     }
 
     /** Returns the state machine version under which new entries are recorded, if a replica reports it. Blocks. */
-public OptionalInt findActiveVersion() { return awaiter.await(client.getStatus()).findStateMachineVersion(); }
+    public OptionalInt findActiveVersion() {
+        return awaiter.await(client.getStatus()).findStateMachineVersion();
+    }
 
-private <T> Iterator<T> startScan(
+    private <T> Iterator<T> startScan(
             long firstPosition, long lastPosition, HistoryFilter filter, Function<List<HistoryEntry>, T> mapper) {
         return new HistoryScan<>(
                 new Query.History(firstPosition, lastPosition, filter),

@@ -1,12 +1,12 @@
 package io.ruthven.client.file;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,28 +46,35 @@ class OutputFileTest {
         assertThat(directory.toFile().list()).containsExactly("target");
     }
 
-@Test
-void filesArePrivateUnlessTheDirectoryIsSharedWithItsGroup() throws IOException {
-OutputFile.writeFile(directory.resolve("private/target"), output -> {});
-Files.setAttribute(directory, "unix:mode", Integer.parseInt("2750", 8));
-OutputFile.writeFile(directory.resolve("target"), output -> {});
+    @Test
+    void filesArePrivateUnlessTheDirectoryIsSharedWithItsGroup() throws IOException {
+        OutputFile.writeFile(directory.resolve("private/target"), output -> {});
+        Files.setAttribute(directory, "unix:mode", Integer.parseInt("2750", 8));
+        OutputFile.writeFile(directory.resolve("target"), output -> {});
 
-assertThat(Files.getPosixFilePermissions(directory.resolve("private"))).isEqualTo(PosixFilePermissions.fromString("rwx------"));
-assertThat(Files.getPosixFilePermissions(directory.resolve("private/target"))).isEqualTo(PosixFilePermissions.fromString("rw-------"));
-// The umask applies to both files.
-Path expected = Files.createFile(directory.resolve("expected"), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r-----")));
-assertThat(Files.getPosixFilePermissions(directory.resolve("target"))).isEqualTo(Files.getPosixFilePermissions(expected));
-}
+        assertThat(Files.getPosixFilePermissions(directory.resolve("private")))
+                .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+        assertThat(Files.getPosixFilePermissions(directory.resolve("private/target")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        // The umask applies to both files.
+        Path expected = Files.createFile(
+                directory.resolve("expected"),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r-----")));
+        assertThat(Files.getPosixFilePermissions(directory.resolve("target")))
+                .isEqualTo(Files.getPosixFilePermissions(expected));
+    }
 
-@Test
-void deletesTheTemporaryFileOfADeadProcessOnly() throws IOException {
-String liveName;
-try (OutputFile file = new OutputFile(directory.resolve("other/target"))) { liveName = file.getTemporaryPath().getFileName().toString(); }
-Files.createFile(directory.resolve(liveName));
-Files.createFile(directory.resolve(liveName.replaceFirst("\\d+", "999999999")));
+    @Test
+    void deletesTheTemporaryFileOfADeadProcessOnly() throws IOException {
+        String liveName;
+        try (OutputFile file = new OutputFile(directory.resolve("other/target"))) {
+            liveName = file.getTemporaryPath().getFileName().toString();
+        }
+        Files.createFile(directory.resolve(liveName));
+        Files.createFile(directory.resolve(liveName.replaceFirst("\\d+", "999999999")));
 
-OutputFile.writeFile(directory.resolve("target"), output -> {});
+        OutputFile.writeFile(directory.resolve("target"), output -> {});
 
-assertThat(directory.toFile().list()).containsExactlyInAnyOrder("other", "target", liveName);
-}
+        assertThat(directory.toFile().list()).containsExactlyInAnyOrder("other", "target", liveName);
+    }
 }

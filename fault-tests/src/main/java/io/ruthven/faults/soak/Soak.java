@@ -1,95 +1,115 @@
 package io.ruthven.faults.soak;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import java.io.IOException;
+import io.ruthven.cli.bench.TemporaryDirectory;
 import io.ruthven.cli.framework.JsonObject;
-import java.util.List;
+import io.ruthven.cli.framework.TextPrinter;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalClusterSettings;
-import java.time.LocalDate;
-import java.nio.file.Path;
-import java.io.PrintWriter;
 import io.ruthven.client.RuthvenClient;
+import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import io.ruthven.cli.bench.TemporaryDirectory;
-import io.ruthven.cli.framework.TextPrinter;
-import java.util.concurrent.TimeUnit;
-import java.time.ZoneOffset;
+import java.nio.file.Path;
 import java.time.DayOfWeek;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code benchmarks/soak/run}. */
-@Command(name = "soak", showDefaultValues = true, sortOptions = false, mixinStandardHelpOptions = true,
-description = "Run accelerated trade dates on three replica processes with default retention. Exits 1 on a wrong result.")
+@Command(
+        name = "soak",
+        showDefaultValues = true,
+        sortOptions = false,
+        mixinStandardHelpOptions = true,
+        description =
+                "Run accelerated trade dates on three replica processes with default retention. Exits 1 on a wrong result.")
 @SuppressWarnings("FieldCanBeFinal") // picocli assigns the options.
 public final class Soak implements Callable<Integer> {
-/** The first date on which an earlier one has been closed and its options retired. */
-private static final int FIRST_SAMPLED_DATE = 2;
+    /** The first date on which an earlier one has been closed and its options retired. */
+    private static final int FIRST_SAMPLED_DATE = 2;
 
-@Option(names = "--dates", description = "The number of trade dates.")
-private int dateCount = 1800;
+    @Option(names = "--dates", description = "The number of trade dates.")
+    private int dateCount = 1800;
 
-@Option(names = "--rows", description = "The number of live rows. One option per 5,000 rows expires each day.")
-private int rowCount = 20_000;
+    @Option(names = "--rows", description = "The number of live rows. One option per 5,000 rows expires each day.")
+    private int rowCount = 20_000;
 
-@Option(names = "--fills-per-date", description = "Day-session fills; the night session and late fills add 5%% each.")
-private int fillsPerDate = 4000;
+    @Option(
+            names = "--fills-per-date",
+            description = "Day-session fills; the night session and late fills add 5%% each.")
+    private int fillsPerDate = 4000;
 
-@Option(names = "--sample-interval", description = "Dates between two samples, each with a backup, a restart and a replaced disk.")
-private int sampleInterval = 200;
+    @Option(
+            names = "--sample-interval",
+            description = "Dates between two samples, each with a backup, a restart and a replaced disk.")
+    private int sampleInterval = 200;
 
-@Option(names = "--heap", description = "The fixed heap of each replica.")
-private String heapSize = "512m";
+    @Option(names = "--heap", description = "The fixed heap of each replica.")
+    private String heapSize = "512m";
 
-@Option(names = "--seed", description = "Selects the fills.")
-private long seed = 1;
+    @Option(names = "--seed", description = "Selects the fills.")
+    private long seed = 1;
 
-@Option(names = "--directory", description = "The parent of the temporary cluster directory.")
-private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+    @Option(names = "--directory", description = "The parent of the temporary cluster directory.")
+    private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
-public static void main(String[] arguments) { System.exit(new CommandLine(new Soak()).execute(arguments)); }
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Soak()).execute(arguments));
+    }
 
-@Override
-public Integer call() throws IOException {
-PrintWriter out = new PrintWriter(System.out, false, StandardCharsets.UTF_8);
-TextPrinter.printObject(out, runSoak());
-out.flush();
-return 0;
-}
+    @Override
+    public Integer call() throws IOException {
+        PrintWriter out = new PrintWriter(System.out, false, StandardCharsets.UTF_8);
+        TextPrinter.printObject(out, runSoak());
+        out.flush();
+        return 0;
+    }
 
-/** Returns the figures, or throws {@link AssertionError} at the first wrong result. */
-JsonObject runSoak() throws IOException {
-LocalClusterSettings settings = LocalClusterSettings.DEFAULT.withJvmOptions("-Xms" + heapSize, "-Xmx" + heapSize);
-try (TemporaryDirectory directory = new TemporaryDirectory(parentDirectory, "ruthven-soak-");
-LocalCluster cluster = LocalCluster.create(directory.getPath().resolve("cluster"), settings)) {
-directory.addStopAction(cluster::kill);
-cluster.start();
-try (RuthvenClient client = RuthvenClient.connect(cluster.getConfigFile())) { return runDates(cluster, client, directory.getPath()); }
-}
-}
+    /** Returns the figures, or throws {@link AssertionError} at the first wrong result. */
+    JsonObject runSoak() throws IOException {
+        LocalClusterSettings settings =
+                LocalClusterSettings.DEFAULT.withJvmOptions("-Xms" + heapSize, "-Xmx" + heapSize);
+        try (TemporaryDirectory directory = new TemporaryDirectory(parentDirectory, "ruthven-soak-");
+                LocalCluster cluster = LocalCluster.create(directory.getPath().resolve("cluster"), settings)) {
+            directory.addStopAction(cluster::kill);
+            cluster.start();
+            try (RuthvenClient client = RuthvenClient.connect(cluster.getConfigFile())) {
+                return runDates(cluster, client, directory.getPath());
+            }
+        }
+    }
 
-private JsonObject runDates(LocalCluster cluster, RuthvenClient client, Path directory) throws IOException {
-// End of day refuses future dates, so the run ends before today.
-LocalDate firstDate = LocalDate.now(ZoneOffset.UTC).minusWeeks(dateCount / 5 + 2).with(DayOfWeek.MONDAY);
-TradeDateDriver driver = new TradeDateDriver(client, new SoakBook(rowCount, seed), directory.resolve("extract"), fillsPerDate, firstDate);
-MaintenanceProbe probe = new MaintenanceProbe(cluster, client, directory);
-List<JsonObject> samples = new ArrayList<>();
-long startNs = System.nanoTime();
-for (int dateNumber = 1; dateNumber <= dateCount; dateNumber++) {
-boolean isSampled = dateNumber == FIRST_SAMPLED_DATE || dateNumber == dateCount || dateNumber % sampleInterval == 0;
-long dateStartNs = System.nanoTime();
-driver.runTradeDate(isSampled);
-if (isSampled) {
-double dateMs = MaintenanceProbe.getElapsedMs(dateStartNs);
-JsonObject sample = probe.takeSample(dateNumber).put("date_ms", dateMs);
-sample.writeJson(System.err);
-samples.add(sample);
-}
-}
-return new JsonObject().put("samples", samples).put("cuts_fetched_again", driver.verifySampledCuts())
-.put("bookings_archived_once", driver.getArchivedCount()).put("seconds", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs));
-}
+    private JsonObject runDates(LocalCluster cluster, RuthvenClient client, Path directory) throws IOException {
+        // End of day refuses future dates, so the run ends before today.
+        LocalDate firstDate =
+                LocalDate.now(ZoneOffset.UTC).minusWeeks(dateCount / 5 + 2).with(DayOfWeek.MONDAY);
+        TradeDateDriver driver = new TradeDateDriver(
+                client, new SoakBook(rowCount, seed), directory.resolve("extract"), fillsPerDate, firstDate);
+        MaintenanceProbe probe = new MaintenanceProbe(cluster, client, directory);
+        List<JsonObject> samples = new ArrayList<>();
+        long startNs = System.nanoTime();
+        for (int dateNumber = 1; dateNumber <= dateCount; dateNumber++) {
+            boolean isSampled =
+                    dateNumber == FIRST_SAMPLED_DATE || dateNumber == dateCount || dateNumber % sampleInterval == 0;
+            long dateStartNs = System.nanoTime();
+            driver.runTradeDate(isSampled);
+            if (isSampled) {
+                double dateMs = MaintenanceProbe.getElapsedMs(dateStartNs);
+                JsonObject sample = probe.takeSample(dateNumber).put("date_ms", dateMs);
+                sample.writeJson(System.err);
+                samples.add(sample);
+            }
+        }
+        return new JsonObject()
+                .put("samples", samples)
+                .put("cuts_fetched_again", driver.verifySampledCuts())
+                .put("bookings_archived_once", driver.getArchivedCount())
+                .put("seconds", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs));
+    }
 }

@@ -1,140 +1,161 @@
 package io.ruthven.faults.soak;
 
-import java.util.ArrayDeque;
-import io.ruthven.protocol.command.Booking;
-import java.util.concurrent.CompletableFuture;
 import de.siegmar.fastcsv.reader.CsvReader;
-import io.ruthven.protocol.cut.Cut;
+import de.siegmar.fastcsv.reader.NamedCsvRecord;
+import io.ruthven.cli.bench.TemporaryDirectory;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.eod.EndOfDayJob;
 import io.ruthven.eod.EndOfDayRequest;
 import io.ruthven.eod.Extract;
-import java.nio.file.Files;
+import io.ruthven.eod.JobContext;
+import io.ruthven.eod.Manifest;
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Fill;
-import java.util.zip.GZIPInputStream;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.cut.Cut;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.io.IOException;
-import io.ruthven.eod.JobContext;
 import java.util.List;
-import java.time.LocalDate;
 import java.util.Map;
-import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.nio.file.Path;
 import java.util.Queue;
-import io.ruthven.protocol.command.Result;
-import io.ruthven.client.RuthvenClient;
 import java.util.Set;
-import java.util.stream.Stream;
-import io.ruthven.cli.bench.TemporaryDirectory;
 import java.util.TreeMap;
-import io.ruthven.eod.Manifest;
-import java.time.DayOfWeek;
-import io.ruthven.protocol.command.Command;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 
 /** Runs one trade date after another, and checks each extract and archive against what it sent. */
 final class TradeDateDriver {
-private static final int INTRADAY_CUT_COUNT = 2;
+    private static final int INTRADAY_CUT_COUNT = 2;
 
-/** The night session and the late fills are each this fraction of a day. */
-private static final int OFF_HOURS_DIVISOR = 20;
+    /** The night session and the late fills are each this fraction of a day. */
+    private static final int OFF_HOURS_DIVISOR = 20;
 
-private static final int MAX_UNANSWERED_COUNT = 50_000;
+    private static final int MAX_UNANSWERED_COUNT = 50_000;
 
-private final RuthvenClient client;
-private final SoakBook book;
-private final Path extractDirectory;
-private final int fillsPerDate;
-private final Queue<CompletableFuture<Result>> unanswered = new ArrayDeque<>();
-private final NavigableMap<LocalDate, Set<String>> unarchivedIds = new TreeMap<>();
-private final Map<Long, String> sampledChecksums = new TreeMap<>();
-private LocalDate previousDate;
-private LocalDate date;
-private long archivedCount;
+    private final RuthvenClient client;
+    private final SoakBook book;
+    private final Path extractDirectory;
+    private final int fillsPerDate;
+    private final Queue<CompletableFuture<Result>> unanswered = new ArrayDeque<>();
+    private final NavigableMap<LocalDate, Set<String>> unarchivedIds = new TreeMap<>();
+    private final Map<Long, String> sampledChecksums = new TreeMap<>();
+    private LocalDate previousDate;
+    private LocalDate date;
+    private long archivedCount;
 
-TradeDateDriver(RuthvenClient client, SoakBook book, Path extractDirectory, int fillsPerDate, LocalDate firstDate) {
-this.client = client;
-this.book = book;
-this.extractDirectory = extractDirectory;
-this.fillsPerDate = fillsPerDate;
-previousDate = firstDate;
-date = firstDate;
-book.openBook(date, this::sendCommand);
-}
+    TradeDateDriver(RuthvenClient client, SoakBook book, Path extractDirectory, int fillsPerDate, LocalDate firstDate) {
+        this.client = client;
+        this.book = book;
+        this.extractDirectory = extractDirectory;
+        this.fillsPerDate = fillsPerDate;
+        previousDate = firstDate;
+        date = firstDate;
+        book.openBook(date, this::sendCommand);
+    }
 
-/** Runs the next trade date. If {@code isSampled}, {@link #verifySampledCuts} fetches its cuts again. */
-void runTradeDate(boolean isSampled) throws IOException {
-Map<Long, String> checksums = isSampled ? sampledChecksums : new HashMap<>();
-LocalDate nextDate = date.plusDays(date.getDayOfWeek() == DayOfWeek.FRIDAY ? 3 : 1);
-sendFills(previousDate, fillsPerDate / OFF_HOURS_DIVISOR).forEach(book::countFill);
-book.replaceOptions(date, this::sendCommand);
-for (int index = 0; index < INTRADAY_CUT_COUNT; index++) {
-sendFills(date, fillsPerDate / INTRADAY_CUT_COUNT).forEach(book::countFill);
-book.drawMarks(date + "-" + index).toCommands().forEach(this::sendCommand);
-waitForResults();
-try (Cut cut = client.getCutClient().createCut(date + "-" + index, "").join()) {
-book.verifyTotals(cut);
-checksums.put(cut.getPosition(), cut.getChecksum());
-}
-}
-List<Fill> nightSession = sendFills(nextDate, fillsPerDate / OFF_HOURS_DIVISOR);
-waitForResults();
+    /** Runs the next trade date. If {@code isSampled}, {@link #verifySampledCuts} fetches its cuts again. */
+    void runTradeDate(boolean isSampled) throws IOException {
+        Map<Long, String> checksums = isSampled ? sampledChecksums : new HashMap<>();
+        LocalDate nextDate = date.plusDays(date.getDayOfWeek() == DayOfWeek.FRIDAY ? 3 : 1);
+        sendFills(previousDate, fillsPerDate / OFF_HOURS_DIVISOR).forEach(book::countFill);
+        book.replaceOptions(date, this::sendCommand);
+        for (int index = 0; index < INTRADAY_CUT_COUNT; index++) {
+            sendFills(date, fillsPerDate / INTRADAY_CUT_COUNT).forEach(book::countFill);
+            book.drawMarks(date + "-" + index).toCommands().forEach(this::sendCommand);
+            waitForResults();
+            try (Cut cut =
+                    client.getCutClient().createCut(date + "-" + index, "").join()) {
+                book.verifyTotals(cut);
+                checksums.put(cut.getPosition(), cut.getChecksum());
+            }
+        }
+        List<Fill> nightSession = sendFills(nextDate, fillsPerDate / OFF_HOURS_DIVISOR);
+        waitForResults();
 
-JobContext context = JobContext.of(client, unit -> count -> {}, System.err::println);
-Manifest manifest = new EndOfDayJob(context, new EndOfDayRequest(date, extractDirectory, "", Set.of())).run();
-checksums.put(manifest.getPosition(), manifest.getChecksum());
-book.verifyTotals(Extract.readTradeDateView(extractDirectory));
-for (LocalDate closedDate : List.copyOf(unarchivedIds.headMap(date).keySet())) {
-verifyArchive(closedDate, Objects.requireNonNull(unarchivedIds.remove(closedDate)));
-}
-TemporaryDirectory.deleteRecursively(extractDirectory);
+        JobContext context = JobContext.of(client, unit -> count -> {}, System.err::println);
+        Manifest manifest = new EndOfDayJob(context, new EndOfDayRequest(date, extractDirectory, "", Set.of())).run();
+        checksums.put(manifest.getPosition(), manifest.getChecksum());
+        book.verifyTotals(Extract.readTradeDateView(extractDirectory));
+        for (LocalDate closedDate : List.copyOf(unarchivedIds.headMap(date).keySet())) {
+            verifyArchive(closedDate, Objects.requireNonNull(unarchivedIds.remove(closedDate)));
+        }
+        TemporaryDirectory.deleteRecursively(extractDirectory);
 
-nightSession.forEach(book::countFill);
-previousDate = date;
-date = nextDate;
-}
+        nightSession.forEach(book::countFill);
+        previousDate = date;
+        date = nextDate;
+    }
 
-/** Returns the number of cuts that it fetched. The root checksum covers every byte. */
-int verifySampledCuts() {
-sampledChecksums.forEach((position, expected) -> {
-try (Cut cut = client.getCutClient().getCut(position).join()) {
-if (!cut.getChecksum().equals(expected)) { throw new AssertionError("cut " + position + " has checksum " + cut.getChecksum() + ", expected " + expected); }
-}
-});
-return sampledChecksums.size();
-}
+    /** Returns the number of cuts that it fetched. The root checksum covers every byte. */
+    int verifySampledCuts() {
+        sampledChecksums.forEach((position, expected) -> {
+            try (Cut cut = client.getCutClient().getCut(position).join()) {
+                if (!cut.getChecksum().equals(expected)) {
+                    throw new AssertionError(
+                            "cut " + position + " has checksum " + cut.getChecksum() + ", expected " + expected);
+                }
+            }
+        });
+        return sampledChecksums.size();
+    }
 
-long getArchivedCount() { return archivedCount; }
+    long getArchivedCount() {
+        return archivedCount;
+    }
 
-private void verifyArchive(LocalDate closedDate, Set<String> expectedIds) throws IOException {
-archivedCount += expectedIds.size();
-Path file = extractDirectory.resolve("fills-" + closedDate + ".csv.gz");
-try (CsvReader<NamedCsvRecord> csv = CsvReader.builder().ofNamedCsvRecord(new GZIPInputStream(Files.newInputStream(file), 1 << 16))) {
-for (NamedCsvRecord line : csv) {
-boolean wasSent = line.getField("continuation").equals("false") && !line.getField("action").equals("retirement");
-if (wasSent && !expectedIds.remove(line.getField("fill_id"))) { throw new AssertionError(file + " repeats or invents the booking " + line.getField("fill_id")); }
-}
-}
-if (!expectedIds.isEmpty()) { throw new AssertionError(file + " lacks " + expectedIds.size() + " bookings"); }
-}
+    private void verifyArchive(LocalDate closedDate, Set<String> expectedIds) throws IOException {
+        archivedCount += expectedIds.size();
+        Path file = extractDirectory.resolve("fills-" + closedDate + ".csv.gz");
+        try (CsvReader<NamedCsvRecord> csv =
+                CsvReader.builder().ofNamedCsvRecord(new GZIPInputStream(Files.newInputStream(file), 1 << 16))) {
+            for (NamedCsvRecord line : csv) {
+                boolean wasSent = line.getField("continuation").equals("false")
+                        && !line.getField("action").equals("retirement");
+                if (wasSent && !expectedIds.remove(line.getField("fill_id"))) {
+                    throw new AssertionError(file + " repeats or invents the booking " + line.getField("fill_id"));
+                }
+            }
+        }
+        if (!expectedIds.isEmpty()) {
+            throw new AssertionError(file + " lacks " + expectedIds.size() + " bookings");
+        }
+    }
 
-private List<Fill> sendFills(LocalDate tradeDate, int count) {
-List<Fill> fills = Stream.generate(() -> book.drawFill(tradeDate)).limit(count).toList();
-fills.forEach(this::sendCommand);
-return fills;
-}
+    private List<Fill> sendFills(LocalDate tradeDate, int count) {
+        List<Fill> fills =
+                Stream.generate(() -> book.drawFill(tradeDate)).limit(count).toList();
+        fills.forEach(this::sendCommand);
+        return fills;
+    }
 
-private void sendCommand(Command command) {
-if (command instanceof Booking booking) { unarchivedIds.computeIfAbsent(booking.id().tradeDate(), key -> new HashSet<>()).add(booking.id().text()); }
-unanswered.add(client.submit(command));
-if (unanswered.size() == MAX_UNANSWERED_COUNT) { waitForResults(); }
-}
+    private void sendCommand(Command command) {
+        if (command instanceof Booking booking) {
+            unarchivedIds
+                    .computeIfAbsent(booking.id().tradeDate(), key -> new HashSet<>())
+                    .add(booking.id().text());
+        }
+        unanswered.add(client.submit(command));
+        if (unanswered.size() == MAX_UNANSWERED_COUNT) {
+            waitForResults();
+        }
+    }
 
-private void waitForResults() {
-while (!unanswered.isEmpty()) {
-Result result = unanswered.remove().join();
-if (!result.isSuccess()) { throw new AssertionError("a command of " + date + " ended as " + result); }
-}
-}
+    private void waitForResults() {
+        while (!unanswered.isEmpty()) {
+            Result result = unanswered.remove().join();
+            if (!result.isSuccess()) {
+                throw new AssertionError("a command of " + date + " ended as " + result);
+            }
+        }
+    }
 }

@@ -1,9 +1,9 @@
 package io.ruthven.loadgen.measure;
 
-import java.nio.charset.StandardCharsets;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -54,11 +54,11 @@ public final class Resources {
         }
     }
 
-/** Returns the heap of the JVM with {@code pid} after a full collection. */
-public static long measureLiveHeapBytes(long pid) throws IOException {
-String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-Process process = new ProcessBuilder(jcmd, Long.toString(pid), "GC.class_histogram").start();
-String histogram = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
-return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
-}
+    /** Returns the heap of the JVM with {@code pid} after a full collection. */
+    public static long measureLiveHeapBytes(long pid) throws IOException {
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        Process process = new ProcessBuilder(jcmd, Long.toString(pid), "GC.class_histogram").start();
+        String histogram = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+        return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
+    }
 }

@@ -1,12 +1,12 @@
 package io.ruthven.simulator.cluster;
 
 import io.ruthven.client.Awaiter;
-import io.ruthven.eod.JobContext;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
 import io.ruthven.client.cut.CutClient;
+import io.ruthven.eod.JobContext;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CutInfo;
@@ -172,13 +172,15 @@ public final class SimulatedClient {
     }
 
     /** Returns a context for blocking library code, whose calls the caller checks. */
-public JobContext createJobContext(Awaiter awaiter) {
-return new JobContext(client, getCutClient()::getCut, Runnable::run, awaiter, unit -> count -> {}, warning -> {
-if (warning.contains("archiving again")) { cluster.getTrace().countEvent(Counter.ARCHIVE_OVERTAKEN_BY_FILL); }
-});
-}
+    public JobContext createJobContext(Awaiter awaiter) {
+        return new JobContext(client, getCutClient()::getCut, Runnable::run, awaiter, unit -> count -> {}, warning -> {
+            if (warning.contains("archiving again")) {
+                cluster.getTrace().countEvent(Counter.ARCHIVE_OVERTAKEN_BY_FILL);
+            }
+        });
+    }
 
-/** Runs an operator's call, such as {@link RuthvenClient#forceQuorum}. */
+    /** Runs an operator's call, such as {@link RuthvenClient#forceQuorum}. */
     public <T> CompletableFuture<Optional<T>> callAsOperator(Function<RuthvenClient, CompletableFuture<T>> call) {
         return trackCall(call.apply(client), checker::checkFailure, value -> {});
     }

@@ -1,6 +1,5 @@
 package io.ruthven.simulator.workload;
 
-import org.jspecify.annotations.Nullable;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Checkpoint;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Sends bookings, reads, cuts and administrative commands through several clients, open loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // A SimulatedClient checks every outcome itself.
@@ -47,7 +47,7 @@ public final class Workload {
     private final List<SimulatedClient> clients = new ArrayList<>();
     private int nextLateAccountId = 1_000_000;
     private @Nullable EndOfDayOperator operator;
-private boolean running;
+    private boolean running;
 
     /** Starts the clients and loads the reference data. */
     public Workload(SimulatedCluster cluster) {
@@ -73,9 +73,11 @@ private boolean running;
     }
 
     /** Leaves each end of day to {@code operator}, instead of sending its two commands without an archive. */
-public void setOperator(EndOfDayOperator operator) { this.operator = operator; }
+    public void setOperator(EndOfDayOperator operator) {
+        this.operator = operator;
+    }
 
-public void start(Duration meanInterval) {
+    public void start(Duration meanInterval) {
         running = true;
         scheduleOperation(meanInterval.toNanos());
     }
@@ -195,8 +197,11 @@ public void start(Duration meanInterval) {
         if (random.nextInt(4) > 0) {
             generator.advanceTradeDate();
         }
-        if (operator != null) { operator.startRuns(tradeDate); return; }
-Command pin = new PinEndOfDay(
+        if (operator != null) {
+            operator.startRuns(tradeDate);
+            return;
+        }
+        Command pin = new PinEndOfDay(
                 tradeDate, generator.createName("eod"), "", CreateCut.FORMAT_VERSION, random.nextBoolean(), true);
         client.submitCommand(pin).thenAccept(result -> {
             if (result.isSuccess()) {
