@@ -49,7 +49,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the end-of-day library against one replica process, and acts between its steps. */
 class EndOfDayJobTest {
-    private static final Runnable NO_ACTION = () -> {};
 
     @TempDir
     private Path directory;
@@ -107,7 +106,7 @@ class EndOfDayJobTest {
                 createFill(3, "night", 1),
                 new Checkpoint(),
                 createFill(1, "late", 1));
-        runJob(2, "second", NO_ACTION);
+        runJob(2, "second");
         assertThat(Polling.waitUntil(
                         Duration.ofMinutes(1),
                         () -> client.submit(new Checkpoint()).join().isSuccess()
@@ -117,7 +116,7 @@ class EndOfDayJobTest {
                 .isTrue();
         applyCommands(client, createFill(3, "day", 1), createFill(4, "c", 1));
 
-        runJob(4, "fourth", NO_ACTION, Option.CONFIRM);
+        runJob(4, "fourth", Option.CONFIRM);
 
         assertThat(readArchive("fourth", 3)).containsExactly("night", "day");
     }
@@ -138,9 +137,9 @@ class EndOfDayJobTest {
         assertThatThrownBy(() -> runJob(3, "stopped", () -> applyCommands(client, createFill(2, "late", 1))))
                 .isInstanceOf(AssertionError.class);
         applyCommands(client, createFill(4, "d", 4));
-        assertThat(runJob(4, "next", NO_ACTION).getClosedDates()).containsExactly(getDate(2), getDate(3));
+        assertThat(runJob(4, "next").getClosedDates()).containsExactly(getDate(2), getDate(3));
         assertThat(readArchive("stopped", 2)).containsExactly("b");
-        runJob(3, "stopped", NO_ACTION);
+        runJob(3, "stopped");
         assertThat(readArchive("stopped", 2)).containsExactly("b", "late").isEqualTo(readArchive("next", 2));
     }
 
@@ -167,17 +166,15 @@ class EndOfDayJobTest {
                             .err())
                     .contains("date_in_future");
         }
-        runJob(2, "out", NO_ACTION);
-        assertThatThrownBy(() -> runJob(3, "out", NO_ACTION)).hasMessageContaining("the extract of 2026-03-02");
+        runJob(2, "out");
+        assertThatThrownBy(() -> runJob(3, "out")).hasMessageContaining("the extract of 2026-03-02");
 
         Path other = Files.createDirectory(directory.resolve("other"));
         Path foreignExport = Files.writeString(other.resolve("positions.csv"), "foreign");
-        assertThatThrownBy(() -> runJob(3, "other", NO_ACTION))
-                .hasMessageContaining("positions.csv that no manifest describes");
+        assertThatThrownBy(() -> runJob(3, "other")).hasMessageContaining("positions.csv that no manifest describes");
         Files.delete(foreignExport);
         Files.copy(directory.resolve("out/fills-2026-03-01.csv.gz"), other.resolve("fills-2026-03-02.csv.gz"));
-        assertThatThrownBy(() -> runJob(3, "other", NO_ACTION))
-                .hasMessageContaining("has lines that the cluster's history lacks");
+        assertThatThrownBy(() -> runJob(3, "other")).hasMessageContaining("has lines that the cluster's history lacks");
         assertThat(readArchive("other", 2)).containsExactly("a");
         applyCommands(client, createFill(2, "still-open", 1));
     }
@@ -188,7 +185,7 @@ class EndOfDayJobTest {
         applyCommands(client, createFill(1, "a", 100), Fill.of(createId(2, "night"), 2, 1, TEN, TEN));
         cluster.loadCsv("marks", "instrument_id,mark\n1,12\n", "--marks-version", "close")
                 .assertExitStatus(0);
-        runJob(1, "out", NO_ACTION);
+        runJob(1, "out");
         applyCommands(
                 client,
                 new Split(FillId.ofBackOffice(getDate(2), "split"), 1, 4, 1, "ratio"),
@@ -197,7 +194,7 @@ class EndOfDayJobTest {
         cluster.loadCsv("marks", "instrument_id,mark\n1,5\n", "--marks-version", "next-day")
                 .assertExitStatus(0);
 
-        runJob(1, "out", NO_ACTION, Option.RESTATE);
+        runJob(1, "out", Option.RESTATE);
 
         assertThat(cluster.runCommand(
                                 "load", "positions", directory.resolve("out/positions.cut"), "--trade-date", getDate(2))
@@ -217,7 +214,7 @@ class EndOfDayJobTest {
                 client,
                 new Reversal(
                         FillId.ofBackOffice(getDate(3), "undo"), FillId.ofBackOffice(getDate(2), "split"), "mistake"));
-        runJob(1, "out", NO_ACTION, Option.RESTATE);
+        runJob(1, "out", Option.RESTATE);
         assertThat(readColumns(directory.resolve("out/trade-date-positions.csv"), columns))
                 .containsExactly("1,101,-1010,12,202");
     }
@@ -246,16 +243,16 @@ class EndOfDayJobTest {
                         .mapToObj(Integer::toString)
                         .toList());
 
-        runJob(2, "second", NO_ACTION);
-        runJob(3, "third", NO_ACTION, Option.KEEP_EXPIRED);
+        runJob(2, "second");
+        runJob(3, "third", Option.KEEP_EXPIRED);
         assertThat(client.listInstruments().join().value())
                 .extracting(Instrument::symbol)
                 .contains("BBB");
-        runJob(3, "third", NO_ACTION);
+        runJob(3, "third");
         assertThat(client.listInstruments().join().value())
                 .extracting(Instrument::symbol)
                 .doesNotContain("BBB");
-        runJob(4, "fourth", NO_ACTION);
+        runJob(4, "fourth");
         assertThat(readArchive("fourth", 3)).contains("c", "retire:2");
 
         Path file = directory.resolve("closed.csv");
@@ -272,10 +269,20 @@ class EndOfDayJobTest {
         client = Bookings.openBook(cluster);
     }
 
+    private Manifest runJob(int day, String outputName, Option... options) throws IOException {
+        return runJob(day, outputName, () -> {}, options);
+    }
+
     /** Runs {@code afterReadBack} each time that an archive has been read back, before its date is closed. */
     private Manifest runJob(int day, String outputName, Runnable afterReadBack, Option... options) throws IOException {
         JobContext context = JobContext.of(
-                client, unit -> count -> (unit.endsWith("verified") ? afterReadBack : NO_ACTION).run(), warning -> {});
+                client,
+                unit -> count -> {
+                    if (unit.endsWith("verified")) {
+                        afterReadBack.run();
+                    }
+                },
+                warning -> {});
         return new EndOfDayJob(
                         context, new EndOfDayRequest(getDate(day), directory.resolve(outputName), "", Set.of(options)))
                 .run();
