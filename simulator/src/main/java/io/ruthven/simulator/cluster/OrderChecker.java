@@ -18,6 +18,7 @@ final class OrderChecker {
     }
 
     void recordSubmission(Command command) {
+        model.recordSubmission(command);
         submissionCounts.merge(command, 1, Integer::sum);
     }
 

@@ -142,6 +142,13 @@ public final class ReferenceModel {
                 .findFirst();
     }
 
+    /** Admission may reject a command of a later version without logging it. */
+    public void recordSubmission(Command command) {
+        if (book.isVersion1() && command.getMinVersion() > 1) {
+            version1Rejections.add(command);
+        }
+    }
+
     /** Version 1 retains no rejection, so a retry of such a command is evaluated again. */
     public boolean wasRejectedInVersion1(Command command) {
         return version1Rejections.contains(command);
