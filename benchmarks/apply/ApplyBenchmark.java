@@ -88,7 +88,7 @@ public final class ApplyBenchmark {
                 System.err::println));
         machine = new StateMachine(
                 history, new PositionStore(PositionSettings.createDefault(4), Executors.newFixedThreadPool(4)), 2);
-        history.load(List.of(), 0).join();
+        history.load(List.of(), Map.of(), 0).join();
         applyCommand(new Genesis(new UUID(1, 1), random.nextLong(), StateMachine.VERSION));
         for (int id = 1; id <= ACCOUNT_COUNT; id++) {
             applyCommand(new PutAccount(new Account(id, "A" + id, "")));

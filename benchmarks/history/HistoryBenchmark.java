@@ -261,7 +261,7 @@ public final class HistoryBenchmark {
         oldKeys = history.createOldKeyFilter();
         System.gc();
         long startNs = System.nanoTime();
-        history.load(segments, position).join();
+        history.load(segments, Map.of(), position).join();
         long openNs = System.nanoTime() - startNs;
         waitUntil(() -> !history.isBacklogged());
         System.out.printf("%s: open %.2f s, loaded %.2f s%n", label, openNs / 1e9, (System.nanoTime() - startNs) / 1e9);

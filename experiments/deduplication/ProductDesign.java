@@ -68,7 +68,7 @@ final class ProductDesign implements Deduplicator {
         history.close();
         history = DiskFillHistory.create(environment);
         long startNs = System.nanoTime();
-        history.load(segments, position).join();
+        history.load(segments, Map.of(), position).join();
         while (history.isBacklogged()) {
             runOwnerTasks();
         }

@@ -17,9 +17,12 @@ import io.ruthven.state.history.RecordBatch;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.sealed.SealedFile;
+import io.ruthven.storage.sealed.SealedFileInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -77,29 +80,34 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
 
     /**
      * Loads the state of a checkpoint into an empty history that has its hash seed and closed dates. It blocks to open
-     * each segment. The history passes to its owner once the future is complete, which is when every index file exists.
+     * each hot segment. The history passes to its owner once the future is complete, which is when every index file exists.
      * The index then loads in the background; until it has, the history {@link #isBacklogged} and serves only cursors.
      *
      * @param sealed the retained segments in ascending order
+     * @param coldBlockCounts the sizes of the cold ones by end position; see {@link #setColdSegments}
      * @return a future that fails with a {@code CorruptFileException} if it needs a history block that is corrupt
      * @throws CorruptFileException if a segment is missing or its footer is corrupt
      */
-    public CompletableFuture<Void> load(List<HistorySegment> sealed, long checkpointPosition) {
+    public CompletableFuture<Void> load(
+            List<HistorySegment> sealed, Map<Long, Long> coldBlockCounts, long checkpointPosition) {
         List<Segment> restored = new ArrayList<>();
         List<IndexedSegment> indexed = new ArrayList<>();
         long firstBlock = 0;
         for (HistorySegment segment : sealed) {
             long endPosition = segment.endPosition();
-            try (SealedFile file = SealedFile.open(environment.directory(), HISTORY.formatName(endPosition))) {
-                long endBlock = firstBlock + file.getBlockCount();
-                restored.add(new Segment(segment.startPosition(), endPosition, firstBlock, endBlock));
-                indexed.add(new IndexedSegment(file.getInfo(), INDEX.formatName(endPosition), firstBlock));
-                firstBlock = endBlock;
+            Long blockCount = coldBlockCounts.get(endPosition);
+            if (blockCount == null) {
+                SealedFileInfo file = SealedFile.readInfo(environment.directory(), HISTORY.formatName(endPosition));
+                indexed.add(new IndexedSegment(file, INDEX.formatName(endPosition), firstBlock));
+                blockCount = file.getBlockCount();
             }
+            restored.add(new Segment(segment.startPosition(), endPosition, firstBlock, firstBlock + blockCount));
+            firstBlock += blockCount;
         }
+        segments.setColdSegments(coldBlockCounts.keySet());
         log.restoreSegments(restored, checkpointPosition);
         indexFileWriter = createIndexFileWriter();
-        return sealed.isEmpty() ? CompletableFuture.allOf() : loadIndex(indexed);
+        return indexed.isEmpty() ? CompletableFuture.allOf() : loadIndex(indexed);
     }
 
     @Override
@@ -225,6 +233,12 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     /** Stops reading the sealed segment that ends at {@code endPosition}, so that the host may delete its files. */
     public void releaseSegment(long endPosition) {
         segments.removeSegment(endPosition);
+        environment.readExecutor().execute(readerPool::closeIdleReaders);
+    }
+
+    /** Names the segments without an open date. Only cursors read them, so their files may be absent or slow. */
+    public void setColdSegments(Set<Long> endPositions) {
+        segments.setColdSegments(endPositions);
         environment.readExecutor().execute(readerPool::closeIdleReaders);
     }
 

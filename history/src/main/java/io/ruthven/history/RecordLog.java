@@ -131,7 +131,7 @@ final class RecordLog {
         }
         int blockCount = (int) Math.min(maxBlockCount, writtenEndBlock - firstBlock);
         boolean[] retained = {false};
-        pacer.runStep(() -> retained[0] = segments.readBlocks(firstBlock, blockCount, target));
+        pacer.runStep(() -> retained[0] = segments.readRetainedBlocks(firstBlock, blockCount, target));
         return retained[0] ? blockCount : 0;
     }
 

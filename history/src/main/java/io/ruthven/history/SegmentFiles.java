@@ -9,6 +9,7 @@ import io.ruthven.storage.sealed.BlockReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -21,6 +22,8 @@ final class SegmentFiles {
     private final Consumer<String> onCorruptFile;
     private final Map<FileType, Long> durablePositions = new ConcurrentHashMap<>();
     private volatile List<Segment> segments = List.of(new Segment(0, Segment.OPEN, 0, Segment.OPEN));
+
+    private volatile Set<Long> coldEndPositions = Set.of();
 
     SegmentFiles(DataDirectory directory, ReaderPool readerPool, Consumer<String> onCorruptFile) {
         this.directory = directory;
@@ -48,6 +51,10 @@ final class SegmentFiles {
         segments = updated;
     }
 
+    void setColdSegments(Set<Long> endPositions) {
+        coldEndPositions = endPositions;
+    }
+
     /** Records that the files of this type up to {@code position} have their final names. */
     void markDurable(FileType type, long position) {
         durablePositions.put(type, position);
@@ -58,37 +65,56 @@ final class SegmentFiles {
         return findFirst(segment -> segment.endPosition() >= position);
     }
 
-    /** Reads written blocks of one segment. Returns false if that segment is no longer retained. */
+    /** Reads written blocks of one segment for a lookup. Returns false if that segment is cold or no longer retained. */
     boolean readBlocks(long firstBlock, int blockCount, byte[] target) {
-        return readFile(FileType.HISTORY, firstBlock, false, (reader, segment) -> {
+        return readBlocks(firstBlock, blockCount, target, this::isHot);
+    }
+
+    /** Reads written blocks of one segment for a cursor. Returns false if that segment is no longer retained. */
+    boolean readRetainedBlocks(long firstBlock, int blockCount, byte[] target) {
+        return readBlocks(firstBlock, blockCount, target, segment -> true);
+    }
+
+    /** Does {@link StoredRun#findBlocks}. Returns no blocks if the run's segment is cold or no longer retained. */
+    long[] findBlocks(StoredRun run, long hash, byte[] buffer) {
+        return readFile(
+                FileType.INDEX,
+                run.getFirstBlock(),
+                this::isHot,
+                new long[0],
+                (reader, segment) -> run.findBlocks(hash, reader, buffer));
+    }
+
+    private boolean isHot(Segment segment) {
+        return !coldEndPositions.contains(segment.endPosition());
+    }
+
+    private boolean readBlocks(long firstBlock, int blockCount, byte[] target, Predicate<Segment> filter) {
+        return readFile(FileType.HISTORY, firstBlock, filter, false, (reader, segment) -> {
             reader.readBlocks(firstBlock - segment.firstBlock(), blockCount, target, 0);
             return true;
         });
     }
 
-    /** Does {@link StoredRun#findBlocks}. Returns no blocks if the run's segment is no longer retained. */
-    long[] findBlocks(StoredRun run, long hash, byte[] buffer) {
-        return readFile(
-                FileType.INDEX,
-                run.getFirstBlock(),
-                new long[0],
-                (reader, segment) -> run.findBlocks(hash, reader, buffer));
-    }
-
-    /** Applies {@code read} to a file of the segment that holds {@code block}. */
-    private <T> T readFile(FileType type, long block, T resultIfReleased, BiFunction<BlockReader, Segment, T> read) {
+    /** Applies {@code read} to a file of the segment that holds {@code block}, if it is retained and passes {@code filter}. */
+    private <T> T readFile(
+            FileType type,
+            long block,
+            Predicate<Segment> filter,
+            T resultIfSkipped,
+            BiFunction<BlockReader, Segment, T> read) {
         Segment segment = findByBlock(block);
-        if (segment.firstBlock() > block) {
-            return resultIfReleased;
+        if (segment.firstBlock() > block || !filter.test(segment)) {
+            return resultIfSkipped;
         }
         FileKey file = new FileKey(segment.startPosition(), type);
         BlockReader pooled = readerPool.takeReader(file);
         try {
             return useReader(file, pooled != null ? pooled : openReader(segment, type), segment, read);
         } catch (CorruptFileException e) {
-            if (pooled != null || findByBlock(block).firstBlock() > block) {
+            if (pooled != null || findByBlock(block).firstBlock() > block || !filter.test(segment)) {
                 // A repair may have replaced the file of a pooled handle, or the segment was released meanwhile.
-                return readFile(type, block, resultIfReleased, read);
+                return readFile(type, block, filter, resultIfSkipped, read);
             }
             onCorruptFile.accept(e.getFileName());
             throw e;

@@ -11,6 +11,7 @@ import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.file.MemoryDirectory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -108,7 +109,7 @@ final class HistoryFixture {
         history = DiskFillHistory.create(environment);
         history.setHashSeed(42);
         history.closeDatesBefore(firstOpenDate);
-        CompletableFuture<Void> loaded = history.load(segments, sealedPosition);
+        CompletableFuture<Void> loaded = history.load(segments, Map.of(), sealedPosition);
         scheduler.runUntilIdle();
         assertThat(loaded).isCompleted();
         if (history.isBacklogged()) {

@@ -6,6 +6,7 @@ import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.StorageStatus;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.security.Acceptor;
@@ -76,7 +77,7 @@ public final class Replica {
         StoreEnvironment storeEnvironment = new StoreEnvironment(
                 platform,
                 loop,
-                directory,
+                settings.store().wrapDirectory(directory),
                 settings.store(),
                 settings.history(),
                 settings.positions(),
@@ -119,6 +120,11 @@ public final class Replica {
     /** Thread-safe. */
     public ClockStatus getClockStatus() {
         return sequencer.getClockStatus();
+    }
+
+    /** Thread-safe. */
+    public StorageStatus getStorageStatus() {
+        return sequencer.getStore().getStorageStatus();
     }
 
     public Acceptor getAcceptor() {

@@ -94,6 +94,7 @@ final class Admission {
     private void updateResolvers() {
         StateMachine state = applier.isLoaded() ? applier.getState() : null;
         if (state != resolvedState) {
+            activeQueues.forEach(SubmissionQueue::failStartedBatches);
             resolvedState = state;
             codecs.forEach(codec -> codec.setResolver(state == null ? null : state.createResolver()));
         }

@@ -346,18 +346,13 @@ public final class Sequencer {
         }
 
         @Override
-        public void markDamaged(Runnable onDurable) {
-            raft.markDamaged(onDurable);
+        public void onFileDamaged(String name) {
+            environment.listener.onFileDamaged(name);
         }
 
         @Override
         public void reloadState() {
             raft.reloadCheckpoint();
-        }
-
-        @Override
-        public void markRepaired() {
-            raft.markRepaired();
         }
 
         @Override

@@ -1,6 +1,7 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.protocol.command.CommandPermissions;
+import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Response.Failure;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,12 @@ public final class SubmissionQueue {
             startedBytes += batch.length;
         }
         return batch;
+    }
+
+    /** Called when the state is replaced, because the lookups in its history never complete. */
+    void failStartedBatches() {
+        startedBatches.forEach(batch ->
+                batch.submission.fail(new Failure(ErrorCode.UNAVAILABLE, "the leader is reloading its state")));
     }
 
     void removeFirstBatch() {

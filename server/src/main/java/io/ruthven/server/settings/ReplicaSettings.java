@@ -12,7 +12,9 @@ import io.ruthven.server.cut.CutSettings;
 import io.ruthven.server.store.StoreSettings;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.position.PositionSettings;
+import io.ruthven.storage.file.DiskDirectory;
 import io.ruthven.storage.log.LogSettings;
+import java.nio.file.Path;
 import java.util.Map;
 
 /** Every setting of a replica. docs/configuration.md describes those that an operator can change. */
@@ -121,7 +123,10 @@ public record ReplicaSettings(
     }
 
     private static StoreSettings parseStore(SettingValues values) {
-        StoreSettings defaults = StoreSettings.DEFAULT;
+        Path archive = values.takeAbsolutePath("archive_directory");
+        StoreSettings defaults = archive == null
+                ? StoreSettings.DEFAULT
+                : StoreSettings.DEFAULT.withArchive(DiskDirectory.openShared(archive));
         int scrubSeconds = values.takeInt(
                 "scrub_interval_s", (int) NANOSECONDS.toSeconds(defaults.scrubIntervalNs()), 1, 1_000_000);
         return defaults.withScrubIntervalNs(SECONDS.toNanos(scrubSeconds))

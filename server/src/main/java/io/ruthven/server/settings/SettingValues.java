@@ -1,13 +1,15 @@
 package io.ruthven.server.settings;
 
 import io.ruthven.client.config.ConfigException;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** The {@code server.*} entries of a configuration, all of which are integers. */
+/** The {@code server.*} entries of a configuration. */
 final class SettingValues {
     private final SortedMap<String, String> remaining;
     private final SortedSet<String> knownNames = new TreeSet<>();
@@ -28,6 +30,17 @@ final class SettingValues {
                     + "': expected an integer from " + min + " to " + max);
         }
         return value;
+    }
+
+    @Nullable
+    Path takeAbsolutePath(String name) {
+        knownNames.add(name);
+        String text = remaining.remove(name);
+        if (text != null && !text.startsWith("/")) {
+            throw new ConfigException(
+                    "setting server." + name + " has the invalid value '" + text + "': expected an absolute path");
+        }
+        return text == null ? null : Path.of(text);
     }
 
     /** Returns bytes. */

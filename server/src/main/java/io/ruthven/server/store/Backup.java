@@ -6,13 +6,13 @@ import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.Clock;
-import io.ruthven.server.store.FileTransfer.Offer;
 import io.ruthven.state.history.InMemoryFillHistory;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
 import io.ruthven.storage.file.AveragingPacer;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.log.LogExecutors;
 import io.ruthven.storage.log.LogSettings;
@@ -20,14 +20,19 @@ import io.ruthven.storage.log.SegmentedLog;
 import io.ruthven.storage.sealed.SealedFile;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileReceiver;
+import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The checkpoint at {@code position} and the files that it refers to, in a directory of their own. For command-line
@@ -53,28 +58,37 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
             Consumer<String> progressListener)
             throws InterruptedException {
         BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+        VerifiedDirectory view = SETTINGS.wrapDirectory(directory);
         FileTransfer transfer = new FileTransfer(
-                directory,
-                replicas,
-                tasks::add,
-                new AveragingPacer(clock, SETTINGS.transferPercent()),
-                SETTINGS.chunkBytes(),
-                progressListener);
+                view, "copy", tasks::add, new AveragingPacer(clock, SETTINGS.transferPercent()), SETTINGS.chunkBytes());
         long deadlineNs = clock.getMonotonicNs() + timeout.toNanos();
         while (clock.getMonotonicNs() - deadlineNs < 0) {
-            List<Offer> offers = selectAgreeingOffers(
-                    runUntilCallback(tasks, transfer::collectOffers), Math.min(2, replicas.size()));
-            CheckpointHeader header = offers.isEmpty()
-                    ? CheckpointHeader.EMPTY
-                    : offers.get(0).listing().checkpoint();
-            if (header.position() >= minPosition) {
-                List<String> names = listMissingFiles(directory, header, offers);
-                if (Backup.<Boolean>runUntilCallback(
-                        tasks, callback -> transfer.downloadFiles(names, offers, callback))) {
-                    return new Backup(directory, header.position(), progressListener);
+            Offers offers = runUntilCallback(tasks, callback -> Offers.collectOffers(replicas, tasks::add, callback));
+            CheckpointHeader offered = offers.findNewestCheckpoint(Math.min(2, replicas.size()));
+            Queue<String> names = new ArrayDeque<>(List.of(offered.getFileName()));
+            while (offered.position() >= minPosition) {
+                String name = names.remove();
+                SealedFileInfo file =
+                        Optional.ofNullable(offers.findFile(name, 1)).orElse(view.findExpectedFile(name));
+                if (file == null) {
+                    break;
                 }
-                if (listMissingFiles(directory, header, offers).size() < names.size()) {
+                if (!hasIntactFile(directory, file)) {
+                    progressListener.accept("downloading " + name);
+                    if (!Backup.<Boolean>runUntilCallback(
+                            tasks, callback -> transfer.downloadFile(file, offers.listSources(), callback))) {
+                        break;
+                    }
                     deadlineNs = clock.getMonotonicNs() + timeout.toNanos();
+                }
+                if (name.equals(offered.getFileName())) {
+                    CheckpointHeader header = new CheckpointFiles(directory, 1).readHeader(offered.position());
+                    header.expectFiles(view);
+                    names.addAll(header.listRequiredNames());
+                    names.remove(name);
+                }
+                if (names.isEmpty()) {
+                    return new Backup(directory, offered.position(), progressListener);
                 }
             }
             clock.sleepNs(SETTINGS.retryIntervalNs());
@@ -87,7 +101,8 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
 
     /** Lists the files; the checkpoint is the last. An index file may be absent, because loading rebuilds it. */
     public List<SealedFileInfo> listFiles() {
-        return createCheckpointFiles().readHeader(position).listAllFiles().stream()
+        CheckpointHeader header = createCheckpointFiles().readHeader(position);
+        return Stream.concat(header.listIndexNames().stream(), header.listRequiredNames().stream())
                 .filter(name -> !CheckpointHeader.isIndexFile(name) || directory.hasFile(name))
                 .map(name -> SealedFile.readInfo(directory, name))
                 .toList();
@@ -126,13 +141,9 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
     }
 
     private void copyFile(SealedFileInfo info, DataDirectory target) {
-        try (SealedFile file = SealedFile.open(directory, info.name());
+        try (DataFile file = directory.openFile(info.name());
                 SealedFileReceiver receiver = new SealedFileReceiver(target, info, IoPacer.UNPACED)) {
-            while (!receiver.isComplete()) {
-                long offset = receiver.getReceivedBytes();
-                receiver.appendChunk(
-                        file.readChunk(offset, (int) Math.min(SETTINGS.chunkBytes(), info.size() - offset)));
-            }
+            receiver.copyFrom(file);
         }
     }
 
@@ -151,42 +162,10 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
         return results.get(0);
     }
 
-    /** Returns the offers of the newest checkpoint whose file is identical in {@code requiredCount} of them, or none. */
-    private static List<Offer> selectAgreeingOffers(List<Offer> offers, int requiredCount) {
-        List<Offer> selected = List.of();
-        long selectedPosition = 0;
-        for (Offer candidate : offers) {
-            CheckpointHeader header = candidate.listing().checkpoint();
-            SealedFileInfo file = candidate.listing().files().get(header.getFileName());
-            List<Offer> agreeing = offers.stream()
-                    .filter(offer ->
-                            file != null && file.equals(offer.listing().files().get(file.name())))
-                    .map(offer -> new Offer(
-                            offer.source(),
-                            new FileListing(
-                                    offer.listing().isLeader(),
-                                    header,
-                                    offer.listing().files())))
-                    .toList();
-            if (agreeing.size() >= requiredCount && header.position() > selectedPosition) {
-                selected = agreeing;
-                selectedPosition = header.position();
-            }
-        }
-        return selected;
-    }
-
-    private static List<String> listMissingFiles(DataDirectory directory, CheckpointHeader header, List<Offer> offers) {
-        return header.listAllFiles().stream()
-                .filter(name -> !hasOfferedFile(directory, name, offers))
-                .toList();
-    }
-
-    private static boolean hasOfferedFile(DataDirectory directory, String name, List<Offer> offers) {
-        try {
-            SealedFileInfo file = SealedFile.readInfo(directory, name);
-            return offers.stream()
-                    .anyMatch(offer -> file.equals(offer.listing().files().get(name)));
+    private static boolean hasIntactFile(DataDirectory directory, SealedFileInfo expected) {
+        try (SealedFile file = SealedFile.open(directory, expected.name())) {
+            file.verifyContents(expected, IoPacer.UNPACED);
+            return true;
         } catch (CorruptFileException e) {
             return false;
         }

@@ -6,6 +6,7 @@ import io.ruthven.state.catalog.CatalogTable;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DataFile;
+import io.ruthven.storage.sealed.BlockReader;
 import io.ruthven.storage.sealed.Blocks;
 import io.ruthven.storage.sealed.SealedFile;
 import io.ruthven.storage.sealed.SealedFileInfo;
@@ -97,8 +98,8 @@ final class CatalogFile implements CatalogTable {
 
     private List<Block> readBlocks(long firstBlockIndex, int count) {
         byte[] buffer = new byte[count * DataFile.BLOCK_BYTES];
-        try (SealedFile file = SealedFile.reopen(directory, info)) {
-            file.getBlockReader().readBlocks(firstBlockIndex, count, buffer, 0);
+        try (BlockReader reader = new BlockReader(directory, info.name())) {
+            reader.readBlocks(firstBlockIndex, count, buffer, 0);
         } catch (CorruptFileException e) {
             corruptionListener.accept(info.name());
             throw e;

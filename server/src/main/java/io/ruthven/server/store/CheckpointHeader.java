@@ -3,50 +3,124 @@ package io.ruthven.server.store;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.state.StateSnapshot;
 import io.ruthven.state.history.HistorySegment;
+import io.ruthven.storage.file.DataFile;
+import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
+import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The start of a checkpoint file, which tells what the checkpoint depends on without loading it.
  *
  * @param checkpoints the positions of the retained checkpoints in ascending order; the last is {@code position}
+ * @param contents null under state machine version 1, where every file is hot and only its footer identifies it
  */
 record CheckpointHeader(
         CheckpointMetadata metadata,
         long position,
         List<Long> checkpoints,
         List<HistorySegment> segments,
-        long catalogPosition) {
+        @Nullable Contents contents) {
     /** Describes the empty state, which has no file. */
     static final CheckpointHeader EMPTY = new CheckpointHeader(CheckpointMetadata.INITIAL, 0, List.of(), List.of());
 
+    /**
+     * Every required file but the checkpoint's own, so the checkpoint's logged checksum confirms them all.
+     *
+     * @param hotFiles what a replica needs to apply commands
+     * @param coldFiles what only readers of the past need
+     */
+    record Contents(List<SealedFileInfo> hotFiles, List<SealedFileInfo> coldFiles) {}
+
     CheckpointHeader(
             CheckpointMetadata metadata, long position, List<Long> checkpoints, List<HistorySegment> segments) {
-        this(metadata, position, checkpoints, segments, 0);
+        this(metadata, position, checkpoints, segments, null);
+    }
+
+    /** Describes {@code snapshot}, whose history and catalog {@code directory} must already expect. */
+    static CheckpointHeader describeSnapshot(
+            CheckpointMetadata metadata, StateSnapshot snapshot, int version, VerifiedDirectory directory) {
+        CheckpointHeader header = new CheckpointHeader(
+                metadata, snapshot.getPosition(), snapshot.getRetainedCheckpoints(), snapshot.getRetainedSegments());
+        if (version == 1) {
+            return header;
+        }
+        Set<String> hotNames = new TreeSet<>();
+        snapshot.getHotSegments().forEach(segment -> hotNames.add(formatName(segment)));
+        long catalogPosition = snapshot.getStoredCatalog().getPosition();
+        if (catalogPosition > 0) {
+            hotNames.add(CatalogFile.formatName(catalogPosition));
+        }
+        String ownName = header.getFileName();
+        Contents contents = new Contents(
+                hotNames.stream().map(directory::resolveExpectedFile).toList(),
+                header.listHotNames().stream()
+                        .filter(name -> !hotNames.contains(name) && !name.equals(ownName))
+                        .map(directory::resolveExpectedFile)
+                        .toList());
+        return new CheckpointHeader(metadata, header.position, header.checkpoints, header.segments, contents);
+    }
+
+    static String formatName(HistorySegment segment) {
+        return SealedFileNames.formatName(SealedFileNames.HISTORY, segment.endPosition());
     }
 
     String getFileName() {
         return CheckpointFiles.formatName(position);
     }
 
-    /** Returns the files that cannot be recomputed. This checkpoint's own file is the last. */
-    List<String> listRequiredFiles() {
-        return Stream.concat(
-                        Stream.concat(
-                                listSegmentFiles(SealedFileNames.HISTORY),
-                                catalogPosition == 0
-                                        ? Stream.empty()
-                                        : Stream.of(CatalogFile.formatName(catalogPosition))),
-                        checkpoints.stream().map(CheckpointFiles::formatName))
+    /** Returns the files without which the state is not loaded. This checkpoint's own file is the last. */
+    List<String> listHotNames() {
+        return contents == null
+                ? Stream.concat(
+                                segments.stream().map(CheckpointHeader::formatName),
+                                checkpoints.stream().map(CheckpointFiles::formatName))
+                        .toList()
+                : Stream.concat(contents.hotFiles.stream().map(SealedFileInfo::name), Stream.of(getFileName()))
+                        .toList();
+    }
+
+    List<SealedFileInfo> listColdFiles() {
+        return contents == null ? List.of() : contents.coldFiles;
+    }
+
+    /** Returns the cold and then the hot files, none of which can be recomputed. */
+    List<String> listRequiredNames() {
+        return Stream.concat(listColdFiles().stream().map(SealedFileInfo::name), listHotNames().stream())
                 .toList();
     }
 
-    /** Returns the index files, which loading rebuilds if they are missing, and then the required files. */
-    List<String> listAllFiles() {
-        return Stream.concat(listSegmentFiles(SealedFileNames.INDEX), listRequiredFiles().stream())
+    /** Returns the index files of the hot history, which loading rebuilds if they are missing. */
+    List<String> listIndexNames() {
+        return listHotNames().stream()
+                .filter(name -> name.startsWith(SealedFileNames.HISTORY))
+                .map(name -> SealedFileNames.formatName(SealedFileNames.INDEX, SealedFileNames.parseNumber(name)))
                 .toList();
+    }
+
+    /** Returns the number of data blocks of each cold history segment, by its end position. */
+    Map<Long, Long> getColdBlockCounts() {
+        Map<Long, Long> counts = new TreeMap<>();
+        listColdFiles().stream()
+                .filter(file -> file.name().startsWith(SealedFileNames.HISTORY))
+                .forEach(file -> counts.put(SealedFileNames.parseNumber(file.name()), file.getBlockCount()));
+        return counts;
+    }
+
+    /** Makes {@code directory} refuse any other contents for the files that this checkpoint lists. */
+    void expectFiles(VerifiedDirectory directory) {
+        if (contents != null) {
+            contents.hotFiles.forEach(directory::expectFile);
+            contents.coldFiles.forEach(directory::expectFile);
+        }
     }
 
     static boolean isIndexFile(String name) {
@@ -55,28 +129,51 @@ record CheckpointHeader(
 
     void encode(ByteWriter writer) {
         metadata.encode(writer);
-        if (catalogPosition > 0) {
-            writer.writeVarLong(-catalogPosition); // Negated, to differ from the position that follows.
-        }
         writer.writeVarLong(position).writeList(checkpoints, (checkpoint, output) -> output.writeVarLong(checkpoint));
         writer.writeList(
                 segments,
                 (segment, output) ->
                         output.writeVarLong(segment.startPosition()).writeVarLong(segment.endPosition()));
+        if (contents != null) {
+            writer.writeList(contents.hotFiles, CheckpointHeader::encodeFile)
+                    .writeList(contents.coldFiles, CheckpointHeader::encodeFile);
+        }
     }
 
+    /** Reads {@code reader} to its end. */
     static CheckpointHeader decode(ByteReader reader) {
-        CheckpointMetadata metadata = CheckpointMetadata.decode(reader);
-        long first = reader.readVarLong();
-        return new CheckpointHeader(
-                metadata,
-                first < 0 ? reader.readVarLong() : first,
-                reader.readList(ByteReader::readVarLong),
-                reader.readList(input -> new HistorySegment(input.readVarLong(), input.readVarLong())),
-                Math.max(0, -first));
+        CheckpointHeader header = decodeVersion1(reader);
+        return !reader.hasRemaining()
+                ? header
+                : new CheckpointHeader(
+                        header.metadata,
+                        header.position,
+                        header.checkpoints,
+                        header.segments,
+                        new Contents(
+                                reader.readList(CheckpointHeader::decodeFile),
+                                reader.readList(CheckpointHeader::decodeFile)));
     }
 
-    private Stream<String> listSegmentFiles(String subdirectory) {
-        return segments.stream().map(segment -> SealedFileNames.formatName(subdirectory, segment.endPosition()));
+    static CheckpointHeader decodeVersion1(ByteReader reader) {
+        return new CheckpointHeader(
+                CheckpointMetadata.decode(reader),
+                reader.readVarLong(),
+                reader.readList(ByteReader::readVarLong),
+                reader.readList(input -> new HistorySegment(input.readVarLong(), input.readVarLong())));
+    }
+
+    private static void encodeFile(SealedFileInfo file, ByteWriter writer) {
+        String name = file.name();
+        writer.writeByte(SealedFileNames.SUBDIRECTORIES.indexOf(name.substring(0, name.indexOf('/'))));
+        writer.writeVarLong(SealedFileNames.parseNumber(name))
+                .writeVarLong(file.getBlockCount())
+                .writeLong(file.checksum());
+    }
+
+    private static SealedFileInfo decodeFile(ByteReader reader) {
+        String name = SealedFileNames.formatName(
+                SealedFileNames.SUBDIRECTORIES.get(reader.readUnsignedByte()), reader.readVarLong());
+        return new SealedFileInfo(name, (reader.readVarLong() + 1) * DataFile.BLOCK_BYTES, reader.readLong());
     }
 }

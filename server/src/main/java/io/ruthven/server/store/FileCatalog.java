@@ -3,18 +3,18 @@ package io.ruthven.server.store;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.IoPacer;
-import io.ruthven.storage.sealed.SealedFile;
-import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
-import java.io.UncheckedIOException;
-import java.util.Collection;
+import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,39 +26,37 @@ final class FileCatalog {
     /** Holds an empty file, named by the old checkpoint's position, while a newer checkpoint is downloaded. */
     private static final String INSTALLATION = "installation";
 
-    private static final List<String> SUBDIRECTORIES = List.of(
-            SealedFileNames.CATALOG, SealedFileNames.CHECKPOINTS, SealedFileNames.HISTORY, SealedFileNames.INDEX);
-
-    private final DataDirectory directory;
+    private final VerifiedDirectory directory;
+    private final Consumer<String> damageListener;
     private final RandomGenerator random;
     private final Executor deleter;
     private final IoPacer deletionPacer;
-    private final IoPacer verificationPacer;
-    private final NavigableSet<String> corruptNames = new TreeSet<>();
-
-    /** Files that failed a read after their sealing. They count as corrupt once a checkpoint in use requires them. */
-    private final Set<String> unlistedCorruptNames = new TreeSet<>();
-
-    /** A failed read of one of these may concern the corrupt copy that a repair has since replaced. */
-    private final Set<String> formerlyCorruptNames = new TreeSet<>();
-
+    private final NavigableSet<String> corruptNames = new ConcurrentSkipListSet<>();
     private volatile FileListing listing = new FileListing(false, CheckpointHeader.EMPTY, new TreeMap<>());
+    private final AtomicLong repairCount = new AtomicLong();
+    private List<String> hotNames = List.of();
 
-    FileCatalog(StoreEnvironment environment) {
+    FileCatalog(StoreEnvironment environment, Consumer<String> damageListener) {
+        this.damageListener = damageListener;
         directory = environment.directory();
         random = environment.platform().getRandom();
         deleter = environment.platform().startWorkerPool("store-deleter", 1);
         deletionPacer = environment.createPacer(environment.settings().writePercent());
-        verificationPacer = environment.createPacer(environment.settings().transferPercent());
     }
 
-    /** Returns the current checkpoint and its intact files. Thread-safe; the result is never modified. */
+    /** Returns the current checkpoint. Thread-safe; the result is never modified. */
     FileListing getListing() {
         return listing;
     }
 
+    /** Returns the hot files that await repair. Thread-safe. */
     List<String> listCorruptFiles() {
         return List.copyOf(corruptNames);
+    }
+
+    /** Returns false for a deleted file, and for one that an incomplete installation has yet to download. */
+    boolean isExpectedOnDisk(String name) {
+        return directory.findExpectedFile(name) != null && (directory.hasFile(name) || hotNames.contains(name));
     }
 
     /** Returns whether the file exists and is not known to be corrupt. */
@@ -77,8 +75,7 @@ final class FileCatalog {
     }
 
     /**
-     * Hides the checkpoints that arrive from now on. They include the bases of old cuts, whose own dependencies may be
-     * gone, so that loading one would be mistaken for damage.
+     * Hides the checkpoints that arrive from now on, because each arrives before the files that it lists.
      */
     void beginInstallation() {
         if (directory.listFiles(INSTALLATION).isEmpty()) {
@@ -88,92 +85,80 @@ final class FileCatalog {
         }
     }
 
-    void commitInstallation() {
+    /** Makes the checkpoint at {@code position} the newest. Any later one is left from an incomplete installation. */
+    void commitInstallation(long position) {
+        directory.listFiles(SealedFileNames.CHECKPOINTS).stream()
+                .filter(name -> SealedFileNames.parseNumber(name) > position)
+                .forEach(this::deleteFile);
         directory.listFiles(INSTALLATION).forEach(directory::deleteFile);
     }
 
     /** Deletes the checkpoints of an incomplete installation, if any. Its history stays for the next attempt. */
     void abortInstallation() {
-        long maxPosition = getMaxInstalledPosition();
-        directory.listFiles(SealedFileNames.CHECKPOINTS).stream()
-                .filter(name -> SealedFileNames.parseNumber(name) > maxPosition)
-                .forEach(this::deleteFile);
-        commitInstallation();
+        commitInstallation(getMaxInstalledPosition());
     }
 
-    /** Ignores a file that neither the current checkpoint nor a later one uses, which may have been deleted. */
-    void recordFailedRead(String name) {
-        if (listing.files().containsKey(name)
-                && listing.checkpoint().listAllFiles().contains(name)) {
-            if (!formerlyCorruptNames.contains(name) || !isIntact(name)) {
-                markCorrupt(describeFailedRead(name));
-            }
-        } else if (SealedFileNames.parseNumber(name) > listing.checkpoint().position()) {
-            unlistedCorruptNames.add(name);
-        }
+    boolean hasCorruptCheckpointAfter(long position) {
+        return corruptNames.stream()
+                .anyMatch(name ->
+                        name.startsWith(SealedFileNames.CHECKPOINTS) && SealedFileNames.parseNumber(name) > position);
     }
 
-    private boolean isIntact(String name) {
-        try (SealedFile file = SealedFile.open(directory, name)) {
-            file.verifyContents(verificationPacer);
-            return true;
-        } catch (CorruptFileException | UncheckedIOException e) {
-            return false;
-        }
-    }
-
-    /** Throws {@link CorruptFileException} if {@code checkpoint} requires a file that failed a read before its listing. */
-    void requireNoFailedReads(CheckpointHeader checkpoint) {
-        checkpoint.listRequiredFiles().forEach(this::requireNoFailedRead);
-    }
-
-    /** Called after a load, whose replay writes every file after the loaded checkpoint again. */
-    void discardFailedReads() {
-        unlistedCorruptNames.clear();
-    }
-
+    /** An index file is deleted instead, because the next load rebuilds it. */
     void markCorrupt(CorruptFileException cause) {
-        LOG.error("The disk is damaged: {}", cause.getMessage());
         String name = cause.getFileName();
-        unlistedCorruptNames.remove(name);
-        formerlyCorruptNames.add(name);
         if (CheckpointHeader.isIndexFile(name)) {
             deleteFile(name);
-        } else {
-            corruptNames.add(name);
+        } else if (corruptNames.add(name)) {
+            LOG.error("The disk is damaged: {}", cause.getMessage());
+            damageListener.accept(name);
         }
-        NavigableMap<String, SealedFileInfo> files = new TreeMap<>(listing.files());
-        files.remove(name);
-        listing = new FileListing(false, listing.checkpoint(), files);
     }
 
-    void markReplaced(String name) {
-        if (corruptNames.remove(name)
-                && listing.checkpoint().listRequiredFiles().contains(name)) {
-            publishListing(listing.checkpoint(), listing.checkpoint().listAllFiles());
+    /** Thread-safe. */
+    long getRepairCount() {
+        return repairCount.get();
+    }
+
+    void markRepaired(String name) {
+        if (corruptNames.remove(name)) {
+            repairCount.incrementAndGet();
+            LOG.info("Repaired file {}", name);
         }
+    }
+
+    /** Deletes the corrupt files above {@code position}, which the replay of the log writes again. */
+    void deleteCorruptFilesAfter(long position) {
+        listCorruptFiles().stream()
+                .filter(name -> SealedFileNames.parseNumber(name) > position)
+                .forEach(this::deleteFile);
     }
 
     /**
      * Makes {@code checkpoint} the current one and deletes the older files that it does not need. The previous
-     * checkpoint's own file stays until the next call, for downloads that are in progress.
+     * checkpoint's hot files stay until the next call, for downloads that are in progress.
      */
     void retainCheckpoint(CheckpointHeader checkpoint) {
-        Set<String> retainedNames = new TreeSet<>(checkpoint.listAllFiles());
-        corruptNames.stream().filter(name -> !retainedNames.contains(name)).forEach(this::deleteFile);
-        corruptNames.retainAll(retainedNames);
-        if (listing.files().containsKey(listing.checkpoint().getFileName())) {
-            retainedNames.add(listing.checkpoint().getFileName());
+        Set<String> retainedNames = new TreeSet<>(checkpoint.listRequiredNames());
+        Predicate<String> isObsolete = name -> SealedFileNames.isSealedName(name)
+                && SealedFileNames.parseNumber(name) <= checkpoint.position()
+                && !retainedNames.contains(name);
+        listCorruptFiles().stream().filter(isObsolete).forEach(this::deleteFile);
+        retainedNames.addAll(checkpoint.listIndexNames());
+        retainedNames.addAll(hotNames);
+        hotNames = checkpoint.listHotNames();
+        listing = FileListing.describeCheckpoint(checkpoint, directory);
+        for (String subdirectory : SealedFileNames.SUBDIRECTORIES) {
+            directory.listFiles(subdirectory).stream().filter(isObsolete).forEach(this::deleteFile);
         }
-        publishListing(checkpoint, retainedNames);
-        for (String subdirectory : SUBDIRECTORIES) {
-            for (String name : directory.listFiles(subdirectory)) {
-                long position = SealedFileNames.parseNumber(name);
-                if (position > 0 && position <= checkpoint.position() && !retainedNames.contains(name)) {
-                    deleteFile(name);
-                }
-            }
-        }
+        directory.listExpectedNames().stream().filter(isObsolete).forEach(this::deleteFile);
+    }
+
+    /** Removes and returns the corrupt files that match {@code filter}. */
+    List<String> takeCorruptFiles(Predicate<String> filter) {
+        List<String> names = corruptNames.stream().filter(filter).toList();
+        names.forEach(corruptNames::remove);
+        return names;
     }
 
     /** Deletes the scratch files whose names start with {@code prefix}. Nothing may be writing them. */
@@ -191,40 +176,26 @@ final class FileCatalog {
                 .orElse(Long.MAX_VALUE);
     }
 
-    private void publishListing(CheckpointHeader checkpoint, Collection<String> names) {
-        NavigableMap<String, SealedFileInfo> files = new TreeMap<>(listing.files());
-        files.keySet().retainAll(names);
-        for (String name : names) {
-            if (!files.containsKey(name) && !corruptNames.contains(name)) {
-                try {
-                    requireNoFailedRead(name);
-                    files.put(name, SealedFile.readInfo(directory, name));
-                } catch (CorruptFileException e) {
-                    if (checkpoint.listAllFiles().contains(name)) {
-                        markCorrupt(e);
-                    }
-                }
-            }
-        }
-        listing = new FileListing(false, checkpoint, files);
-    }
-
-    private void requireNoFailedRead(String name) {
-        if (unlistedCorruptNames.contains(name)) {
-            throw describeFailedRead(name);
+    /** Deletes the local copy of a file that the archive holds. The file stays expected. */
+    void deleteArchivedFile(String name) {
+        if (directory.isColdFile(name)) {
+            deleteGradually(directory.getDisk(), name);
         }
     }
 
-    private static CorruptFileException describeFailedRead(String name) {
-        return new CorruptFileException(name, "is unreadable or fails a checksum");
+    private void deleteFile(String name) {
+        deleteGradually(directory, name);
+        corruptNames.remove(name);
     }
 
     /** Frees the name at once, so that the slow deletion cannot hit a new file with that name. */
-    private void deleteFile(String name) {
-        if (directory.hasFile(name)) {
+    private void deleteGradually(DataDirectory view, String name) {
+        if (view.hasFile(name)) {
             String obsoleteName = DataDirectory.SCRATCH + "/obsolete-" + Long.toHexString(random.nextLong());
-            directory.renameFile(name, obsoleteName);
-            deleter.execute(() -> directory.deleteFileGradually(obsoleteName, deletionPacer));
+            view.renameFile(name, obsoleteName);
+            deleter.execute(() -> directory.getDisk().deleteFileGradually(obsoleteName, deletionPacer));
+        } else {
+            view.deleteFile(name);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.ruthven.server.store;
 
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.storage.file.CorruptFileException;
+import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileReceiver;
 import java.util.ArrayDeque;
@@ -15,8 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Downloads one file through a window of requests, and continues at the same offset from the next source when one
- * fails. The paced writes of the receiver therefore also pace the source's disk and the network.
+ * Assembles one file through a window of requests, and continues at the same offset from the next source when one
+ * fails. A chunk that no source has whole is requested block by block, so one intact copy of each block suffices. The
+ * paced writes of the receiver also pace the source's disk and the network.
  */
 final class FileDownload {
     private static final Logger LOG = LoggerFactory.getLogger(FileDownload.class);
@@ -31,6 +33,9 @@ final class FileDownload {
     private final Executor executor;
     private final Consumer<Boolean> callback;
     private final Queue<CompletableFuture<byte[]>> window = new ArrayDeque<>();
+    private long requestedBytes;
+    private long singleBlockEndOffset;
+    private int consecutiveFailureCount;
 
     /** {@code callback} learns on {@code executor} whether the file was published. */
     FileDownload(
@@ -49,15 +54,19 @@ final class FileDownload {
     }
 
     void requestChunks() {
-        if (receiver.isComplete() || sources.isEmpty()) {
+        if (receiver.isComplete() || consecutiveFailureCount == sources.size()) {
             receiver.close();
             callback.accept(receiver.isComplete());
             return;
         }
-        long offset = receiver.getReceivedBytes() + (long) window.size() * chunkBytes;
-        for (; window.size() < WINDOW_SIZE && offset < file.size(); offset += chunkBytes) {
-            int length = (int) Math.min(chunkBytes, file.size() - offset);
-            window.add(sources.element().sendRequest(new Request.FetchFile(file.name(), offset, length)));
+        // A source gets the whole window only once it has answered.
+        boolean isProbing = consecutiveFailureCount > 0 || receiver.getReceivedBytes() <= singleBlockEndOffset;
+        while (window.size() < (isProbing ? 1 : WINDOW_SIZE) && requestedBytes < file.size()) {
+            int length = requestedBytes < singleBlockEndOffset
+                    ? DataFile.BLOCK_BYTES
+                    : (int) Math.min(chunkBytes, file.size() - requestedBytes);
+            window.add(sources.element().sendRequest(new Request.FetchFile(file.name(), requestedBytes, length)));
+            requestedBytes += length;
         }
         var unused = window.element().whenComplete((chunk, error) -> executor.execute(this::storeNextChunk));
     }
@@ -65,12 +74,27 @@ final class FileDownload {
     private void storeNextChunk() {
         try {
             receiver.appendChunk(window.remove().join());
+            consecutiveFailureCount = 0;
         } catch (CompletionException | CorruptFileException e) {
-            LOG.warn(
+            LOG.debug(
                     "A source of {} failed at offset {}: {}", file.name(), receiver.getReceivedBytes(), e.getMessage());
-            sources.remove();
-            window.clear();
+            selectNextSource();
+        }
+        if (window.isEmpty()) {
+            requestedBytes = receiver.getReceivedBytes();
         }
         requestChunks();
+    }
+
+    private void selectNextSource() {
+        sources.add(sources.remove());
+        window.clear();
+        long offset = receiver.getReceivedBytes();
+        if (++consecutiveFailureCount == sources.size()
+                && offset >= singleBlockEndOffset
+                && chunkBytes > DataFile.BLOCK_BYTES) {
+            singleBlockEndOffset = offset + chunkBytes;
+            consecutiveFailureCount = 0;
+        }
     }
 }

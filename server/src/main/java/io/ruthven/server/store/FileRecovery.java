@@ -1,11 +1,13 @@
 package io.ruthven.server.store;
 
-import io.ruthven.server.store.FileTransfer.Offer;
-import io.ruthven.storage.file.AveragingPacer;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
+import io.ruthven.storage.sealed.VerifiedDirectory;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,32 +18,50 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings the local files to a complete checkpoint, for a load or after corruption. {@link #advanceRecovery} chooses
- * one step at a time from the current state, so loads, repairs and retries cannot interfere with each other. The
+ * Brings the hot files to a complete checkpoint, for a load or after corruption. {@link #advanceRecovery} chooses one
+ * {@link Step} at a time from the current state, so loads, repairs and retries cannot interfere with each other. The
  * package-private methods are thread-safe; the rest run on the recovery thread.
  */
 final class FileRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(FileRecovery.class);
 
-    private record LoadRequest(long logBaseIndex, Consumer<LoadedState> callback) {}
+    private enum Step {
+        IDLE,
+        DOWNLOADING,
+        /** Other threads read the files, so the updates, which can delete them, wait. */
+        LOADING,
+        AWAITING_RETRY
+    }
+
+    /** A load and its progress. */
+    private static final class Load {
+        final long logBaseIndex;
+        final Consumer<LoadedState> callback;
+
+        int installationCount;
+
+        Load(long logBaseIndex, Consumer<LoadedState> callback) {
+            this.logBaseIndex = logBaseIndex;
+            this.callback = callback;
+        }
+    }
 
     private final StoreEnvironment environment;
+    private final VerifiedDirectory directory;
     private final StoreHost host;
     private final FileCatalog catalog;
     private final CheckpointFiles checkpointFiles;
+    private final List<FileSource> peers;
+    private final Consumer<String> damageListener;
     private final Executor executor;
     private final StateLoader loader;
     private final FileTransfer transfer;
-
-    /** Updates can delete files, so those that arrive while other threads load the state wait here. */
+    private final ColdFiles coldFiles;
     private final List<Runnable> pendingUpdates = new ArrayList<>();
-
-    private boolean isLoadingState;
-    private @Nullable LoadRequest loadRequest;
-    private int loadDownloadCount;
-    private boolean isStepInProgress;
-    private boolean isDamagePersisted;
+    private Step step = Step.IDLE;
+    private @Nullable Load load;
     private volatile long minLoadIndex;
+    private volatile boolean isCheckpointLost;
     private volatile String statusText = "";
 
     FileRecovery(
@@ -49,35 +69,46 @@ final class FileRecovery {
             StoreHost host,
             FileCatalog catalog,
             CheckpointFiles checkpointFiles,
-            List<FileSource> peers) {
-        StoreSettings settings = environment.settings();
+            List<FileSource> peers,
+            Consumer<String> damageListener) {
         this.environment = environment;
         this.host = host;
         this.catalog = catalog;
         this.checkpointFiles = checkpointFiles;
+        this.peers = peers;
+        this.damageListener = damageListener;
+        directory = environment.directory();
         executor = environment.platform().startWorkerPool("store-recovery", 1);
         loader = new StateLoader(environment, checkpointFiles, this::reportHistoryCorruption);
-        transfer = new FileTransfer(
-                environment.directory(),
-                peers,
-                executor,
-                new AveragingPacer(environment.platform().getClock(), settings.transferPercent()),
-                settings.chunkBytes(),
-                this::setStatusText);
+        transfer = environment.createTransfer("hot-copy", executor);
+        coldFiles = new ColdFiles(
+                environment, peers, damageListener, name -> updateState(() -> catalog.deleteArchivedFile(name)));
     }
 
     String getStatusText() {
         return statusText;
     }
 
-    void requestLoad(long minIndex, long logBaseIndex, Consumer<LoadedState> callback) {
+    long getRepairCount() {
+        return catalog.getRepairCount() + coldFiles.getRepairCount();
+    }
+
+    int getCorruptCount() {
+        return catalog.listCorruptFiles().size() + coldFiles.getCorruptCount() + (isCheckpointLost ? 1 : 0);
+    }
+
+    int getMissingCount() {
+        return coldFiles.getMissingCount();
+    }
+
+    /** Waits for the tasks of {@code checkpointWriter}, which list files that the load may delete. */
+    void requestLoad(long minIndex, long logBaseIndex, Executor checkpointWriter, Consumer<LoadedState> callback) {
         setMinLoadIndex(minIndex);
-        loader.runAfterHistoryTasks(() -> updateState(() -> {
+        loader.runAfterHistoryTasks(() -> checkpointWriter.execute(() -> updateState(() -> {
             catalog.deleteScratchFiles(SealedFileNames.HISTORY);
             catalog.deleteScratchFiles(SealedFileNames.INDEX);
-            loadRequest = new LoadRequest(logBaseIndex, callback);
-            loadDownloadCount = 0;
-        }));
+            load = new Load(logBaseIndex, callback);
+        })));
     }
 
     /** Takes effect at the next step or retry of the load. */
@@ -86,20 +117,26 @@ final class FileRecovery {
     }
 
     void retainCheckpoint(CheckpointHeader header) {
-        updateState(() -> catalog.retainCheckpoint(header));
+        updateState(() -> adoptCheckpoint(header));
     }
 
+    /** Ignores a file that has been deleted. A report about an intact file costs one local copy of it. */
     void reportCorruption(String name) {
-        updateState(() -> catalog.recordFailedRead(name));
+        updateState(() -> {
+            if (directory.isColdFile(name)) {
+                coldFiles.reportFailedRead(name);
+            } else if (catalog.isExpectedOnDisk(name)) {
+                catalog.markCorrupt(new CorruptFileException(name, "is unreadable or fails a checksum"));
+            }
+        });
     }
 
     /** No peer has the open segment, and only a load rebuilds an index file, so damage to either reloads the state. */
     private void reportHistoryCorruption(String name) {
         reportCorruption(name);
         updateState(() -> {
-            boolean isOpenSegment = name.startsWith(DataDirectory.SCRATCH)
-                    && environment.directory().hasFile(name);
-            if (loadRequest == null && (isOpenSegment || CheckpointHeader.isIndexFile(name))) {
+            boolean isOpenSegment = name.startsWith(DataDirectory.SCRATCH) && directory.hasFile(name);
+            if (load == null && (isOpenSegment || CheckpointHeader.isIndexFile(name))) {
                 LOG.error("File {} is missing or fails a checksum; reloading the state to regenerate it", name);
                 environment.sequencer().execute(host::reloadState);
             }
@@ -109,173 +146,188 @@ final class FileRecovery {
     private void updateState(Runnable update) {
         executor.execute(() -> {
             pendingUpdates.add(update);
-            applyPendingUpdates();
+            advanceRecovery();
         });
     }
 
-    private void applyPendingUpdates() {
-        if (!isLoadingState) {
+    private void advanceRecovery() {
+        if (step != Step.LOADING) {
             pendingUpdates.forEach(Runnable::run);
             pendingUpdates.clear();
-            advanceRecovery();
         }
-    }
-
-    private void advanceRecovery() {
-        if (isStepInProgress) {
+        if (step != Step.IDLE) {
             return;
         }
-        List<String> corruptNames = catalog.listCorruptFiles();
-        if (!corruptNames.isEmpty() && !isDamagePersisted) {
-            persistDamage();
-        } else if (loadRequest != null) {
-            continueLoad(loadRequest);
-        } else if (!corruptNames.isEmpty()) {
-            isStepInProgress = true;
-            transfer.collectOffers(offers -> repairOneFile(corruptNames, offers));
-        } else if (isDamagePersisted) {
-            isDamagePersisted = false;
-            statusText = "";
-            LOG.info("Every retained file is intact again");
-            environment.sequencer().execute(host::markRepaired);
-        }
-    }
-
-    private void persistDamage() {
-        isStepInProgress = true;
-        environment
-                .sequencer()
-                .execute(() -> host.markDamaged(() -> executor.execute(() -> {
-                    isDamagePersisted = true;
-                    finishStep();
-                })));
-    }
-
-    private void continueLoad(LoadRequest request) {
-        try {
-            CheckpointHeader header = readNewestHeader();
-            catalog.requireNoFailedReads(header);
-            List<String> unusableNames = listUnusableFiles(header.listRequiredFiles());
-            if (!isDamagePersisted && (header.metadata().index() < request.logBaseIndex || !unusableNames.isEmpty())) {
-                LOG.error(
-                        "The disk is damaged: the log starts after index {}, the newest checkpoint is at index {}, and its missing files are {}",
-                        request.logBaseIndex,
-                        header.metadata().index(),
-                        unusableNames);
-                persistDamage();
-            } else if (header.metadata().index() < minLoadIndex || !unusableNames.isEmpty()) {
-                isStepInProgress = true;
-                long minIndex = Math.max(minLoadIndex, header.metadata().index());
-                transfer.collectOffers(offers -> downloadCheckpoint(minIndex, unusableNames, offers));
-            } else if (loadDownloadCount == 1) {
-                isStepInProgress = true;
-                transfer.collectOffers(offers -> downloadNewerCheckpoint(header, offers));
-            } else {
-                loadState(request, header);
+        if (load != null) {
+            try {
+                continueLoad(load);
+            } catch (CorruptFileException e) {
+                updateState(() -> catalog.markCorrupt(e));
             }
-        } catch (CorruptFileException e) {
-            updateState(() -> catalog.markCorrupt(e));
+        } else if (!catalog.listCorruptFiles().isEmpty()) {
+            collectOffers(offers -> repairOneFile(
+                    offers, () -> retryStep("waiting for an intact copy of " + catalog.listCorruptFiles())));
+        } else {
+            statusText = "";
         }
     }
 
-    private void loadState(LoadRequest request, CheckpointHeader header) {
+    private void continueLoad(Load request) {
+        long position = catalog.findNewestCheckpoint();
+        CheckpointHeader header = position > 0 ? checkpointFiles.readHeader(position) : CheckpointHeader.EMPTY;
+        header.expectFiles(directory);
+        List<String> hotNames = header.listHotNames();
+        hotNames.stream()
+                .filter(name -> !directory.hasFile(name))
+                .forEach(name -> catalog.markCorrupt(new CorruptFileException(name, "is missing")));
+        hotNames.stream().filter(catalog::isUsable).forEach(directory::resolveExpectedFile);
+        long index = header.metadata().index();
+        boolean isLost = index < request.logBaseIndex && !catalog.hasCorruptCheckpointAfter(position);
+        if (isLost && !isCheckpointLost) {
+            LOG.error(
+                    "The disk is damaged: the log starts after index {}, and the newest checkpoint is at index {}",
+                    request.logBaseIndex,
+                    index);
+            damageListener.accept(SealedFileNames.CHECKPOINTS);
+        }
+        isCheckpointLost = isLost;
+        if (index < minLoadIndex || !hotNames.stream().allMatch(catalog::isUsable)) {
+            collectOffers(offers -> repairOneFile(
+                    offers,
+                    () -> installNewerCheckpoint(request, position, offers, () -> retryStep(describeLoadWait()))));
+        } else if (request.installationCount == 1) {
+            // The peers may have compacted their logs during a long download. This runs once per load, so that frequent
+            // checkpoints cannot postpone the load indefinitely.
+            request.installationCount++;
+            collectOffers(offers -> installNewerCheckpoint(request, position, offers, this::finishStep));
+        } else {
+            loadState(request, header);
+        }
+    }
+
+    private String describeLoadWait() {
+        List<String> corruptNames = catalog.listCorruptFiles();
+        return "waiting for a peer that has "
+                + (corruptNames.isEmpty()
+                        ? "a checkpoint at index " + minLoadIndex + " or above"
+                        : "an intact copy of " + corruptNames.get(0) + " (" + corruptNames.size()
+                                + " files are damaged)");
+    }
+
+    private void loadState(Load request, CheckpointHeader header) {
+        step = Step.LOADING;
         setStatusText("loading the state at position " + header.position());
-        isLoadingState = true;
         CompletableFuture<LoadedState> loaded = loader.loadState(header);
         var unused = loaded.whenComplete((state, failure) -> executor.execute(() -> {
             try {
                 completeLoad(request, header, loaded.join());
             } catch (CompletionException e) {
                 if (!(e.getCause() instanceof CorruptFileException cause)) {
-                    throw e;
+                    throw e.getCause() instanceof UncheckedIOException ioError ? ioError : e;
                 }
                 catalog.markCorrupt(cause);
             }
-            isLoadingState = false;
-            applyPendingUpdates();
+            finishStep();
         }));
     }
 
-    private void completeLoad(LoadRequest request, CheckpointHeader header, LoadedState state) {
+    private void completeLoad(Load request, CheckpointHeader header, LoadedState state) {
         catalog.abortInstallation();
-        catalog.discardFailedReads();
-        catalog.retainCheckpoint(header);
-        loadRequest = null;
-        statusText = "";
-        // Completing a load also completes the repair, so later corruption must set the flag again.
-        isDamagePersisted = false;
+        catalog.deleteCorruptFilesAfter(header.position());
+        adoptCheckpoint(header);
+        load = null;
         environment.sequencer().execute(() -> request.callback.accept(state));
     }
 
-    private CheckpointHeader readNewestHeader() {
-        long position = catalog.findNewestCheckpoint();
-        return position > 0 ? checkpointFiles.readHeader(position) : CheckpointHeader.EMPTY;
+    private void adoptCheckpoint(CheckpointHeader header) {
+        coldFiles.setFiles(header.listColdFiles());
+        catalog.retainCheckpoint(header);
+        catalog.takeCorruptFiles(directory::isColdFile).forEach(coldFiles::reportFailedRead);
     }
 
-    private void downloadCheckpoint(long minIndex, List<String> unusableNames, List<Offer> offers) {
-        CheckpointHeader newest = FileTransfer.findNewestCheckpoint(offers).orElse(CheckpointHeader.EMPTY);
-        List<String> corruptNames = new ArrayList<>(catalog.listCorruptFiles());
-        corruptNames.retainAll(newest.listRequiredFiles());
-        if (newest.metadata().index() < minIndex && unusableNames.isEmpty()) {
-            retryStep("waiting for a peer that has a checkpoint at index " + minIndex + " or above");
-        } else if (newest.metadata().index() < minIndex) {
-            repairOneFile(unusableNames, offers);
-        } else if (!corruptNames.isEmpty()) {
-            repairOneFile(corruptNames, offers);
+    private void collectOffers(Consumer<Offers> callback) {
+        step = Step.DOWNLOADING;
+        Offers.collectOffers(peers, executor, callback);
+    }
+
+    private void repairOneFile(Offers offers, Runnable onFailure) {
+        repairOneFile(catalog.listCorruptFiles().iterator(), offers, onFailure);
+    }
+
+    private void repairOneFile(Iterator<String> names, Offers offers, Runnable onFailure) {
+        if (names.hasNext()) {
+            downloadFile(names.next(), offers, this::finishStep, () -> repairOneFile(names, offers, onFailure));
         } else {
-            catalog.beginInstallation();
-            downloadFiles(listUnusableFiles(newest.listAllFiles()), offers, () -> {
-                catalog.commitInstallation();
-                loadDownloadCount++;
-            });
+            onFailure.run();
         }
     }
 
-    /**
-     * The peers may have checkpointed and compacted their logs during a long download, which would make loading {@code
-     * downloaded} useless. This runs once per load, so frequent checkpoints cannot postpone the load indefinitely.
-     */
-    private void downloadNewerCheckpoint(CheckpointHeader downloaded, List<Offer> offers) {
-        loadDownloadCount++;
-        if (FileTransfer.findNewestCheckpoint(offers).orElse(downloaded).position() > downloaded.position()) {
-            downloadCheckpoint(downloaded.metadata().index(), List.of(), offers);
-        } else {
+    private void installNewerCheckpoint(Load request, long localPosition, Offers offers, Runnable onFailure) {
+        CheckpointHeader offered = offers.findNewestCheckpoint(1);
+        if (offered.position() <= localPosition || offered.metadata().index() < minLoadIndex) {
+            onFailure.run();
+            return;
+        }
+        catalog.beginInstallation();
+        Runnable commit = () -> {
+            catalog.commitInstallation(offered.position());
+            request.installationCount++;
             finishStep();
+        };
+        downloadUnusableFiles(
+                List.of(offered.getFileName()).iterator(),
+                offers,
+                () -> {
+                    try {
+                        CheckpointHeader header = checkpointFiles.readHeader(offered.position());
+                        header.expectFiles(directory);
+                        downloadUnusableFiles(header.listHotNames().iterator(), offers, commit, onFailure);
+                    } catch (CorruptFileException e) {
+                        catalog.markCorrupt(e);
+                        onFailure.run();
+                    }
+                },
+                onFailure);
+    }
+
+    private void downloadUnusableFiles(Iterator<String> names, Offers offers, Runnable onSuccess, Runnable onFailure) {
+        while (names.hasNext()) {
+            String name = names.next();
+            if (!catalog.isUsable(name)) {
+                setStatusText("downloading " + name);
+                downloadFile(name, offers, () -> downloadUnusableFiles(names, offers, onSuccess, onFailure), onFailure);
+                return;
+            }
         }
+        onSuccess.run();
     }
 
-    private void repairOneFile(List<String> names, List<Offer> offers) {
-        names.stream()
-                .filter(name -> offers.stream()
-                        .anyMatch(offer -> offer.listing().files().containsKey(name)))
-                .findFirst()
-                .ifPresentOrElse(
-                        name -> downloadFiles(List.of(name), offers, () -> catalog.markReplaced(name)),
-                        () -> retryStep("waiting for a peer that has an intact copy of " + names));
-    }
-
-    private void downloadFiles(List<String> names, List<Offer> offers, Runnable onSuccess) {
-        transfer.downloadFiles(names, offers, succeeded -> {
+    /** The peers' listings take precedence, because a file that they list may be known here only by a wrong footer. */
+    private void downloadFile(String name, Offers offers, Runnable onSuccess, Runnable onFailure) {
+        SealedFileInfo offered = offers.findFile(name, 1);
+        SealedFileInfo file = offered != null ? offered : directory.findExpectedFile(name);
+        if (file == null) {
+            executor.execute(onFailure);
+            return;
+        }
+        transfer.downloadFile(file, offers.listSources(), succeeded -> {
             if (succeeded) {
+                catalog.markRepaired(name);
                 onSuccess.run();
-                finishStep();
             } else {
-                retryStep("retrying a download that no peer completed");
+                onFailure.run();
             }
         });
     }
 
-    private List<String> listUnusableFiles(List<String> names) {
-        return names.stream().filter(name -> !catalog.isUsable(name)).toList();
-    }
-
     private void retryStep(String reason) {
+        step = Step.AWAITING_RETRY;
         setStatusText(reason);
         environment.scheduleTask(environment.settings().retryIntervalNs(), executor, this::finishStep);
     }
 
     private void finishStep() {
-        isStepInProgress = false;
+        step = Step.IDLE;
         advanceRecovery();
     }
 

@@ -5,36 +5,38 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.storage.file.CorruptFileException;
-import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DataFile;
-import io.ruthven.storage.sealed.SealedFile;
 import io.ruthven.storage.sealed.SealedFileInfo;
+import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
-/** Serves the files in the catalog, and of no other file, to peers and backups. Thread-safe. */
+/**
+ * Serves the intact blocks of sealed files, and of no other file, to peers and backups. It needs no loaded state, so
+ * replicas that are all damaged can repair each other. Thread-safe.
+ *
+ * @param archiveExecutor reads archived files, so that an unreachable archive delays no other transfer
+ */
 record FileServer(
-        DataDirectory directory, FileCatalog catalog, Executor executor, Consumer<String> corruptionListener) {
+        VerifiedDirectory directory,
+        FileCatalog catalog,
+        Executor executor,
+        Executor archiveExecutor,
+        Consumer<String> corruptionListener) {
     private static final int MAX_CHUNK_BYTES = 1 << 20;
 
+    /** Below the frame limit. Only the listing of a version 1 checkpoint grows. */
+    private static final int MAX_LISTING_BYTES = 4_000_000;
+
     void listFiles(Request.ListFiles request, boolean isLeader, Responder responder) {
-        FileListing listing = catalog.getListing();
-        long index = listing.checkpoint().metadata().index();
-        if (index < request.minIndex()) {
-            responder.fail(
-                    ErrorCode.UNAVAILABLE,
-                    "the newest checkpoint has index " + index + ", below minIndex " + request.minIndex());
-        } else {
-            executor.execute(() -> responder.respond(
-                    new Response.Data(new FileListing(isLeader, listing.checkpoint(), listing.files()).toBytes())));
-        }
+        executor.execute(() -> responder.respond(encodeListing(request.minIndex(), isLeader)));
     }
 
     void fetchFile(Request.FetchFile request, Responder responder) {
-        SealedFileInfo file = catalog.getListing().files().get(request.name());
+        SealedFileInfo file = directory.findExpectedFile(request.name());
         if (file == null) {
-            responder.fail(ErrorCode.NOT_FOUND, "file " + request.name() + " is not retained or is being repaired");
+            responder.fail(ErrorCode.NOT_FOUND, "file " + request.name() + " is not retained");
         } else if (request.offset() < 0
                 || request.length() <= 0
                 || request.length() > Math.min(MAX_CHUNK_BYTES, file.size() - request.offset())
@@ -44,16 +46,34 @@ record FileServer(
                     "offset " + request.offset() + " and length " + request.length() + " are not whole blocks of "
                             + file.name() + " totalling at most " + MAX_CHUNK_BYTES + " bytes");
         } else {
-            executor.execute(() -> responder.respond(readChunk(file, request)));
+            executor.execute(() -> {
+                Executor reader = directory.hasFile(file.name()) ? Runnable::run : archiveExecutor;
+                reader.execute(() -> responder.respond(readChunk(request)));
+            });
         }
     }
 
-    private Response readChunk(SealedFileInfo info, Request.FetchFile request) {
-        try (SealedFile file = SealedFile.reopen(directory, info)) {
-            return new Response.Data(file.readChunk(request.offset(), request.length()));
+    private Response encodeListing(long minIndex, boolean isLeader) {
+        FileListing listing = catalog.getListing();
+        long index = listing.checkpoint().metadata().index();
+        if (index < minIndex) {
+            return new Response.Failure(
+                    ErrorCode.UNAVAILABLE, "the newest checkpoint has index " + index + ", below minIndex " + minIndex);
+        }
+        byte[] bytes = new FileListing(isLeader, listing.checkpoint(), listing.files()).toBytes();
+        return bytes.length <= MAX_LISTING_BYTES
+                ? new Response.Data(bytes)
+                : new Response.Failure(
+                        ErrorCode.FAILED_PRECONDITION,
+                        "listing " + listing.files().size() + " files needs state machine version 2");
+    }
+
+    private Response readChunk(Request.FetchFile request) {
+        try {
+            return new Response.Data(directory.readChunk(request.name(), request.offset(), request.length()));
         } catch (CorruptFileException | UncheckedIOException e) {
             corruptionListener.accept(request.name());
-            return new Response.Failure(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()));
+            return new Response.Failure(ErrorCode.NOT_FOUND, String.valueOf(e.getMessage()));
         }
     }
 }

@@ -1,99 +1,62 @@
 package io.ruthven.server.store;
 
-import io.ruthven.protocol.wire.Request;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.IoPacer;
+import io.ruthven.storage.sealed.Archive;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileReceiver;
+import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Copies sealed files from replicas into a directory. Runs, and calls back, on the single thread of its executor. */
-record FileTransfer(
-        DataDirectory directory,
-        List<FileSource> sources,
-        Executor executor,
-        IoPacer pacer,
-        int chunkBytes,
-        Consumer<String> progressListener) {
-    private static final Logger LOG = LoggerFactory.getLogger(FileTransfer.class);
+/**
+ * Assembles sealed files in a directory, one at a time. Runs, and calls back, on the single thread of its executor.
+ *
+ * @param scratchName distinguishes concurrent transfers into one directory
+ */
+record FileTransfer(VerifiedDirectory directory, String scratchName, Executor executor, IoPacer pacer, int chunkBytes) {
+    /** Where an operator links a backup into a data directory, as a further source of blocks. */
+    static final String REPAIR_SOURCE = "repair-source";
 
-    /** What one source offers. */
-    record Offer(FileSource source, FileListing listing) {}
-
-    /** Collects the offers of the sources that answer, the leader's last. */
-    void collectOffers(Consumer<List<Offer>> callback) {
-        List<CompletableFuture<Offer>> replies = sources.stream()
-                .map(source -> source.sendRequest(new Request.ListFiles(0))
-                        .thenApply(bytes -> new Offer(source, FileListing.decode(bytes))))
-                .toList();
-        var unused = CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
-                .whenComplete((result, error) -> executor.execute(() -> callback.accept(sortOffers(replies))));
+    /** Takes each block from the existing copy, one of {@code peers}, a linked backup or the archive. */
+    void downloadFile(SealedFileInfo file, List<FileSource> peers, Consumer<Boolean> callback) {
+        List<FileSource> sources = new ArrayList<>(peers);
+        if (directory.hasFile(file.name())) {
+            sources.add(
+                    0, new DirectorySource(fetch -> directory.readChunk(fetch.name(), fetch.offset(), fetch.length())));
+        }
+        String backupName = REPAIR_SOURCE + "/" + file.name();
+        if (directory.hasFile(backupName)) {
+            sources.add(DirectorySource.ofFiles(name -> directory.getDisk().openFile(backupName)));
+        }
+        Archive archive = directory.getArchive();
+        if (archive != null && directory.isColdFile(file.name())) {
+            sources.add(DirectorySource.ofFiles(name -> archive.openFile(file)));
+        }
+        attemptDownload(file, sources, sources.size(), callback);
     }
 
-    static Optional<CheckpointHeader> findNewestCheckpoint(List<Offer> offers) {
-        return offers.stream()
-                .map(offer -> offer.listing.checkpoint())
-                .max(Comparator.comparingLong(CheckpointHeader::position));
-    }
-
-    /**
-     * Downloads {@code names} in order and stops at the first that is unavailable, unless it is an index file. With the
-     * checkpoint as the last name, a crash never leaves a checkpoint without its files.
-     */
-    void downloadFiles(List<String> names, List<Offer> offers, Consumer<Boolean> callback) {
-        if (names.isEmpty()) {
-            callback.accept(true);
+    /** A source's wrong block shows only in the file's checksum, so each source is the first in one attempt. */
+    private void attemptDownload(
+            SealedFileInfo file, List<FileSource> sources, int attemptCount, Consumer<Boolean> callback) {
+        if (attemptCount == 0) {
+            executor.execute(() -> callback.accept(false));
             return;
         }
-        String name = names.get(0);
-        progressListener.accept("downloading " + name + " (" + (names.size() - 1) + " more files follow)");
-        downloadFile(name, offers, succeeded -> {
-            if (succeeded || CheckpointHeader.isIndexFile(name)) {
-                executor.execute(() -> downloadFiles(names.subList(1, names.size()), offers, callback));
-            } else {
-                callback.accept(false);
-            }
-        });
-    }
-
-    private void downloadFile(String name, List<Offer> offers, Consumer<Boolean> callback) {
-        SealedFileInfo file = offers.stream()
-                .map(offer -> offer.listing.files().get(name))
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
-        if (file == null) {
-            callback.accept(false);
-            return;
-        }
-        List<FileSource> holders = offers.stream()
-                .filter(offer -> file.equals(offer.listing.files().get(name)))
-                .map(Offer::source)
-                .toList();
-        new FileDownload(file, new SealedFileReceiver(directory, file, pacer), holders, chunkBytes, executor, callback)
+        SealedFileReceiver receiver =
+                new SealedFileReceiver(directory, file, DataDirectory.SCRATCH + "/" + scratchName, file.name(), pacer);
+        new FileDownload(file, receiver, sources, chunkBytes, executor, succeeded -> {
+                    boolean reachedLastChunk = receiver.getReceivedBytes() + chunkBytes >= file.size();
+                    if (succeeded || !reachedLastChunk) {
+                        callback.accept(succeeded);
+                    } else {
+                        Collections.rotate(sources, -1);
+                        attemptDownload(file, sources, attemptCount - 1, callback);
+                    }
+                })
                 .requestChunks();
-    }
-
-    private static List<Offer> sortOffers(List<CompletableFuture<Offer>> replies) {
-        List<Offer> offers = new ArrayList<>();
-        for (CompletableFuture<Offer> reply : replies) {
-            try {
-                offers.add(reply.join());
-            } catch (CompletionException e) {
-                LOG.debug("A replica offers no files: {}", e.getMessage());
-            }
-        }
-        offers.sort(Comparator.comparing(offer -> offer.listing.isLeader()));
-        return offers;
     }
 }

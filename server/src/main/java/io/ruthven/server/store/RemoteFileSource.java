@@ -3,7 +3,9 @@ package io.ruthven.server.store;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.EventLoop;
 import java.util.List;
@@ -52,7 +54,10 @@ public final class RemoteFileSource implements FileSource {
                 if (error == null) {
                     result.complete(data.array());
                 } else {
-                    openConnections.forEach(connection -> connection.close("an earlier request failed"));
+                    if (!(error instanceof RequestFailedException refusal
+                            && refusal.getCode() == ErrorCode.NOT_FOUND)) {
+                        openConnections.forEach(connection -> connection.close("an earlier request failed"));
+                    }
                     result.completeExceptionally(error);
                 }
             });

@@ -1,26 +1,40 @@
 package io.ruthven.server.store;
 
+import io.ruthven.runtime.Clock;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.log.SegmentedLog;
 import io.ruthven.storage.sealed.SealedFile;
+import io.ruthven.storage.sealed.SealedFileNames;
+import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Rereads the log and every retained file, so that corruption is repaired before a second copy is lost. */
+/**
+ * Rereads the log and every retained file, so that corruption is repaired before a second copy is lost. A pass over
+ * years of files takes days, so it runs in slices, each of which first reads the log and the files that are new.
+ */
 final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
+    /** A slice reads old files for this many times the pause between two slices. */
+    private static final int SLICE_INTERVAL_COUNT = 5;
+
     private final StoreEnvironment environment;
+    private final VerifiedDirectory directory;
+    private final Clock clock;
     private final SegmentedLog log;
     private final FileCatalog catalog;
     private final StoreHost host;
     private final Consumer<String> corruptionListener;
     private final Executor executor;
     private final IoPacer pacer;
+    private volatile ScrubCursor cursor;
 
     Scrubber(
             StoreEnvironment environment,
@@ -33,27 +47,62 @@ final class Scrubber {
         this.catalog = catalog;
         this.host = host;
         this.corruptionListener = corruptionListener;
-        this.executor = environment.platform().startWorkerPool("store-scrubber", 1);
-        this.pacer = environment.createPacer(environment.settings().scrubPercent());
+        directory = environment.directory();
+        clock = environment.platform().getClock();
+        executor = environment.platform().startWorkerPool("store-scrubber", 1);
+        pacer = environment.createPacer(environment.settings().scrubPercent());
+        cursor = ScrubCursor.loadCursor(directory.getDisk(), clock.getEpochMicros());
     }
 
-    void schedulePass() {
-        environment.scheduleTask(environment.settings().scrubIntervalNs(), executor, this::runPass);
+    /** Thread-safe. */
+    long getPassAgeSeconds() {
+        return TimeUnit.MICROSECONDS.toSeconds(Math.max(0, clock.getEpochMicros() - cursor.passEndMicros()));
     }
 
-    private void runPass() {
+    void scheduleSlice() {
+        environment.scheduleTask(environment.settings().scrubIntervalNs(), executor, this::runSlice);
+    }
+
+    private void runSlice() {
         if (!log.scrubEntries(pacer)) {
             environment.sequencer().execute(host::requestCheckpoint);
         }
-        for (String name : catalog.getListing().files().keySet()) {
-            try (SealedFile file = SealedFile.open(environment.directory(), name)) {
-                file.verifyContents(pacer);
-            } catch (CorruptFileException | UncheckedIOException e) {
-                // The listener ignores a file that was deleted during the pass.
-                LOG.debug("Scrub: {}", e.getMessage());
-                corruptionListener.accept(name);
+        long oldPosition = cursor.newestPosition();
+        long newestPosition = catalog.getListing().checkpoint().position();
+        // On a disk without a cursor every file is unread, and belongs to the pass, which can be resumed.
+        Predicate<String> isNew = name -> oldPosition > 0 && SealedFileNames.parseNumber(name) > oldPosition;
+        directory.listExpectedNames().stream().filter(isNew).toList().forEach(this::verifyFile);
+        long deadlineNs = clock.getMonotonicNs()
+                + SLICE_INTERVAL_COUNT * environment.settings().scrubIntervalNs();
+        String name = directory.listExpectedNames().higher(cursor.lastName());
+        long unsavedBytes = 0;
+        for (;
+                name != null && clock.getMonotonicNs() - deadlineNs < 0;
+                name = directory.listExpectedNames().higher(name)) {
+            unsavedBytes += isNew.test(name) ? 0 : verifyFile(name);
+            cursor = new ScrubCursor(newestPosition, name, cursor.passEndMicros());
+            if (unsavedBytes >= environment.settings().getScrubSaveBytes()) {
+                cursor.saveCursor(directory.getDisk());
+                unsavedBytes = 0;
             }
         }
-        schedulePass();
+        if (name == null) {
+            cursor = new ScrubCursor(newestPosition, "", clock.getEpochMicros());
+        }
+        cursor.saveCursor(directory.getDisk());
+        scheduleSlice();
+    }
+
+    /** Returns the size of an intact file, and otherwise 0. */
+    private long verifyFile(String name) {
+        try (SealedFile file = SealedFile.open(directory, name)) {
+            file.verifyContents(pacer);
+            return file.getInfo().size();
+        } catch (CorruptFileException | UncheckedIOException e) {
+            // The listener ignores a file that was deleted during the pass.
+            LOG.debug("Scrub: {}", e.getMessage());
+            corruptionListener.accept(name);
+            return 0;
+        }
     }
 }

@@ -46,8 +46,8 @@ final class StateLoader {
     CompletableFuture<LoadedState> loadState(CheckpointHeader header) {
         DiskFillHistory history = DiskFillHistory.create(historyEnvironment);
         CompletableFuture<Void> configured = new CompletableFuture<>();
-        CompletableFuture<Void> historyLoaded =
-                configured.thenCompose(unused -> history.load(header.segments(), header.position()));
+        CompletableFuture<Void> historyLoaded = configured.thenCompose(
+                unused -> history.load(header.segments(), header.getColdBlockCounts(), header.position()));
         return CompletableFuture.supplyAsync(
                         () -> readCheckpoint(header, history, () -> configured.complete(null)), Runnable::run)
                 .whenComplete((state, failure) -> {

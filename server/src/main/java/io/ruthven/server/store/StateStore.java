@@ -5,13 +5,14 @@ import io.ruthven.history.DiskFillHistory;
 import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Responder;
+import io.ruthven.protocol.wire.StorageStatus;
 import io.ruthven.state.StateSnapshot;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.HistorySegment;
-import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.log.SegmentedLog;
 import io.ruthven.storage.sealed.SealedFileInfo;
+import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica's state on disk. Methods and their callbacks run on the sequencer, unless a method states otherwise. */
 public final class StateStore {
-    private static final long FREE_SPACE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long DISK_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final StoreEnvironment environment;
     private final SegmentedLog log;
@@ -36,6 +37,7 @@ public final class StateStore {
     private final FileCatalog catalog;
     private final FileRecovery recovery;
     private final FileServer fileServer;
+    private final Scrubber scrubber;
     private final CutRebuilder cutRebuilder;
     private final Executor checkpointWriter;
     private final AtomicInteger checkpointCount = new AtomicInteger();
@@ -49,23 +51,26 @@ public final class StateStore {
 
     /** Blocks briefly to discard the scratch files of the previous process. */
     public StateStore(StoreEnvironment environment, SegmentedLog log, List<FileSource> peers, StoreHost host) {
-        DataDirectory directory = environment.directory();
+        VerifiedDirectory directory = environment.directory();
         this.environment = environment;
         this.log = log;
         this.host = host;
+        Consumer<String> damageListener = name -> environment.sequencer().execute(() -> host.onFileDamaged(name));
         checkpointFiles = new CheckpointFiles(directory, environment.requiredReportCount());
-        catalog = new FileCatalog(environment);
+        catalog = new FileCatalog(environment, damageListener);
         catalog.deleteScratchFiles("");
-        recovery = new FileRecovery(environment, host, catalog, checkpointFiles, peers);
+        recovery = new FileRecovery(environment, host, catalog, checkpointFiles, peers, damageListener);
         fileServer = new FileServer(
                 directory,
                 catalog,
                 environment.platform().startWorkerPool("store-server", 2),
+                environment.platform().startWorkerPool("store-archive-server", 1),
                 recovery::reportCorruption);
         cutRebuilder = new CutRebuilder(environment, checkpointFiles, recovery::reportCorruption);
         checkpointWriter = environment.platform().startWorkerPool("checkpoint-writer", 1);
-        new Scrubber(environment, log, catalog, host, recovery::reportCorruption).schedulePass();
-        refreshFreeBytes();
+        scrubber = new Scrubber(environment, log, catalog, host, recovery::reportCorruption);
+        scrubber.scheduleSlice();
+        checkDisk();
     }
 
     /**
@@ -78,7 +83,7 @@ public final class StateStore {
             current = null;
         }
         checkpointsWritten.complete(null);
-        recovery.requestLoad(Math.max(minIndex, log.getBaseIndex()), log.getBaseIndex(), state -> {
+        recovery.requestLoad(Math.max(minIndex, log.getBaseIndex()), log.getBaseIndex(), checkpointWriter, state -> {
             current = state;
             retainedSegments = state.stateMachine().getRetainedSegments();
             callback.accept(state);
@@ -105,16 +110,17 @@ public final class StateStore {
         var unusedRelease = written.thenRun(() -> previous.complete(null));
         checkpointsWritten = written;
         int checkpointNumber = checkpointCount.incrementAndGet();
+        int version = state.stateMachine().getVersion();
         CompletableFuture<Void> catalogWritten = ready.thenCompose(ignored -> new CatalogFiles(
                         environment, recovery::reportCorruption)
                 .writeNewCatalog(snapshot, checkpointWriter, createCheckpointPacer(checkpointNumber), written::isDone));
         var unused = catalogWritten.thenRun(() -> checkpointWriter.execute(() -> {
-            CheckpointHeader header = new CheckpointHeader(
-                    metadata,
-                    snapshot.getPosition(),
-                    snapshot.getRetainedCheckpoints(),
-                    snapshot.getRetainedSegments(),
-                    snapshot.getStoredCatalog().getPosition());
+            if (written.isDone()) {
+                snapshot.close();
+                return;
+            }
+            CheckpointHeader header =
+                    CheckpointHeader.describeSnapshot(metadata, snapshot, version, environment.directory());
             SealedFileInfo file =
                     checkpointFiles.writeCheckpoint(header, snapshot, createCheckpointPacer(checkpointNumber));
             snapshot.close();
@@ -167,6 +173,15 @@ public final class StateStore {
         return freeBytes;
     }
 
+    /** Thread-safe. */
+    public StorageStatus getStorageStatus() {
+        return new StorageStatus(
+                recovery.getCorruptCount() + (log.hasCorruptSegment() ? 1 : 0),
+                recovery.getMissingCount(),
+                recovery.getRepairCount(),
+                scrubber.getPassAgeSeconds());
+    }
+
     /** Returns what a load or repair is doing or waiting for, or an empty string. Thread-safe. */
     public String getStatusText() {
         return recovery.getStatusText();
@@ -184,12 +199,15 @@ public final class StateStore {
         retainedSegments = header.segments();
         retainedSegments.forEach(segment -> releasedPositions.remove(segment.endPosition()));
         releasedPositions.forEach(history::releaseSegment);
+        history.setColdSegments(header.getColdBlockCounts().keySet());
         log.compact(header.metadata().index());
         recovery.retainCheckpoint(header);
     }
 
-    private void refreshFreeBytes() {
+    /** Stops the replica if its files were deleted, because it would go on to acknowledge writes that no start finds. */
+    private void checkDisk() {
+        log.requireFilesPresent();
         freeBytes = environment.directory().getFreeBytes();
-        environment.scheduleTask(FREE_SPACE_INTERVAL_NS, fileServer.executor(), this::refreshFreeBytes);
+        environment.scheduleTask(DISK_CHECK_INTERVAL_NS, fileServer.executor(), this::checkDisk);
     }
 }

@@ -2,10 +2,8 @@ package io.ruthven.server.store;
 
 /** What a {@link StateStore} needs from consensus. Called on the sequencer. */
 public interface StoreHost {
-    /** Persists the damaged flag and then runs {@code onDurable}. */
-    void markDamaged(Runnable onDurable);
-
-    void markRepaired();
+    /** Reports a file that awaits repair. The log and the votes are intact, so the voter is not DAMAGED. */
+    void onFileDamaged(String name);
 
     /** Loads the newest checkpoint again and replays the log, which regenerates the open history segment. */
     void reloadState();

@@ -1,6 +1,10 @@
 package io.ruthven.server.store;
 
+import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.sealed.Archive;
+import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pacing of background I/O. A percentage is the share of time in which that activity may occupy the disk.
@@ -8,7 +12,8 @@ import java.util.concurrent.TimeUnit;
  * @param writePercent for checkpoints, history, index files and deletions
  * @param chunkBytes the size of one request of a download, a multiple of 4096
  * @param retryIntervalNs the pause after a transfer that did not obtain every file
- * @param scrubIntervalNs the pause before each scrub pass
+ * @param scrubIntervalNs the pause before each slice of the scrub
+ * @param archive where cold files move; null keeps them on every replica
  */
 public record StoreSettings(
         int writePercent,
@@ -16,19 +21,43 @@ public record StoreSettings(
         int scrubPercent,
         int chunkBytes,
         long retryIntervalNs,
-        long scrubIntervalNs) {
-    public static final StoreSettings DEFAULT =
-            new StoreSettings(20, 60, 1, 128 << 10, TimeUnit.MILLISECONDS.toNanos(200), TimeUnit.MINUTES.toNanos(2));
+        long scrubIntervalNs,
+        @Nullable Archive archive) {
+    public static final StoreSettings DEFAULT = new StoreSettings(
+            20, 60, 1, 128 << 10, TimeUnit.MILLISECONDS.toNanos(200), TimeUnit.MINUTES.toNanos(2), null);
 
     /** Causes downloads of several chunks and frequent scrubs; for tests and simulation. */
-    public static final StoreSettings TINY =
-            new StoreSettings(100, 100, 100, 4096, TimeUnit.MILLISECONDS.toNanos(50), TimeUnit.SECONDS.toNanos(1));
+    public static final StoreSettings TINY = new StoreSettings(
+            100, 100, 100, 4096, TimeUnit.MILLISECONDS.toNanos(50), TimeUnit.SECONDS.toNanos(1), null);
+
+    /** Returns how much the scrub reads before it saves its cursor. */
+    long getScrubSaveBytes() {
+        return 16L * chunkBytes;
+    }
 
     public StoreSettings withScrubIntervalNs(long intervalNs) {
-        return new StoreSettings(writePercent, transferPercent, scrubPercent, chunkBytes, retryIntervalNs, intervalNs);
+        return new StoreSettings(
+                writePercent, transferPercent, scrubPercent, chunkBytes, retryIntervalNs, intervalNs, archive);
     }
 
     public StoreSettings withTransferPercent(int percent) {
-        return new StoreSettings(writePercent, percent, scrubPercent, chunkBytes, retryIntervalNs, scrubIntervalNs);
+        return new StoreSettings(
+                writePercent, percent, scrubPercent, chunkBytes, retryIntervalNs, scrubIntervalNs, archive);
+    }
+
+    public StoreSettings withArchive(DataDirectory directory) {
+        return new StoreSettings(
+                writePercent,
+                transferPercent,
+                scrubPercent,
+                chunkBytes,
+                retryIntervalNs,
+                scrubIntervalNs,
+                new Archive(directory));
+    }
+
+    /** Returns the view of {@code disk} through which a store reads. */
+    public VerifiedDirectory wrapDirectory(DataDirectory disk) {
+        return new VerifiedDirectory(disk, archive, 2L * chunkBytes);
     }
 }

@@ -18,9 +18,7 @@ import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.io.UncheckedIOException;
 import java.time.LocalDate;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -82,29 +80,18 @@ class StateStoreTest {
             for (Consumer<MemoryDirectory> fault : faults) {
                 StoreFixture replica = createAtIndex(40, peer);
                 fault.accept(replica.directory);
+                // An older checkpoint is cold, and its absence is indistinguishable from a pending download.
+                boolean isAbsentColdFile = file.name().startsWith(SealedFileNames.CHECKPOINTS)
+                        && !file.name().equals(getNewestCheckpointName())
+                        && !replica.directory.hasFile(file.name());
                 replica.restart();
                 replica.fireTimers();
-                assertThat(replica.damageCount).isEqualTo(1);
+                assertThat(replica.damageCount).isEqualTo(isAbsentColdFile ? 0 : 1);
                 assertThat(replica.appliedIndex).isEqualTo(40);
                 assertConverges(replica);
             }
         }
         assertThat(peer.verifyRequiredFiles()).isEqualTo(peerFiles);
-    }
-
-    @Test
-    void startsNoRepairUntilDamagedFlagIsDurable() {
-        StoreFixture replica = createAtIndex(40, peer);
-        Queue<Runnable> callbacks = new ArrayDeque<>();
-        replica.damageCallbackExecutor = callbacks::add;
-        replica.directory.flipRandomBit(getNewestCheckpointName());
-        replica.restart();
-        replica.fireTimers();
-        assertThat(peer.servedRequests).isEmpty();
-        assertThat(replica.state).isNull();
-        callbacks.remove().run();
-        replica.runTasks();
-        assertConverges(replica);
     }
 
     /** F13: the first source answers with a chunk of another offset, or of an older checkpoint. */
@@ -165,7 +152,7 @@ class StateStoreTest {
         replica.sources.clear();
         replica.restart();
         assertThat(replica.state).isNull();
-        assertThat(replica.damaged).isTrue();
+        assertThat(replica.store.getStorageStatus().corruptFileCount()).isEqualTo(1);
         replica.sources.add(peer::serveRequest);
         replica.fireTimers();
         assertConverges(replica);
@@ -307,7 +294,7 @@ class StateStoreTest {
     /** Asserts the same files and cuts as the peer, and that the first and last fills are known. */
     private void assertConverges(StoreFixture replica) {
         replica.applyThrough(40);
-        assertThat(replica.damaged).isFalse();
+        assertThat(replica.store.getStorageStatus().isComplete()).isTrue();
         assertThat(replica.verifyRequiredFiles()).isEqualTo(peer.verifyRequiredFiles());
         peer.cutChecksums.forEach((position, checksum) ->
                 assertThat(replica.rebuildCut(position)).isCompletedWithValue(checksum.getNow("")));

@@ -45,7 +45,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** A state store with its log and state machine. In place of consensus, every fixture applies one fixed script. */
 final class StoreFixture implements StoreHost, StateListener {
@@ -70,10 +69,10 @@ final class StoreFixture implements StoreHost, StateListener {
     LoadedState state;
     long appliedIndex;
     boolean leader;
-    boolean damaged;
+
     int damageCount;
     int checkpointRequestCount;
-    Executor damageCallbackExecutor = Runnable::run;
+    StoreSettings settings = StoreSettings.TINY;
 
     StoreFixture(long seed, StoreFixture... peers) {
         this.directory = new MemoryDirectory(seed);
@@ -96,8 +95,8 @@ final class StoreFixture implements StoreHost, StateListener {
         environment = new StoreEnvironment(
                 platform,
                 platform,
-                directory,
-                StoreSettings.TINY,
+                settings.wrapDirectory(directory),
+                settings,
                 HistorySettings.TINY,
                 PositionSettings.createSmall(1 + peers.size()),
                 platform.startWorkerPool("shard", 1),
@@ -110,7 +109,7 @@ final class StoreFixture implements StoreHost, StateListener {
         state = null;
         store.load(minIndex, loaded -> {
             state = loaded;
-            damaged = false;
+
             appliedIndex = loaded.metadata().index();
             loaded.stateMachine().setListener(this);
             if (log.getLastIndex() < appliedIndex) {
@@ -218,15 +217,8 @@ final class StoreFixture implements StoreHost, StateListener {
     }
 
     @Override
-    public void markDamaged(Runnable onDurable) {
-        damaged = true;
+    public void onFileDamaged(String name) {
         damageCount++;
-        damageCallbackExecutor.execute(onDurable);
-    }
-
-    @Override
-    public void markRepaired() {
-        damaged = false;
     }
 
     @Override

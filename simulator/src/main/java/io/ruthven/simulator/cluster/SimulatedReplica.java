@@ -86,7 +86,11 @@ public final class SimulatedReplica {
 
     /** Returns whether the replica is ACTIVE and repairs no file. */
     public boolean isHealthy() {
-        return isActive() && status != null && !status.damaged();
+        return isActive()
+                && status != null
+                && !status.damaged()
+                && replica != null
+                && replica.getStorageStatus().isComplete();
     }
 
     /** Returns the term that this replica believes it leads, or 0. */
@@ -167,6 +171,7 @@ public final class SimulatedReplica {
     private void startProcess() {
         trace.printEvent(() -> "starting " + getHost() + " with " + disk.listAllFiles());
         status = null;
+        replica = null;
         allowedReloadCount = flippedBits.size();
         process = new SimulatedProcess(cluster.getNetwork(), getHost(), this::onFatalError);
         try {
@@ -255,18 +260,27 @@ public final class SimulatedReplica {
         }
 
         @Override
+        public void onFileDamaged(String name) {
+            if (pendingRecovery == null) {
+                throw new AssertionError("the intact file " + name + " of " + getHost() + " is reported as damaged");
+            }
+            damageDetected = true;
+            if (isActive()) {
+                trace.countEvent(Counter.CORRUPTION_FOUND_WHILE_ACTIVE);
+            }
+        }
+
+        @Override
         public void onStatusChanged(RaftStatus newStatus, String description) {
             boolean wasActive = isActive();
-            boolean wasHealthy = isHealthy();
+
             status = newStatus;
             damageDetected |= newStatus.damaged();
             cluster.getLogChecker().checkStatus(newStatus);
             if (newStatus.damaged() && pendingRecovery == null && cluster.isBootstrapped()) {
                 throw new AssertionError("an intact disk is marked damaged: " + getHost() + ": " + description);
             }
-            if (wasHealthy && newStatus.damaged()) {
-                trace.countEvent(Counter.CORRUPTION_FOUND_WHILE_ACTIVE);
-            } else if (!wasActive && isActive() && pendingRecovery == null && cluster.isBootstrapped()) {
+            if (!wasActive && isActive() && pendingRecovery == null && cluster.isBootstrapped()) {
                 trace.countEvent(Counter.REJOINED_WITH_INTACT_DISK);
             }
             COUNTERS_BY_PHRASE.forEach((phrase, counter) -> {

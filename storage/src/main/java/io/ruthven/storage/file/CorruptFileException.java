@@ -1,6 +1,6 @@
 package io.ruthven.storage.file;
 
-/** A file is missing, is too short or fails a checksum. A copy from another replica can repair it. */
+/** A file is missing, is too short, is unreadable or fails a checksum. A copy from another replica can repair it. */
 public final class CorruptFileException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

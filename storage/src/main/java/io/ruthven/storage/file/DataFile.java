@@ -1,5 +1,7 @@
 package io.ruthven.storage.file;
 
+import java.util.Arrays;
+
 /**
  * A file that bypasses the page cache. Every file offset, length and size is a multiple of {@link #BLOCK_BYTES}.
  * Thread-safe.
@@ -12,9 +14,24 @@ public interface DataFile extends AutoCloseable {
     /**
      * Reads exactly {@code length} bytes.
      *
-     * @throws CorruptFileException if the file is too short
+     * @throws CorruptFileException if the file is too short or a sector is unreadable
      */
     void read(long fileOffset, byte[] target, int offset, int length);
+
+    /** Does {@link #read}, but returns zeros, which fail every checksum, for each block that is unreadable. */
+    default void readOrZero(long fileOffset, byte[] target, int offset, int length) {
+        try {
+            read(fileOffset, target, offset, length);
+        } catch (CorruptFileException e) {
+            int half = length / BLOCK_BYTES / 2 * BLOCK_BYTES;
+            if (half == 0) {
+                Arrays.fill(target, offset, offset + length, (byte) 0);
+            } else {
+                readOrZero(fileOffset, target, offset, half);
+                readOrZero(fileOffset + half, target, offset + half, length - half);
+            }
+        }
+    }
 
     /** Writes exactly {@code length} bytes. Until {@link #sync}, a power loss keeps any subset of the sectors. */
     void write(long fileOffset, byte[] source, int offset, int length);

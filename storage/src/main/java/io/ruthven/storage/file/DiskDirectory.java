@@ -13,6 +13,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -25,6 +27,11 @@ import org.slf4j.LoggerFactory;
 /** A directory on a real file system, locked against other processes. Uses direct I/O where it is supported. */
 public final class DiskDirectory implements DataDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(DiskDirectory.class);
+
+    private static final FileAttribute<?> PRIVATE_FILE =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    private static final FileAttribute<?> PRIVATE_DIRECTORY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
     private final Path root;
     private final @Nullable FileChannel lockChannel;
@@ -61,13 +68,18 @@ public final class DiskDirectory implements DataDirectory {
         return new DiskDirectory(path.toAbsolutePath(), null, Set.of(READ));
     }
 
+    /** Opens a directory that other processes write too. Does no I/O, so the directory may be unreachable now. */
+    public static DiskDirectory openShared(Path path) {
+        return new DiskDirectory(path.toAbsolutePath(), null, Set.of(READ, WRITE));
+    }
+
     @Override
     public DataFile createFile(String name) {
         Path path = root.resolve(name);
         try {
-            createDirectories(getParent(path));
+            createSubdirectory(getParent(path));
             Files.deleteIfExists(path);
-            Files.createFile(path);
+            Files.createFile(path, PRIVATE_FILE);
         } catch (IOException e) {
             throw describeFailure("create", path, e);
         }
@@ -113,7 +125,7 @@ public final class DiskDirectory implements DataDirectory {
         Path source = root.resolve(sourceName);
         Path target = root.resolve(targetName);
         try {
-            createDirectories(getParent(target));
+            createSubdirectory(getParent(target));
             Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
             syncDirectory(getParent(target));
             if (!getParent(source).equals(getParent(target))) {
@@ -190,10 +202,18 @@ public final class DiskDirectory implements DataDirectory {
         return channel;
     }
 
+    /** A root that has been deleted or unmounted is not created again. */
+    private void createSubdirectory(Path directory) throws IOException {
+        if (!Files.isDirectory(root)) {
+            throw new IOException("directory " + root + " does not exist");
+        }
+        createDirectories(directory);
+    }
+
     private static void createDirectories(Path directory) throws IOException {
         if (!Files.isDirectory(directory)) {
             createDirectories(getParent(directory));
-            Files.createDirectories(directory);
+            Files.createDirectories(directory, PRIVATE_DIRECTORY);
             syncDirectory(getParent(directory));
         }
     }

@@ -2,6 +2,7 @@ package io.ruthven.storage.file;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -60,8 +61,11 @@ final class DiskFile implements DataFile {
                 buffer.get(0, target, offset + done, byteCount);
                 done += byteCount;
             }
-        } catch (IOException e) {
+        } catch (ClosedChannelException e) {
             throw DiskDirectory.describeFailure("read", path, e);
+        } catch (IOException e) {
+            throw new CorruptFileException(
+                    name, "is unreadable in the " + length + " bytes at offset " + fileOffset + ": " + e.getMessage());
         }
     }
 

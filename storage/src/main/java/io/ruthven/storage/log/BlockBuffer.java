@@ -52,7 +52,7 @@ final class BlockBuffer {
         if (endBlock > firstBlock) {
             int length = Math.multiplyExact(endBlock - firstBlock, BLOCK_BYTES);
             blocks.reserve(length);
-            segment.file().read((long) firstBlock * BLOCK_BYTES, blocks.getArray(), 0, length);
+            segment.file().readOrZero((long) firstBlock * BLOCK_BYTES, blocks.getArray(), 0, length);
         }
     }
 

@@ -93,6 +93,10 @@ final class ExtentIndex {
         return false;
     }
 
+    synchronized List<Segment> listSegments() {
+        return segments.stream().map(state -> state.segment).toList();
+    }
+
     synchronized boolean hasCorruptSegment() {
         return segments.stream().anyMatch(state -> state.corrupt);
     }

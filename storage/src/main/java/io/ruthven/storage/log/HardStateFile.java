@@ -67,7 +67,7 @@ final class HardStateFile {
     }
 
     private void readNewestCopy() {
-        file.read(0, buffer, 0, (int) Math.min(buffer.length, file.getSize()));
+        file.readOrZero(0, buffer, 0, (int) Math.min(buffer.length, file.getSize()));
         for (int i = 0; i < BLOCK_COUNT; i++) {
             int offset = i * BLOCK_BYTES;
             if (Blocks.isValid(buffer, offset, Blocks.HARD_STATE, i, NAME)

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 public final class SegmentedLog implements RaftLog {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentedLog.class);
 
+    private final DataDirectory directory;
     private final LogSettings settings;
     private final TermIndex termIndex = new TermIndex();
     private final ExtentIndex extentIndex;
@@ -35,6 +36,7 @@ public final class SegmentedLog implements RaftLog {
     private long durableIndexAtDiscard;
 
     private SegmentedLog(DataDirectory directory, LogSettings settings, LogExecutors executors, IoPacer pacer) {
+        this.directory = directory;
         this.settings = settings;
         extentIndex = new ExtentIndex(settings);
         HardStateFile hardStateFile = new HardStateFile(directory);
@@ -193,6 +195,29 @@ public final class SegmentedLog implements RaftLog {
             }
         }
         return !extentIndex.hasCorruptSegment();
+    }
+
+    /** Thread-safe. */
+    public boolean hasCorruptSegment() {
+        return extentIndex.hasCorruptSegment();
+    }
+
+    /**
+     * Blocks, on any thread. Writes to a deleted file succeed, so nothing else reveals its deletion.
+     *
+     * @throws CorruptFileException if a file of the log has lost its name
+     */
+    public void requireFilesPresent() {
+        String problem = "was deleted while the replica was running";
+        if (!directory.hasFile(HardStateFile.NAME)) {
+            throw new CorruptFileException(HardStateFile.NAME, problem);
+        }
+        for (Segment segment : extentIndex.listSegments()) {
+            // Compaction removes a segment from the index before it renames the file.
+            if (!directory.hasFile(segment.getName()) && extentIndex.markCorrupt(segment)) {
+                throw new CorruptFileException(segment.getName(), problem);
+            }
+        }
     }
 
     private void submitDiscard(long index, LogWriter.Operation operation) {

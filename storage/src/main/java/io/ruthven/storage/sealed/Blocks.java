@@ -75,9 +75,13 @@ public final class Blocks {
     }
 
     /** Adds a block to the order-dependent checksum of a whole file. */
-    static long extendFileChecksum(long fileChecksum, byte[] buffer, int offset) {
-        long blockChecksum = Integer.toUnsignedLong(Bytes.getInt(buffer, offset + CHECKSUM_OFFSET));
-        return (Long.rotateLeft(fileChecksum, 29) ^ blockChecksum) * 0x9E3779B97F4A7C15L;
+    static long extendFileChecksum(long fileChecksum, int blockChecksum) {
+        return (Long.rotateLeft(fileChecksum, 29) ^ Integer.toUnsignedLong(blockChecksum)) * 0x9E3779B97F4A7C15L;
+    }
+
+    /** Returns the checksum that the block's trailer states. */
+    static int getChecksum(byte[] buffer, int offset) {
+        return Bytes.getInt(buffer, offset + CHECKSUM_OFFSET);
     }
 
     private static int computeChecksum(byte[] buffer, int offset, long blockIndex) {

@@ -69,7 +69,7 @@ public final class PayloadInputStream extends InputStream {
         nextBlockOffset = 0;
         bufferLimit = blockCount * BLOCK_BYTES;
         for (int blockOffset = 0; blockOffset < bufferLimit; blockOffset += BLOCK_BYTES) {
-            fileChecksum = Blocks.extendFileChecksum(fileChecksum, buffer, blockOffset);
+            fileChecksum = Blocks.extendFileChecksum(fileChecksum, Blocks.getChecksum(buffer, blockOffset));
         }
         if (nextBlockIndex == file.getBlockCount()
                 && fileChecksum != file.getInfo().checksum()) {

@@ -22,7 +22,11 @@ public final class SealedFile implements AutoCloseable {
     }
 
     public static SealedFile open(DataDirectory directory, String name) {
-        DataFile file = directory.openFile(name);
+        return open(directory.openFile(name), name);
+    }
+
+    /** Takes ownership of {@code file}. */
+    static SealedFile open(DataFile file, String name) {
         try {
             long footerIndex = Math.max(0, file.getSize() / BLOCK_BYTES - 1);
             byte[] footer = new byte[BLOCK_BYTES];
@@ -32,11 +36,6 @@ public final class SealedFile implements AutoCloseable {
             file.close();
             throw e;
         }
-    }
-
-    /** Opens a file whose footer has been read before. */
-    public static SealedFile reopen(DataDirectory directory, SealedFileInfo info) {
-        return new SealedFile(directory.openFile(info.name()), info);
     }
 
     /** Reads only the footer. */
@@ -52,7 +51,7 @@ public final class SealedFile implements AutoCloseable {
 
     /** Returns the number of data blocks. */
     public long getBlockCount() {
-        return info.size() / BLOCK_BYTES - 1;
+        return info.getBlockCount();
     }
 
     /** Returns a reader that shares this file's handle. */
@@ -70,14 +69,25 @@ public final class SealedFile implements AutoCloseable {
         openStream(pacer).skipToEnd();
     }
 
-    /** Returns verified blocks as stored, footer included, for a {@link SealedFileReceiver}. */
-    public byte[] readChunk(long fileOffset, int length) {
+    /** Also requires that the file is {@code expected}. */
+    public void verifyContents(SealedFileInfo expected, IoPacer pacer) {
+        if (!info.equals(expected)) {
+            throw new CorruptFileException(
+                    info.name(),
+                    "has the checksum " + info.formatChecksum() + "; expected " + expected.formatChecksum());
+        }
+        verifyContents(pacer);
+    }
+
+    /** Returns blocks with valid checksums as stored, footer included, for a {@link SealedFileReceiver}. */
+    public static byte[] readChunk(DataFile file, String name, long fileOffset, int length) {
         byte[] chunk = new byte[length];
         file.read(fileOffset, chunk, 0, length);
         for (int offset = 0; offset < length; offset += BLOCK_BYTES) {
             long blockIndex = (fileOffset + offset) / BLOCK_BYTES;
-            byte type = blockIndex < getBlockCount() ? Blocks.DATA : Blocks.FOOTER;
-            Blocks.verifyBlock(chunk, offset, type, blockIndex, info.name());
+            if (!Blocks.isValid(chunk, offset, Blocks.DATA, blockIndex, name)) {
+                decodeFooter(chunk, offset, blockIndex, name);
+            }
         }
         return chunk;
     }

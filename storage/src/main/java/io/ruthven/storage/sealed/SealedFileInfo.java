@@ -14,6 +14,11 @@ public record SealedFileInfo(String name, long size, long checksum) {
         return new SealedFileInfo(reader.readString(), reader.readVarLong(), reader.readLong());
     }
 
+    /** Returns the number of data blocks. */
+    public long getBlockCount() {
+        return size / Blocks.BLOCK_BYTES - 1;
+    }
+
     public String formatChecksum() {
         return HexFormat.of().toHexDigits(checksum);
     }

@@ -1,6 +1,7 @@
 package io.ruthven.storage.sealed;
 
 import io.ruthven.storage.file.DataDirectory;
+import java.util.List;
 
 /** The layout of a data directory. A file is named by a zero-padded number, so names sort numerically. */
 public final class SealedFileNames {
@@ -8,6 +9,8 @@ public final class SealedFileNames {
     public static final String CHECKPOINTS = "checkpoints";
     public static final String HISTORY = "history";
     public static final String INDEX = "index";
+
+    public static final List<String> SUBDIRECTORIES = List.of(CATALOG, CHECKPOINTS, HISTORY, INDEX);
 
     /** Holds files that are still being written. Its contents are deleted at start-up. */
     public static final String SCRATCH = DataDirectory.SCRATCH;
@@ -19,6 +22,11 @@ public final class SealedFileNames {
     public static String formatName(String subdirectory, long number) {
         String digits = Long.toString(number);
         return subdirectory + "/" + "0".repeat(Math.max(0, DIGIT_COUNT - digits.length())) + digits;
+    }
+
+    /** Returns whether {@code name} is a result of {@link #formatName} for one of {@link #SUBDIRECTORIES}. */
+    public static boolean isSealedName(String name) {
+        return parseNumber(name) >= 0 && SUBDIRECTORIES.contains(name.substring(0, Math.max(0, name.indexOf('/'))));
     }
 
     /** Returns the number in a result of {@link #formatName}, or -1 for any other name. */

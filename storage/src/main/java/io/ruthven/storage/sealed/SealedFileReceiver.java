@@ -15,15 +15,23 @@ public final class SealedFileReceiver implements AutoCloseable {
     private final DataDirectory directory;
     private final SealedFileInfo expected;
     private final String scratchName;
+    private final String targetName;
     private final DataFile file;
     private final IoPacer pacer;
     private long receivedBytes;
     private long fileChecksum;
 
     public SealedFileReceiver(DataDirectory directory, SealedFileInfo expected, IoPacer pacer) {
+        this(directory, expected, SealedFileNames.SCRATCH + "/copy", expected.name(), pacer);
+    }
+
+    /** Assembles the copy in {@code scratchName}, which nothing else may use meanwhile, and publishes it as {@code targetName}. */
+    public SealedFileReceiver(
+            DataDirectory directory, SealedFileInfo expected, String scratchName, String targetName, IoPacer pacer) {
         this.directory = directory;
         this.expected = expected;
-        this.scratchName = SealedFileNames.SCRATCH + "/copy-" + expected.name().replace('/', '-');
+        this.scratchName = scratchName;
+        this.targetName = targetName;
         this.file = directory.createFile(scratchName);
         this.pacer = pacer;
     }
@@ -52,9 +60,17 @@ public final class SealedFileReceiver implements AutoCloseable {
         if (receivedBytes + chunk.length == expected.size()) {
             file.sync();
             file.close();
-            directory.renameFile(scratchName, expected.name());
+            directory.renameFile(scratchName, targetName);
         }
         receivedBytes += chunk.length;
+    }
+
+    /** Appends the rest of the file from {@code source}. */
+    public void copyFrom(DataFile source) {
+        while (!isComplete()) {
+            int length = (int) Math.min(IoPacer.STEP_BYTES, expected.size() - receivedBytes);
+            appendChunk(SealedFile.readChunk(source, expected.name(), receivedBytes, length));
+        }
     }
 
     /** Deletes the scratch file of an incomplete copy. */
@@ -76,7 +92,7 @@ public final class SealedFileReceiver implements AutoCloseable {
             long blockIndex = (receivedBytes + offset) / BLOCK_BYTES;
             if ((blockIndex + 1) * BLOCK_BYTES < expected.size()) {
                 Blocks.verifyBlock(chunk, offset, Blocks.DATA, blockIndex, expected.name());
-                checksum = Blocks.extendFileChecksum(checksum, chunk, offset);
+                checksum = Blocks.extendFileChecksum(checksum, Blocks.getChecksum(chunk, offset));
             } else if (checksum != expected.checksum()
                     || !SealedFile.decodeFooter(chunk, offset, blockIndex, expected.name())
                             .equals(expected)) {

@@ -112,7 +112,7 @@ public final class SealedFileWriter extends OutputStream {
             return;
         }
         Blocks.writeTrailer(buffer, blockOffset, payloadLength, type, blockCount++);
-        fileChecksum = Blocks.extendFileChecksum(fileChecksum, buffer, blockOffset);
+        fileChecksum = Blocks.extendFileChecksum(fileChecksum, Blocks.getChecksum(buffer, blockOffset));
         payloadLength = 0;
         blockOffset += BLOCK_BYTES;
         if (blockOffset == IoPacer.STEP_BYTES) {

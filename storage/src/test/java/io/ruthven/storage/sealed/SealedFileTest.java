@@ -57,7 +57,7 @@ class SealedFileTest {
     @Test
     void detectsValidBlockOfAnotherFile() {
         MemoryDirectory directory = createFile(10_000);
-        byte[] block = SealedFile.open(createFile(10_001), NAME).readChunk(BLOCK_BYTES, BLOCK_BYTES);
+        byte[] block = SealedFile.readChunk(createFile(10_001).openFile(NAME), NAME, BLOCK_BYTES, BLOCK_BYTES);
         directory.openFile(NAME).write(BLOCK_BYTES, block, 0, BLOCK_BYTES);
         assertThatThrownBy(() -> readPayload(directory, NAME)).hasMessageContaining("checksum in its footer");
     }
@@ -72,7 +72,7 @@ class SealedFileTest {
     @Test
     void refusesNewerFormatVersionByName() {
         MemoryDirectory directory = createFile(10);
-        byte[] block = SealedFile.open(directory, NAME).readChunk(0, BLOCK_BYTES);
+        byte[] block = SealedFile.readChunk(directory.openFile(NAME), NAME, 0, BLOCK_BYTES);
         block[BLOCK_BYTES - 5] = 3;
         CRC32C crc = new CRC32C();
         crc.update(block, 0, BLOCK_BYTES - 4);

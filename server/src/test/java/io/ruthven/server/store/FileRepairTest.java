@@ -1,0 +1,194 @@
+package io.ruthven.server.store;
+
+import static io.ruthven.server.store.StoreFixture.createAtIndex;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.CloseDates;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.PinEndOfDay;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.storage.file.CorruptFileException;
+import io.ruthven.storage.file.DataFile;
+import io.ruthven.storage.file.IoPacer;
+import io.ruthven.storage.file.MemoryDirectory;
+import io.ruthven.storage.sealed.SealedFileInfo;
+import io.ruthven.storage.sealed.SealedFileNames;
+import io.ruthven.storage.sealed.SealedFileWriter;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Damage that passes a block's own checksum, damage on every replica, and cold files. */
+class FileRepairTest {
+    private final StoreFixture peer = createAtIndex(40);
+    private final List<String> historyNames = peer.directory.listFiles(SealedFileNames.HISTORY);
+    private final long cutPosition = peer.cutChecksums.higherKey(peer.checkpointChecksums.firstKey());
+
+    @Test
+    void neverReadsBlockOfAnotherFile() {
+        for (boolean hasTables : List.of(true, false)) {
+            StoreFixture replica = createAtIndex(40, peer);
+            byte[] block = new byte[DataFile.BLOCK_BYTES];
+            replica.directory.openFile(historyNames.get(2)).read(0, block, 0, block.length);
+            DataFile target = replica.directory.openFile(historyNames.get(1));
+            target.write(0, block, 0, block.length);
+            target.sync();
+            if (!hasTables) {
+                replica.directory.listFiles("checksums").forEach(replica.directory::deleteFile);
+            }
+            replica.restart();
+            var unused = replica.rebuildCut(cutPosition);
+            assertThat(replica.damageCount).isEqualTo(1);
+            assertSameAsPeer(replica);
+        }
+    }
+
+    @Test
+    void wrongFileWithValidChecksumsDoesNotSpread() {
+        StoreFixture wrong = createAtIndex(40, peer);
+        try (SealedFileWriter writer = new SealedFileWriter(wrong.directory, "scratch/wrong", IoPacer.UNPACED)) {
+            for (long size = DataFile.BLOCK_BYTES;
+                    size < peer.directory.openFile(historyNames.get(1)).getSize();
+                    size += DataFile.BLOCK_BYTES) {
+                writer.appendBlock(new byte[] {7}, 0, 1);
+            }
+            writer.seal(historyNames.get(1));
+        }
+        StoreFixture replica = createAtIndex(0, wrong, peer);
+        replica.load(40);
+        assertSameAsPeer(replica);
+        assertSameAsPeer(wrong);
+    }
+
+    @Test
+    void assemblesFileOfWhichNoCopyIsIntact() {
+        List<SealedFileInfo> expected = peer.verifyRequiredFiles();
+        StoreFixture replica = createAtIndex(40, peer);
+        peer.sources.add(replica::serveRequest);
+        peer.directory.flipBit(historyNames.get(1), 100);
+        replica.directory.flipBit(historyNames.get(1), DataFile.BLOCK_BYTES * Byte.SIZE + 100);
+        replica.settings = StoreSettings.DEFAULT.withScrubIntervalNs(StoreSettings.TINY.scrubIntervalNs());
+        replica.restart();
+        replica.fireTimers();
+        peer.fireTimers();
+        replica.fireTimers();
+        assertThat(peer.verifyRequiredFiles()).isEqualTo(expected);
+        assertSameAsPeer(replica);
+        assertThat(replica.store.getStorageStatus().repairedFileCount()).isPositive();
+    }
+
+    @Test
+    void reportsDamageUntilLinkedBackupRepairsIt() {
+        String name = historyNames.get(1);
+        byte[] contents = new byte[(int) peer.directory.openFile(name).getSize()];
+        peer.directory.openFile(name).read(0, contents, 0, contents.length);
+        peer.directory.flipBit(name, 100);
+        peer.fireTimers();
+        assertThat(peer.store.getStorageStatus().corruptFileCount()).isEqualTo(1);
+        peer.directory.createFile(FileTransfer.REPAIR_SOURCE + "/" + name).write(0, contents, 0, contents.length);
+        peer.fireTimers();
+        assertSameAsPeer(createAtIndex(40));
+        assertThat(peer.store.getStorageStatus().corruptFileCount()).isZero();
+    }
+
+    @Test
+    void stopsWhenLogIsDeleted() {
+        peer.directory.listFiles("log").forEach(peer.directory::deleteFile);
+        assertThatThrownBy(peer::fireTimers)
+                .isInstanceOf(CorruptFileException.class)
+                .hasMessageContaining("was deleted");
+    }
+
+    @Test
+    void scrubResumesAfterItsSavedCursor() {
+        new ScrubCursor(peer.checkpointChecksums.lastKey(), historyNames.get(0), 0).saveCursor(peer.directory);
+        peer.restart();
+        peer.directory.flipBit(historyNames.get(0), 100);
+        peer.directory.flipBit(historyNames.get(1), 100);
+        peer.fireTimers();
+        assertThat(peer.damageCount).isEqualTo(1);
+        peer.fireTimers();
+        assertThat(peer.damageCount).isEqualTo(2);
+    }
+
+    @Test
+    void loadsWithoutColdFilesAndFetchesThemAfterwards() {
+        closeTradeDate(peer);
+        StoreFixture replica = createAtIndex(0, peer);
+        replica.sources.set(
+                0,
+                request -> request instanceof Request.FetchFile fetch && historyNames.contains(fetch.name())
+                        ? CompletableFuture.failedFuture(new RequestFailedException(ErrorCode.UNAVAILABLE, "closed"))
+                        : peer.serveRequest(request));
+        replica.load(40);
+        assertThat(replica.appliedIndex).isEqualTo(40);
+        assertThat(replica.store.getStorageStatus().missingFileCount()).isEqualTo(historyNames.size());
+        assertThat(replica.rebuildCut(cutPosition)).isCompletedExceptionally();
+        replica.sources.set(0, peer::serveRequest);
+        replica.fireTimers();
+        assertThat(replica.damageCount).isZero();
+        assertSameAsPeer(replica);
+    }
+
+    @Test
+    void readsColdFilesFromArchiveAndLoadsDuringItsOutage() {
+        MemoryDirectory archive = new MemoryDirectory(1);
+        peer.settings = StoreSettings.TINY.withArchive(archive);
+        peer.restart();
+        archive.failAfterMutations(0);
+        closeTradeDate(peer);
+        assertThat(peer.directory.listFiles(SealedFileNames.HISTORY)).containsAll(historyNames);
+        archive.clearFailure();
+        peer.fireTimers();
+        assertThat(peer.directory.listFiles(SealedFileNames.HISTORY)).isEmpty();
+
+        StoreFixture replica = createAtIndex(0, peer);
+        replica.settings = peer.settings;
+        replica.restart();
+        List<String> archivedNames = archive.listAllFiles();
+        archivedNames.forEach(name -> archive.renameFile(name, "unmounted/" + name));
+        replica.load(40);
+        assertThat(replica.appliedIndex).isEqualTo(40);
+        assertThat(replica.store.getStorageStatus().isComplete()).isFalse();
+        archivedNames.forEach(name -> archive.renameFile("unmounted/" + name, name));
+        replica.fireTimers();
+        assertSameCuts(replica);
+        assertThat(replica.directory.listFiles(SealedFileNames.HISTORY)).isEmpty();
+    }
+
+    @Test
+    void listingDoesNotGrowWithFileCount() {
+        StoreFixture longer = createAtIndex(200, peer);
+        CompletableFuture<byte[]> listing = longer.serveRequest(new Request.ListFiles(0));
+        longer.runTasks();
+        assertThat(FileListing.decode(listing.join()).files()).hasSize(1);
+    }
+
+    private static void closeTradeDate(StoreFixture replica) {
+        replica.applyCommands(
+                new PinEndOfDay(LocalDate.of(2026, 3, 3), "next", "", CreateCut.FORMAT_VERSION, true, true).toBytes());
+        replica.runTasks();
+        replica.applyCommands(
+                new CloseDates(LocalDate.of(2026, 3, 3), replica.checkpointChecksums.lastKey(), "", true).toBytes());
+        replica.runTasks();
+        replica.applyCommands(new Checkpoint().toBytes());
+        replica.runTasks();
+        replica.restart();
+    }
+
+    private void assertSameAsPeer(StoreFixture replica) {
+        assertThat(replica.verifyRequiredFiles()).isEqualTo(peer.verifyRequiredFiles());
+        assertSameCuts(replica);
+    }
+
+    private void assertSameCuts(StoreFixture replica) {
+        assertThat(replica.store.getStorageStatus().isComplete()).isTrue();
+        peer.cutChecksums.forEach((position, checksum) ->
+                assertThat(replica.rebuildCut(position)).isCompletedWithValue(checksum.getNow("")));
+    }
+}
