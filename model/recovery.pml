@@ -1,5 +1,5 @@
 /*
- * Raft with untrusted restarts: rules 1 to 7 of docs/recovery.md. `model/check` runs it.
+ * Raft with untrusted restarts: rules 1 to 7, 10 and 11 of docs/recovery.md. `model/check` runs it.
  *
  * Checked: a term has at most one leader, a new leader holds every committed entry, and no index commits twice with
  * different entries. Assumed: at most FAULTS voters at a time have lost data and not yet rejoined.
@@ -21,13 +21,25 @@
 #ifndef MAX_RESTARTS
 #define MAX_RESTARTS 2
 #endif
+#ifndef RESTARTING_VOTERS
+#define RESTARTING_VOTERS VOTERS
+#endif
 #define FAULTS (VOTERS / 2)
 #define NOBODY VOTERS
 #define EARLIER_INCARNATION (VOTERS + 1)
 
-mtype = { NO_RESPONSE, DAMAGED, RECOVERING, ACTIVE, FOLLOWER, CANDIDATE, LEADER };
+mtype = { NO_RESPONSE, DAMAGED, RECOVERING, RESUMED, ACTIVE, FOLLOWER, CANDIDATE, LEADER };
 
-/* Index 0 is a sentinel with term 0. joiner is 1 + the voter whose current incarnation an entry admits, or 0. */
+/* A JOIN names the running process of a voter, the record on its stopped machine, or neither. A command is 0. */
+#define CURRENT_JOIN(v) (1 + v)
+#define RECORDED_JOIN(v) (1 + v + VOTERS)
+#ifdef RESUME
+#define OBSOLETE_JOIN(v) (1 + v + 2 * VOTERS)
+#else
+#define OBSOLETE_JOIN(v) 0
+#endif
+
+/* Index 0 is a sentinel with term 0. */
 typedef Log { byte length; byte term[MAX_ENTRIES + 1]; byte joiner[MAX_ENTRIES + 1] }
 
 typedef Voter {
@@ -35,7 +47,11 @@ typedef Voter {
     mtype state; mtype role = FOLLOWER;
     mtype response[VOTERS] = NO_RESPONSE; /* Each voter's state when it granted this vote or stored this whole log. */
     Log sentLog; byte sentCommitIndex;    /* The last append in the network. Its last entry gives its term. */
-    bool hasLostData                      /* Known only to the model. */
+    bool hasLostData;                     /* Known only to the model. */
+    byte baseJoin;                        /* This voter's JOIN in the checkpoint that precedes every log. */
+    bool isForced;
+    bool hasStoppedMachine;               /* Another machine holds a record, and the following disk. */
+    byte stoppedTerm; byte stoppedVotedFor; Log stoppedLog
 }
 
 Voter voter[VOTERS];
@@ -44,7 +60,7 @@ byte commitTerm[MAX_ENTRIES + 1];
 bool termHasLeader[MAX_TERM + 1];
 byte restartCount;
 bool bootstrapPending[VOTERS];
-hidden byte i, j, activeCount, undamagedCount, responseCount, lossCount;
+hidden byte i, j, activeCount, undamagedCount, responseCount, lossCount, lastJoin;
 
 #define self voter[id]
 #define getLastTerm(entries) entries.term[entries.length]
@@ -74,10 +90,36 @@ inline copyLog(source, target) {
     for (i : 1 .. MAX_ENTRIES) { target.term[i] = source.term[i]; target.joiner[i] = source.joiner[i] }
 }
 
+inline findLastJoin(entries, lastIndex) {
+    lastJoin = self.baseJoin;
+    for (j : 1 .. lastIndex) {
+        lastJoin = (entries.joiner[j] > 0 && (entries.joiner[j] - 1) % VOTERS == id -> entries.joiner[j] : lastJoin)
+    }
+    skip
+}
+
+/* Rule 10: a RESUMED voter counts as ACTIVE only if its JOIN is the last one of its ID in the receiver's log. */
+inline respondTo(receiver) {
+#ifdef BUG_RESUME_AFTER_REPLACEMENT
+    lastJoin = CURRENT_JOIN(id);
+#elif defined(BUG_RESUME_BY_OWN_LOG)
+    findLastJoin(self.log, self.log.length);
+#elif defined(BUG_RESUME_BY_COMMITTED_JOINS)
+    findLastJoin(voter[receiver].log, voter[receiver].sentCommitIndex);
+#else
+    findLastJoin(voter[receiver].log, voter[receiver].log.length);
+#endif
+    voter[receiver].response[id] =
+        (self.state != RESUMED -> self.state : (lastJoin == CURRENT_JOIN(id) -> ACTIVE : RECOVERING))
+}
+
 inline changeRole(newRole) {
     self.role = newRole;
     for (i : 0 .. VOTERS - 1) { self.response[i] = NO_RESPONSE }
-    self.response[id] = (newRole == FOLLOWER -> NO_RESPONSE : self.state)
+    if
+    :: newRole != FOLLOWER -> respondTo(id)
+    :: else
+    fi
 }
 
 inline advanceTerm(newTerm) {
@@ -92,7 +134,7 @@ inline grantVote(candidate) {
         (voter[candidate].term > self.term || (voter[candidate].term == self.term && self.votedFor == NOBODY)) ->
     advanceTerm(voter[candidate].term);
     self.votedFor = candidate;
-    voter[candidate].response[id] = self.state
+    respondTo(candidate)
 }
 
 inline tryWinElection() {
@@ -116,7 +158,12 @@ inline appendEntry(newJoiner) {
     :: else
     fi;
     copyLog(self.log, self.sentLog);
+#ifdef BUG_STALE_CONFIRMATION
+    for (i : 0 .. VOTERS - 1) { self.response[i] = (self.response[i] == DAMAGED -> DAMAGED : NO_RESPONSE) }
+    respondTo(id)
+#else
     changeRole(LEADER)
+#endif
 }
 
 /* Rule 4: a voter becomes ACTIVE once it has stored its own JOIN and knows that it is committed. */
@@ -127,7 +174,7 @@ inline activateIfJoined(commitIndex) {
     for (i : 1 .. commitIndex) {
 #endif
         if
-        :: self.log.joiner[i] == id + 1 -> self.state = ACTIVE; self.hasLostData = false
+        :: self.log.joiner[i] == CURRENT_JOIN(id) && self.state != RESUMED -> self.state = ACTIVE; self.hasLostData = false
         :: else
         fi
     }
@@ -144,10 +191,23 @@ inline acceptAppend(leader) {
     :: else
     fi;
     if
-    :: voter[leader].role == LEADER && voter[leader].term == self.term -> voter[leader].response[id] = self.state
+    :: voter[leader].role == LEADER && voter[leader].term == self.term -> respondTo(leader)
     :: else
     fi;
     activateIfJoined(voter[leader].sentCommitIndex)
+}
+
+/* Rule 11: the voter confirms the leader's term, and counts for entries that it does not store. */
+inline confirmTerm(leader) {
+#ifdef BUG_ANY_VOTER_WITHOUT_ENTRIES
+    self.state != ACTIVE &&
+#else
+    self.state == DAMAGED &&
+#endif
+        voter[leader].role == LEADER && voter[leader].term >= self.term ->
+    advanceTerm(voter[leader].term);
+    changeRole(FOLLOWER);
+    respondTo(leader)
 }
 
 inline tryCommit() {
@@ -166,32 +226,86 @@ inline tryCommit() {
     fi
 }
 
-/* Rules 1 and 2: a vote for, or a JOIN of, the previous incarnation no longer names this voter. */
-inline restart(newState) {
+#define renameJoin(entry, oldJoin, newJoin) entry = (entry == oldJoin -> newJoin : entry)
+inline renameJoins(oldJoin, newJoin) {
+#ifndef BUG_JOIN_WITHOUT_INCARNATION
+    for (i : 0 .. VOTERS - 1) {
+        for (j : 1 .. MAX_ENTRIES) {
+            renameJoin(voter[i].log.joiner[j], oldJoin, newJoin);
+            renameJoin(voter[i].sentLog.joiner[j], oldJoin, newJoin);
+            renameJoin(voter[i].stoppedLog.joiner[j], oldJoin, newJoin)
+        }
+    }
+#endif
+    renameJoin(self.baseJoin, oldJoin, newJoin)
+}
+
+/* Rules 1 and 2: a vote for the previous incarnation no longer names this voter. */
+inline startProcess(newState) {
     restartCount++;
     self.state = newState;
+    self.isForced = false;
     bootstrapPending[id] = false;
     for (i : 0 .. VOTERS - 1) {
-        voter[i].votedFor = (voter[i].votedFor == id -> EARLIER_INCARNATION : voter[i].votedFor);
-#ifndef BUG_JOIN_WITHOUT_INCARNATION
-        for (j : 1 .. MAX_ENTRIES) {
-            voter[i].log.joiner[j] = (voter[i].log.joiner[j] == id + 1 -> 0 : voter[i].log.joiner[j]);
-            voter[i].sentLog.joiner[j] = (voter[i].sentLog.joiner[j] == id + 1 -> 0 : voter[i].sentLog.joiner[j])
-        }
-#endif
+        voter[i].votedFor = (voter[i].votedFor == id -> EARLIER_INCARNATION : voter[i].votedFor)
     }
     changeRole(FOLLOWER)
 }
 
-/* Restarts with the first keptLength entries and the lowest term that they allow, unless too many disks are bad. */
-inline tryRestartWithLoss(keptLength, newState) {
+#ifdef RESUME
+#define hasRecord ((self.state == ACTIVE || self.state == RESUMED) && !self.isForced)
+#else
+#define hasRecord false
+#endif
+
+/* Any start without a record may be on another machine, so the first one keeps its record and its disk. */
+inline stopMachine() {
+    if
+    :: hasRecord && !self.hasStoppedMachine && restartCount + 1 < MAX_RESTARTS ->
+        self.hasStoppedMachine = true;
+        self.stoppedTerm = self.term;
+        self.stoppedVotedFor = (self.votedFor == NOBODY -> NOBODY : EARLIER_INCARNATION);
+        copyLog(self.log, self.stoppedLog);
+        renameJoins(CURRENT_JOIN(id), RECORDED_JOIN(id))
+    :: else -> renameJoins(CURRENT_JOIN(id), OBSOLETE_JOIN(id))
+    fi
+}
+
+inline countLosses() {
     lossCount = 0;
     for (i : 0 .. VOTERS - 1) { lossCount = lossCount + (voter[i].hasLostData || i == id) }
+}
+
+/* A machine that was replaced cannot know it. Its disk matches its record, and is old. */
+inline tryResumeStoppedMachine() {
+    countLosses();
+    if
+    :: lossCount <= FAULTS ->
+        self.hasLostData = true;
+        self.hasStoppedMachine = false;
+        self.term = self.stoppedTerm;
+        self.votedFor = self.stoppedVotedFor;
+        copyLog(self.stoppedLog, self.log);
+        self.stoppedTerm = 0; self.stoppedVotedFor = 0; self.stoppedLog.length = 0;
+        for (i : 1 .. MAX_ENTRIES) { self.stoppedLog.term[i] = 0; self.stoppedLog.joiner[i] = 0 }
+        renameJoins(CURRENT_JOIN(id), OBSOLETE_JOIN(id));
+        renameJoins(RECORDED_JOIN(id), CURRENT_JOIN(id));
+        startProcess(RESUMED)
+    :: else
+    fi
+}
+
+/* Restarts with the first keptLength entries and the lowest term that they allow, unless too many disks are bad. */
+inline tryRestartWithLoss(keptLength, newState) {
+    countLosses();
     if
 #ifdef ANY_NUMBER_OF_EMPTY_DISKS
     :: newState == DAMAGED ->
 #else
     :: lossCount <= FAULTS ->
+#endif
+#ifndef BUG_RESUME_ON_ANY_DISK
+        stopMachine();
 #endif
         self.hasLostData = true;
         self.log.length = keptLength;
@@ -199,21 +313,27 @@ inline tryRestartWithLoss(keptLength, newState) {
         self.term = getLastTerm(self.log);
         self.votedFor = NOBODY;
 #ifdef BUG_NO_DAMAGED_FLAG
-        restart(RECOVERING)
+        startProcess(RECOVERING)
+#elif defined(BUG_RESUME_ON_ANY_DISK)
+        startProcess(RESUMED)
 #else
-        restart(newState)
+        startProcess(newState)
 #endif
     :: else
     fi
 }
 
-#define canRestart (restartCount < MAX_RESTARTS)
+#define canRestart (restartCount < MAX_RESTARTS && id < RESTARTING_VOTERS)
 #define canAppend (self.role == LEADER && self.log.length < MAX_ENTRIES)
 #ifdef BUG_FORCE_OLD_DISK
 #define operatorTrustsDisk true
-#else
+#elif defined(BUG_FORCE_MOVED_DISK)
 #define operatorTrustsDisk (!self.hasLostData)
+#else
+#define operatorTrustsDisk (!self.hasLostData && !self.hasStoppedMachine)
 #endif
+
+#define needsJoin(v) (voter[v].state == RECOVERING || voter[v].state == DAMAGED)
 
 /* The steps of one voter that involve no other. */
 proctype runVoter(byte id) {
@@ -222,18 +342,27 @@ end:
     :: d_step { self.role != LEADER && self.term < MAX_TERM -> self.term++; self.votedFor = id; changeRole(CANDIDATE) }
     :: d_step { self.role == CANDIDATE -> tryWinElection() }
     :: d_step { canAppend -> appendEntry(0) }
-    :: d_step { canAppend && self.state != ACTIVE -> appendEntry(id + 1) }
+    :: d_step { canAppend && needsJoin(id) -> appendEntry(CURRENT_JOIN(id)) }
     :: d_step { self.role == LEADER && getLastTerm(self.log) == self.term -> tryCommit() }
     /* An intact disk, an old disk, and an empty disk. Rule 5: the damaged flag survives a restart. */
-    :: d_step { canRestart -> restart((self.state == DAMAGED -> DAMAGED : RECOVERING)) }
+    :: d_step { canRestart -> stopMachine(); startProcess((self.state == DAMAGED -> DAMAGED : RECOVERING)) }
     :: d_step { canRestart -> tryRestartWithLoss(0, RECOVERING) }
     :: d_step { canRestart && self.log.length > 0 -> tryRestartWithLoss(self.log.length, RECOVERING) }
     :: d_step { canRestart && self.log.length > 1 -> tryRestartWithLoss(self.log.length - 1, RECOVERING) }
     :: d_step { canRestart -> tryRestartWithLoss(0, DAMAGED) }
+#ifdef RESUME
+    /* Rule 10: a process restarts on its machine, or on one that was replaced, and may then learn of that. */
+    :: d_step { canRestart && hasRecord -> startProcess(RESUMED) }
+    :: d_step { canRestart && self.hasStoppedMachine -> tryResumeStoppedMachine() }
+    :: d_step {
+        self.state == RESUMED && self.hasLostData ->
+        renameJoins(CURRENT_JOIN(id), OBSOLETE_JOIN(id)); self.state = RECOVERING
+    }
+#endif
     /* Rule 6: the bootstrap command reaches the voters one by one, and has no effect after a voter's first term. */
     :: d_step { bootstrapPending[id] && self.term == 0 -> bootstrapPending[id] = false; self.state = RECOVERING }
     /* Rule 7: the override reaches the voters one by one. */
-    :: d_step { self.state == RECOVERING && operatorTrustsDisk -> self.state = ACTIVE }
+    :: d_step { self.state == RECOVERING && operatorTrustsDisk -> self.state = ACTIVE; self.isForced = hasRecord }
     od
 }
 
@@ -243,7 +372,8 @@ end:
     do
     :: d_step { grantVote(peer) }
     :: d_step { acceptAppend(peer) }
-    :: d_step { canAppend && voter[peer].state != ACTIVE -> appendEntry(peer + 1) }
+    :: d_step { confirmTerm(peer) }
+    :: d_step { canAppend && needsJoin(peer) -> appendEntry(CURRENT_JOIN(peer)) }
     od
 }
 
@@ -256,6 +386,7 @@ init {
 #else
             self.state = ACTIVE;
 #endif
+            self.baseJoin = (hasRecord -> CURRENT_JOIN(id) : 0);
             run runVoter(id);
             for (peer : 0 .. VOTERS - 1) {
                 if

@@ -13,7 +13,7 @@ final class Ballot {
         this.context = context;
         request = new VoteRequest(preVote, context.log.getLastIndex(), context.getLastTerm());
         grants = new QuorumTracker(context.voters);
-        recordGrant(context.voters.getOwnSlot(), context.getVoterState());
+        recordGrant(context.voters.getOwnSlot(), context.getCountedState());
     }
 
     void recordGrant(int slot, VoterState state) {

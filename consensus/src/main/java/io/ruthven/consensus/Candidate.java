@@ -81,7 +81,7 @@ final class Candidate implements Role {
         if (envelope.message() instanceof VoteResponse response) {
             Ballot ballot = response.preVote() ? preVotes : votes;
             if (ballot != null && response.granted()) {
-                ballot.recordGrant(slot, envelope.senderState());
+                ballot.recordGrant(slot, context.getCountedState(slot, envelope));
             }
         } else if (envelope.message() instanceof AppendRequest && context.getUnansweredNs(slot) == 0) {
             context.becomeFollower("this term has a leader");

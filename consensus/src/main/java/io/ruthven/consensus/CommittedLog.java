@@ -15,7 +15,7 @@ final class CommittedLog {
 
     private final RaftLog log;
     private final RaftHost host;
-    private final Incarnation self;
+    private final Incarnation self; private final LastJoins lastJoins; private final ResumeRecord resumeRecord;
     private final Map<Integer, Incarnation> latestJoins = new TreeMap<>();
 
     private final Queue<LogEntry> readBatch = new ArrayDeque<>();
@@ -27,13 +27,13 @@ final class CommittedLog {
     private boolean current;
     private long requestedCheckpointIndex = RaftNode.NO_INDEX;
 
-    /** The index of this incarnation's first JOIN in the log, or of a checkpoint that includes it; otherwise 0. */
+    /** The index of this incarnation's first JOIN in the log, or of a checkpoint that includes it; otherwise 0. A resumed voter has a read index instead. */
     private long ownJoinIndex;
 
-    CommittedLog(RaftLog log, RaftHost host, Incarnation self) {
+    CommittedLog(RaftLog log, RaftHost host, Incarnation self, LastJoins lastJoins, ResumeRecord resumeRecord) {
         this.log = log;
         this.host = host;
-        this.self = self;
+        this.self = self; this.lastJoins = lastJoins; this.resumeRecord = resumeRecord;
         commitIndex = log.getBaseIndex();
     }
 
@@ -58,7 +58,13 @@ final class CommittedLog {
         return ownJoinIndex <= commitIndex ? ownJoinIndex : 0;
     }
 
-    boolean isLoaded() {
+    /** Like a JOIN, {@code readIndex} is at or above every entry that was committed before this process started. */
+void substituteJoinIndex(long readIndex) { if (getCommittedJoinIndex() == 0) { ownJoinIndex = readIndex; } }
+
+/** Undoes {@link #substituteJoinIndex}. */
+void requireOwnJoin() { ownJoinIndex = 0; current = false; }
+
+boolean isLoaded() {
         return loaded;
     }
 
@@ -78,10 +84,10 @@ final class CommittedLog {
     /** Replaces the entries from the index of {@code entry}, none of which may be committed, with {@code entry}. */
     void storeEntry(LogEntry entry) {
         if (entry.index() <= log.getLastIndex()) {
-            log.truncateAfter(entry.index() - 1);
+            log.truncateAfter(entry.index() - 1); lastJoins.onTruncatedAfter(entry.index() - 1); resumeRecord.recordTruncation(entry.index() - 1);
             ownJoinIndex = ownJoinIndex < entry.index() ? ownJoinIndex : 0;
         }
-        log.append(entry);
+        log.append(entry); lastJoins.onEntryStored(entry);
         if (ownJoinIndex == 0
                 && entry.type() == EntryType.JOIN
                 && decodeJoin(entry).equals(self)) {
@@ -108,7 +114,7 @@ final class CommittedLog {
         }
         LogEntry entry = readBatch.remove();
         appliedIndex = entry.index();
-        appliedTerm = entry.term();
+        appliedTerm = entry.term(); lastJoins.onEntryRead(entry);
         if (entry.type() == EntryType.JOIN) {
             recordJoin(decodeJoin(entry));
         }
@@ -161,7 +167,7 @@ final class CommittedLog {
                     + checkpoint.term() + ", but the committed entry has term " + log.getTermAt(checkpoint.index()));
         }
         ownJoinIndex = getCommittedJoinIndex();
-        log.reset(checkpoint.index(), checkpoint.term());
+        log.reset(checkpoint.index(), checkpoint.term()); lastJoins.onTruncatedAfter(checkpoint.index()); resumeRecord.recordEntry(checkpoint.index());
     }
 
     void resumeAfter(CheckpointMetadata checkpoint) {
@@ -170,7 +176,7 @@ final class CommittedLog {
         appliedIndex = checkpoint.index();
         appliedTerm = checkpoint.term();
         advanceCommitIndex(appliedIndex);
-        latestJoins.clear();
+        lastJoins.onCheckpointLoaded(checkpoint); latestJoins.clear();
         checkpoint.joins().forEach(this::recordJoin);
         if (ownJoinIndex == 0 && checkpoint.joins().contains(self)) {
             ownJoinIndex = checkpoint.index();

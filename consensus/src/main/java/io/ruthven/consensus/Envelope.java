@@ -1,11 +1,13 @@
 package io.ruthven.consensus;
 
+import org.jspecify.annotations.Nullable;
 import java.util.UUID;
 
 /**
  * A message with the sender's identity and state at the time of sending.
  *
  * @param voterSetHash detects a sender that is configured with other voters
+ * @param resumedJoinId the JOIN of an earlier process by which the sender is ACTIVE, or null
  * @param term the sender's current term, also in a pre-vote
  */
 record Envelope(
@@ -13,6 +15,6 @@ record Envelope(
         int voterSetHash,
         UUID senderIncarnation,
         UUID recipientIncarnation,
-        VoterState senderState,
+        VoterState senderState, @Nullable UUID resumedJoinId,
         long term,
         Message message) {}

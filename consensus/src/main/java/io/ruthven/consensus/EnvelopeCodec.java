@@ -1,5 +1,6 @@
 package io.ruthven.consensus;
 
+import java.util.UUID;
 import io.ruthven.consensus.Message.AppendAccepted;
 import io.ruthven.consensus.Message.AppendRejected;
 import io.ruthven.consensus.Message.AppendRequest;
@@ -21,7 +22,10 @@ final class EnvelopeCodec {
     private static final List<VoterState> STATES_BY_CODE =
             List.of(VoterState.ACTIVE, VoterState.RECOVERING, VoterState.DAMAGED);
 
-    private static final int APPEND_REQUEST = 1;
+    /** The state code of an ACTIVE sender that has resumed. The ID of its JOIN follows. */
+private static final int RESUMED = 3;
+
+private static final int APPEND_REQUEST = 1;
     private static final int APPEND_ACCEPTED = 2;
     private static final int APPEND_REJECTED = 3;
     private static final int VOTE_REQUEST = 4;
@@ -39,18 +43,13 @@ final class EnvelopeCodec {
                 .writeInt(envelope.voterSetHash())
                 .writeUuid(envelope.senderIncarnation())
                 .writeUuid(envelope.recipientIncarnation())
-                .writeByte(STATES_BY_CODE.indexOf(envelope.senderState()))
-                .writeVarLong(envelope.term());
+                ; if (envelope.resumedJoinId() == null) { writer.writeByte(STATES_BY_CODE.indexOf(envelope.senderState())); } else { writer.writeByte(RESUMED).writeUuid(envelope.resumedJoinId()); } writer.writeVarLong(envelope.term());
         encodeMessage(envelope.message(), writer);
     }
 
     static Envelope decode(ByteReader reader) {
-        Envelope envelope = new Envelope(
-                reader.readUuid(),
-                reader.readInt(),
-                reader.readUuid(),
-                reader.readUuid(),
-                STATES_BY_CODE.get(reader.readVarInt(STATES_BY_CODE.size() - 1)),
+        UUID clusterId = reader.readUuid(); int voterSetHash = reader.readInt(); UUID sender = reader.readUuid(); UUID recipient = reader.readUuid(); int stateCode = reader.readVarInt(RESUMED);
+Envelope envelope = new Envelope(clusterId, voterSetHash, sender, recipient, stateCode == RESUMED ? VoterState.ACTIVE : STATES_BY_CODE.get(stateCode), stateCode == RESUMED ? reader.readUuid() : null,
                 readCounter(reader),
                 decodeMessage(reader));
         reader.requireEnd();

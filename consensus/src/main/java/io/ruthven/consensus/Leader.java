@@ -26,13 +26,16 @@ import java.util.Queue;
 final class Leader implements Role {
     private record PendingRead(long round, int slot, ReadIndexResponse response) {}
 
-    private final RaftContext context;
+    /** The entries through {@code lastIndex} were appended before {@code round} began. */
+private record TermCheck(long round, long lastIndex) {}
+
+private final RaftContext context;
     private final RaftLog log;
     private final int ownSlot;
     private final long termStartIndex;
     private final long termStartNs;
     private final Replicator[] replicators;
-    private final long[] lastMessageNs;
+    private final TermCheck[] termChecks; private final long[] lastMessageNs;
     private final QuorumTracker durableIndexes;
     private final QuorumTracker acknowledgedRounds;
     private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
@@ -61,7 +64,7 @@ final class Leader implements Role {
         acknowledgedRounds = new QuorumTracker(context.voters);
         termStartNs = context.getRunningTimeNs();
         confirmedNs = termStartNs;
-        lastMessageNs = new long[replicators.length];
+        termChecks = new TermCheck[replicators.length]; Arrays.fill(termChecks, new TermCheck(0, 0)); lastMessageNs = new long[replicators.length];
         Arrays.fill(lastMessageNs, termStartNs);
         lastMessageNs[ownSlot] = Long.MAX_VALUE;
     }
@@ -124,7 +127,7 @@ final class Leader implements Role {
         if (roundRequested || nowNs - roundStartNs >= context.settings.heartbeatIntervalNs()) {
             roundRequested = false;
             roundStartNs = nowNs;
-            recordRound(ownSlot, context.getVoterState(), ++round);
+            recordRound(ownSlot, context.getCountedState(), ++round);
         }
         recordOwnDurableIndex();
         for (int slot = 0; slot < replicators.length; slot++) {
@@ -156,8 +159,7 @@ final class Leader implements Role {
     }
 
     void recordOwnDurableIndex() {
-        if (log.getDurableIndex() > durableIndexes.getActiveValue(ownSlot)) {
-            recordDurableIndex(ownSlot, context.getVoterState(), log.getDurableIndex());
+        long durableIndex = log.getDurableIndex(); if (durableIndex > durableIndexes.getActiveValue(ownSlot)) { context.resumeRecord.recordDurableIndex(durableIndex); recordDurableIndex(ownSlot, context.getCountedState(), durableIndex);
         }
     }
 
@@ -167,12 +169,11 @@ final class Leader implements Role {
         Message message = envelope.message();
         if (message instanceof AppendAccepted accepted) {
             replicators[slot].onAccepted(accepted);
-            recordDurableIndex(slot, envelope.senderState(), accepted.durableIndex());
-            recordRound(slot, envelope.senderState(), accepted.round());
+            recordDurableIndex(slot, context.getCountedState(slot, envelope), accepted.durableIndex());
+            recordRound(slot, context.getCountedState(slot, envelope), accepted.round());
         } else if (message instanceof AppendRejected rejected && rejected.round() > 0) {
             roundRequested |= replicators[slot].onRejected(rejected, round + 1);
-            recordRound(slot, envelope.senderState(), rejected.round());
-        } else if (message instanceof ReadIndexRequest request) {
+            recordRound(slot, context.getCountedState(slot, envelope), rejected.round()); if (envelope.senderState() == VoterState.DAMAGED) { countDamagedVoter(slot, rejected.round()); } } else if (message instanceof ReadIndexRequest request) {
             // Until the term's first entry commits, the commit index may trail that of the previous leader.
             long readIndex = Math.max(context.committed.getCommitIndex(), termStartIndex);
             pendingReads.add(new PendingRead(round + 1, slot, new ReadIndexResponse(request.sequence(), readIndex)));
@@ -223,7 +224,19 @@ final class Leader implements Role {
         }
     }
 
-    private void recordRound(int slot, VoterState state, long acknowledgedRound) {
+    /**
+ * A DAMAGED voter counts only in the quorum of all voters, which does not rely on its disk. So it need not store the
+ * entries, only confirm the term after they were appended, and the others can rejoin while it fetches its state.
+ */
+private void countDamagedVoter(int slot, long answeredRound) {
+    TermCheck check = termChecks[slot];
+    if (answeredRound >= check.round()) {
+        recordDurableIndex(slot, VoterState.DAMAGED, check.lastIndex());
+        termChecks[slot] = new TermCheck(round + 1, log.getLastIndex());
+    }
+}
+
+private void recordRound(int slot, VoterState state, long acknowledgedRound) {
         acknowledgedRounds.recordValue(slot, state, acknowledgedRound);
         if (acknowledgedRound <= confirmedRound || acknowledgedRounds.getQuorumValue() <= confirmedRound) {
             return;

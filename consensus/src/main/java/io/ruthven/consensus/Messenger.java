@@ -87,14 +87,14 @@ final class Messenger {
         return true;
     }
 
-    void send(int slot, VoterState ownState, Message message) {
+    void send(int slot, VoterState ownState, @Nullable UUID resumedJoinId, Message message) {
         UUID clusterId = persistent.getClusterId();
         UUID recipient = peers[slot].incarnation;
         if (clusterId == null || recipient == null) {
             return;
         }
         Envelope envelope =
-                new Envelope(clusterId, voterSetHash, incarnation, recipient, ownState, persistent.getTerm(), message);
+                new Envelope(clusterId, voterSetHash, incarnation, recipient, ownState, resumedJoinId, persistent.getTerm(), message);
         if (heldMessages.isEmpty() && persistent.isDurable()) {
             transmitEnvelope(slot, envelope);
         } else if (heldMessages.size() < MAX_HELD_MESSAGES) {

@@ -6,11 +6,10 @@ import org.jspecify.annotations.Nullable;
 /** The working copy of the hard state. Changes accumulate until {@link #saveChanges}, so a term and its vote share a write. */
 final class PersistentState {
     private final RaftLog log;
-    private HardState current;
-    private boolean changed;
+    private final ResumeRecord resumeRecord; private HardState current;
+    private boolean changed; private boolean recorded;
 
-    PersistentState(RaftLog log, VoterSet voters) {
-        this.log = log;
+    PersistentState(RaftLog log, VoterSet voters, ResumeRecord resumeRecord) { this.log = log; this.resumeRecord = resumeRecord;
         HardState saved = log.getHardState();
         if (saved == null) {
             current = new HardState(voters.getOwnId(), voters.getIds(), null, 0, null, true);
@@ -38,9 +37,9 @@ final class PersistentState {
         return current.damaged();
     }
 
-    boolean isDurable() {
-        return !changed && log.isHardStateDurable();
-    }
+    /** Returns whether the voter may act on the current state: it is on the disk, and then also in the resume record. */
+boolean isDurable() { boolean durable = !changed && log.isHardStateDurable();
+if (durable && !recorded) { recorded = true; resumeRecord.recordHardState(); } return durable; }
 
     /** Enters {@code term} without a vote, unless the current term is at least as high. */
     void advanceTerm(long term) {
@@ -75,7 +74,7 @@ final class PersistentState {
     }
 
     private void replaceState(HardState newState) {
-        current = newState;
+        current = newState; recorded = false;
         changed = true;
     }
 }

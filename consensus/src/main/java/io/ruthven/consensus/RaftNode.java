@@ -1,5 +1,6 @@
 package io.ruthven.consensus;
 
+import java.nio.ByteBuffer;
 import io.ruthven.consensus.Message.AppendRejected;
 import io.ruthven.consensus.Message.AppendRequest;
 import io.ruthven.consensus.Message.Proposal;
@@ -31,18 +32,20 @@ public final class RaftNode {
     private final ReadIndexRequests readIndexRequests;
     private final Consumer<Envelope> localReceiver;
 
-    /** Starts as a follower. Throws {@link IllegalArgumentException} if the IDs differ from those that {@code log} holds. */
+    /** Starts as a follower. Throws {@link IllegalArgumentException} if the IDs differ from those that {@code log} holds.
+ *
+ * @param resumeMemory holds the {@link ResumeRecord}; all zeros if there is none
+ */
     public RaftNode(
             int nodeId,
             List<Integer> voterIds,
             RaftSettings settings,
-            RaftLog log,
+            RaftLog log, ByteBuffer resumeMemory,
             RaftHost host,
             RandomGenerator random) {
         voters = new VoterSet(nodeId, voterIds);
-        context = new RaftContext(voters, settings, log, host, random);
-        recovery = new Recovery(context);
-        readIndexRequests = new ReadIndexRequests(context);
+        context = new RaftContext(voters, settings, log, resumeMemory, host, random);
+        readIndexRequests = new ReadIndexRequests(context); recovery = new Recovery(context, readIndexRequests);
         localReceiver = envelope -> dispatchEnvelope(voters.getOwnSlot(), envelope);
     }
 
@@ -216,7 +219,13 @@ public final class RaftNode {
         recovery.forceQuorum(members);
     }
 
-    /** Returns whether this voter may answer clients: it is ACTIVE and has replayed its log, its own JOIN included. */
+    /**
+ * Starts the {@link ResumeRecord} if this voter qualifies. The host calls it periodically once no voter can run release
+ * 0.1.0, which does not decode the messages of a resumed voter.
+ */
+public void enableResumption() { recovery.startResumeRecord(); }
+
+/** Returns whether this voter may answer clients: it is ACTIVE and has replayed its log, its own JOIN included. */
     public boolean isServing() {
         return context.isServing();
     }

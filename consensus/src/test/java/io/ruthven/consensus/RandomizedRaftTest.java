@@ -1,5 +1,7 @@
 package io.ruthven.consensus;
 
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.consensus.MemoryLog.Image;
@@ -38,14 +40,14 @@ class RandomizedRaftTest {
         private final TestCluster cluster;
         private final SplittableRandom random;
         private final List<Image> backups = new ArrayList<>();
-        private final List<Packet> delayedPackets = new ArrayList<>();
+        private final Map<Integer, TestVoter> replacedMachines = new HashMap<>(); private final List<Packet> delayedPackets = new ArrayList<>();
 
         /** The voters that got an old or empty disk and have not rejoined since. */
         private final BitSet badDisks = new BitSet();
 
         Execution(long seed) {
             cluster = new TestCluster(seed % 3 == 0 ? 5 : 3, seed).bootstrapVoters();
-            random = cluster.random;
+            cluster.resumptionEnabled = seed % 4 != 0; random = cluster.random;
             cluster.voters.forEach(voter -> backups.add(voter.log.disk.createCopy()));
         }
 
@@ -101,7 +103,7 @@ class RandomizedRaftTest {
         }
 
         private void injectFault(TestVoter voter) {
-            switch (random.nextInt(12)) {
+            switch (random.nextInt(15)) {
                 case 0 -> cluster.killVoter(voter);
                 case 1 -> cluster.restartVoter(voter);
                 case 2 -> replaceDisk(voter, random.nextInt(3) == 0 ? new Image() : backups.get(voter.id));
@@ -115,16 +117,25 @@ class RandomizedRaftTest {
                 case 6 -> cluster.getRunningVoters().forEach(peer -> peer.node.transferLeadership(voter.id));
                 case 7 -> voter.takeCheckpoint();
                 case 8, 9 -> cluster.healNetwork();
-                default -> restartStoppedVoters();
+                case 10 -> cluster.replaceMachine(voter, voter.log.disk);
+case 11 -> replaceMachine(voter);
+case 12 -> returnToReplacedMachine(voter.id);
+default -> restartStoppedVoters();
             }
         }
 
         private void replaceDisk(TestVoter voter, Image disk) {
-            if (badDisks.get(voter.id) || badDisks.cardinality() < cluster.voters.size() / 2) {
-                badDisks.set(voter.id);
-                cluster.restartVoter(voter, disk);
-            }
-        }
+            if (tryMarkBadDisk(voter.id)) { cluster.restartVoter(voter, disk); } }
+
+private void replaceMachine(TestVoter voter) {
+replacedMachines.put(voter.id, voter);
+cluster.replaceMachine(voter, tryMarkBadDisk(voter.id) ? new Image() : voter.log.disk); }
+
+private void returnToReplacedMachine(int id) {
+if (replacedMachines.containsKey(id) && tryMarkBadDisk(id)) { cluster.returnToMachine(replacedMachines.remove(id)); } }
+
+private boolean tryMarkBadDisk(int id) {
+if (badDisks.cardinality() < cluster.voters.size() / 2) { badDisks.set(id); } return badDisks.get(id); }
 
         private void restartStoppedVoters() {
             List.copyOf(cluster.voters).stream().filter(voter -> !voter.running).forEach(cluster::restartVoter);

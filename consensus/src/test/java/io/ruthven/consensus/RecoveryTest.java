@@ -165,7 +165,7 @@ class RecoveryTest extends ThreeVoterFixture {
                 cluster.voterIds.hashCode(),
                 b.node.getIncarnation(),
                 c.node.getIncarnation(),
-                VoterState.ACTIVE,
+                VoterState.ACTIVE, null,
                 other.term(),
                 request));
 
@@ -178,7 +178,7 @@ class RecoveryTest extends ThreeVoterFixture {
     @Test
     void changedVoterSetIsRefused() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> new RaftNode(a.id, List.of(a.id), TestCluster.SETTINGS, a.log, a, cluster.random))
+                .isThrownBy(() -> new RaftNode(a.id, List.of(a.id), TestCluster.SETTINGS, a.log, a.resumeMemory, a, cluster.random))
                 .withMessageContaining("voters [0, 1, 2]");
     }
 

@@ -1,5 +1,7 @@
 package io.ruthven.consensus;
 
+import io.ruthven.consensus.ResumeRecord;
+import java.nio.ByteBuffer;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import java.util.ArrayList;
@@ -37,13 +39,13 @@ final class TestCluster {
     /** Sees every sent packet, and returns true to drop it. */
     Predicate<Packet> dropFilter = packet -> false;
 
-    long nowNs;
+    boolean resumptionEnabled; long nowNs;
     private long proposalCount;
 
     TestCluster(int voterCount, long seed) {
         voterIds = IntStream.range(0, voterCount).boxed().toList();
         random = new SplittableRandom(seed);
-        voterIds.forEach(id -> voters.add(new TestVoter(this, id, new MemoryLog.Image())));
+        voterIds.forEach(id -> voters.add(new TestVoter(this, id, new MemoryLog.Image(), createResumeMemory())));
         voters.forEach(this::connectVoter);
     }
 
@@ -96,9 +98,18 @@ final class TestCluster {
         return restartVoter(voter, voter.log.disk);
     }
 
-    TestVoter restartVoter(TestVoter voter, MemoryLog.Image disk) {
+    TestVoter restartVoter(TestVoter voter, MemoryLog.Image disk) { return startProcess(voter, disk, voter.resumeMemory); }
+
+TestVoter replaceMachine(TestVoter voter, MemoryLog.Image disk) { return startProcess(voter, disk, createResumeMemory()); }
+
+/** Replaces the current process of a voter with one on the machine where {@code stopped} ran. */
+TestVoter returnToMachine(TestVoter stopped) { return startProcess(voters.get(stopped.id), stopped.log.disk, stopped.resumeMemory); }
+
+private static ByteBuffer createResumeMemory() { return ByteBuffer.allocate(ResumeRecord.SIZE_BYTES); }
+
+private TestVoter startProcess(TestVoter voter, MemoryLog.Image disk, ByteBuffer resumeMemory) {
         killVoter(voter);
-        TestVoter restarted = new TestVoter(this, voter.id, disk.createCopy());
+        TestVoter restarted = new TestVoter(this, voter.id, disk.createCopy(), resumeMemory);
         voters.set(voter.id, restarted);
         connectVoter(restarted);
         return restarted;

@@ -1,12 +1,13 @@
 package io.ruthven.consensus;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** One incarnation of a voter with a minimal host, whose checkpoints consist of metadata only. */
 final class TestVoter implements RaftHost {
     final int id;
     final MemoryLog log;
-    final RaftNode node;
+    final ByteBuffer resumeMemory; final RaftNode node;
 
     boolean running = true;
     boolean paused;
@@ -18,11 +19,11 @@ final class TestVoter implements RaftHost {
     private final TestCluster cluster;
     private long requestedCheckpointIndex = RaftNode.NO_INDEX;
 
-    TestVoter(TestCluster cluster, int id, MemoryLog.Image disk) {
+    TestVoter(TestCluster cluster, int id, MemoryLog.Image disk, ByteBuffer resumeMemory) { this.resumeMemory = resumeMemory;
         this.cluster = cluster;
         this.id = id;
         log = new MemoryLog(disk);
-        node = new RaftNode(id, cluster.voterIds, TestCluster.SETTINGS, log, this, cluster.random);
+        node = new RaftNode(id, cluster.voterIds, TestCluster.SETTINGS, log, resumeMemory, this, cluster.random);
     }
 
     @Override
@@ -60,7 +61,7 @@ final class TestVoter implements RaftHost {
         if (!applyBlocked) {
             applyCommittedEntries();
         }
-        node.tick(cluster.nowNs);
+        node.tick(cluster.nowNs); if (cluster.resumptionEnabled) { node.enableResumption(); }
         for (TestVoter peer : cluster.voters) {
             if (peer.id != id) {
                 peer.node.setPeerServing(id, node.isServing());

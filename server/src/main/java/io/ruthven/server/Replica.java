@@ -1,5 +1,6 @@
 package io.ruthven.server;
 
+import java.nio.ByteBuffer;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.protocol.handshake.Purpose;
@@ -53,7 +54,7 @@ public final class Replica {
             ClusterConfig config,
             ReplicaSettings settings,
             Platform platform,
-            DataDirectory directory,
+            DataDirectory directory, ByteBuffer resumeMemory,
             Supplier<PrincipalRegistry> principals,
             ReplicaListener listener) {
         List<Integer> voterIds = config.getReplicaIds();
@@ -93,8 +94,7 @@ public final class Replica {
                 settings,
                 platform,
                 loop,
-                dialer,
-                log,
+                dialer, log, resumeMemory,
                 host -> new StateStore(storeEnvironment, log, fileSources, host),
                 listener));
 

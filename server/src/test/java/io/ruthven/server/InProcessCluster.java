@@ -1,5 +1,7 @@
 package io.ruthven.server;
 
+import io.ruthven.consensus.ResumeRecord;
+import java.nio.ByteBuffer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -104,7 +106,7 @@ final class InProcessCluster implements AutoCloseable {
                 id,
                 new RunningReplica(
                         platform,
-                        new Replica(id, config, settings, platform, disks.get(id), () -> principals, listener)));
+                        new Replica(id, config, settings, platform, disks.get(id), ByteBuffer.allocate(ResumeRecord.SIZE_BYTES), () -> principals, listener)));
     }
 
     void stopReplica(int id) {

@@ -93,8 +93,7 @@ class RejoinScenarioTest extends ThreeReplicaFixture {
     }
 
     private static void restartWithStalledReplay(SimulatedReplica replica) {
-        restartReplica(replica);
-        replica.getProcess().stallThreads("log-reader", PERMANENT_STALL_NS);
+        replica.losePower(); replica.start(); replica.getProcess().stallThreads("log-reader", PERMANENT_STALL_NS);
     }
 
     private ReplicaStatus getStatus(SimulatedReplica replica) {

@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import java.nio.ByteBuffer;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.RaftHost;
@@ -52,7 +53,7 @@ public final class Sequencer {
             Platform platform,
             EventLoop loop,
             Dialer dialer,
-            SegmentedLog log,
+            SegmentedLog log, ByteBuffer resumeMemory,
             Function<StoreHost, StateStore> storeFactory,
             ReplicaListener listener) {}
 
@@ -92,8 +93,7 @@ public final class Sequencer {
                 environment.replicaId,
                 environment.voterIds,
                 settings.raft(),
-                environment.log,
-                callbacks,
+                environment.log, environment.resumeMemory, callbacks,
                 platform.getRandom());
         membership = new RaftMembership(environment, raft);
         store = environment.storeFactory.apply(callbacks);
@@ -238,7 +238,7 @@ public final class Sequencer {
         barriers.handleTimeouts(clock.getMonotonicNs());
         long agreedMicros = peers.getClusterClock().advanceTime();
         internalCommands.proposeIfDue(peers.getCommonVersion());
-        health.tick(clock.getMonotonicNs());
+        health.tick(clock.getMonotonicNs()); if (applier.isLoaded() && applier.getState().getVersion() > 1) { raft.enableResumption(); }
         activity = new ReplicaActivity(
                 raft.isServing(),
                 raft.isLeader(),

@@ -1,5 +1,7 @@
 package io.ruthven.server.warmup;
 
+import io.ruthven.consensus.ResumeRecord;
+import java.nio.ByteBuffer;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
@@ -92,7 +94,7 @@ final class InMemoryCluster implements AutoCloseable {
                 createConfig(principal),
                 reduceSizes(environment.settings()),
                 platform,
-                directories.computeIfAbsent(replicaId, MemoryDirectory::new),
+                directories.computeIfAbsent(replicaId, MemoryDirectory::new), ByteBuffer.allocate(ResumeRecord.SIZE_BYTES),
                 credentials::getRegistry,
                 environment.listenerFactory().get());
         replicas.put(replicaId, new RunningReplica(replica, platform));

@@ -1,5 +1,7 @@
 package io.ruthven.simulator.cluster;
 
+import io.ruthven.consensus.ResumeRecord;
+import java.nio.ByteBuffer;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftNode;
@@ -26,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedReplica {
     /** Phrases of the operator's log that identify a recovery path. */
     private static final Map<String, Counter> COUNTERS_BY_PHRASE = new TreeMap<>(Map.of(
-            "no quorum responded", Counter.LEADER_LOST_QUORUM,
+            "ACTIVE: resumed", Counter.RESUMED_AFTER_PROCESS_RESTART,
+"has heard no majority", Counter.LEADER_SUSPECTED_AS_UNANSWERED,
+"no quorum responded", Counter.LEADER_LOST_QUORUM,
             "no log write completed", Counter.LEADER_RESIGNED_FOR_DISK,
             "transferred leadership", Counter.LEADERSHIP_TRANSFERRED,
             "forced a quorum", Counter.QUORUM_FORCED));
@@ -37,7 +41,7 @@ public final class SimulatedReplica {
     private int maxStateMachineVersion = StateMachine.VERSION;
     private final List<FlippedBit> flippedBits = new ArrayList<>();
 
-    private MemoryDirectory disk;
+    private MemoryDirectory disk; private ByteBuffer resumeMemory = ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
     private SimulatedProcess process;
     private @Nullable RaftStatus status;
 
@@ -130,7 +134,7 @@ public final class SimulatedReplica {
 
     /** Stops the machine without closing its connections, and drops or tears its unsynced writes. */
     public void losePower() {
-        process.losePower();
+        process.losePower(); resumeMemory = ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
         if (disk.losePower()) {
             trace.countEvent(Counter.UNSYNCED_WRITE_TORN);
         }
@@ -179,8 +183,7 @@ public final class SimulatedReplica {
                     id,
                     cluster.createConfig(getHost()),
                     cluster.createSettings().withMaxStateMachineVersion(maxStateMachineVersion),
-                    process,
-                    disk,
+                    process, disk, resumeMemory,
                     cluster::getPrincipals,
                     new Observer());
         } catch (RuntimeException failure) {

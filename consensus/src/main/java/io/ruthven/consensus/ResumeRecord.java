@@ -1,0 +1,143 @@
+package io.ruthven.consensus;
+
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an ACTIVE voter has promised its peers, in memory that outlives its process but not its machine's uptime. A
+ * restore of the disk does not roll it back, so the next process can verify that its disk has kept every promise.
+ *
+ * <p>The memory holds a selector and two slots. An update writes the unselected slot and then selects it, so a process
+ * that is killed at any instruction leaves a whole record.
+ */
+public final class ResumeRecord {
+    public static final int SIZE_BYTES = 384;
+
+    private static final int SLOT_BYTES = 128;
+    private static final int NO_RECORD = 0;
+    private static final UUID NO_ID = new UUID(0, 0);
+
+    private final ByteBuffer memory;
+    private final RaftLog log;
+
+    /** The incarnation that the voter's committed JOIN names; null while nothing is recorded. */
+    private @Nullable UUID joinId;
+
+    private UUID clusterId = NO_ID;
+    private long term;
+    private UUID votedFor = NO_ID;
+    private long entryIndex;
+    private long entryTerm;
+
+    /** Keeps the previous process's record if {@code log} has everything in it, and otherwise erases it. */
+    ResumeRecord(ByteBuffer memory, RaftLog log) {
+        this.memory = memory;
+        this.log = log;
+        int slot = memory.get(0);
+        if (slot == 1 || slot == 2) {
+            memory.position(slot * SLOT_BYTES);
+            joinId = readUuid();
+            clusterId = readUuid();
+            votedFor = readUuid();
+            term = memory.getLong();
+            entryIndex = memory.getLong();
+            entryTerm = memory.getLong();
+        }
+        if (!hasRecordedVote(log.getHardState()) || !hasRecordedEntry()) {
+            erase();
+        }
+    }
+
+    @Nullable
+    UUID getJoinId() {
+        return joinId;
+    }
+
+    /** Starts to record. The hard state must be durable. */
+    void start(UUID committedJoinId) {
+        entryIndex = Math.max(log.getDurableIndex(), log.getBaseIndex());
+        entryTerm = log.getTermAt(entryIndex);
+        joinId = committedJoinId;
+        recordHardState();
+    }
+
+    /** Must precede each message or election that depends on a new hard state, which must be durable. */
+    void recordHardState() {
+        HardState state = log.getHardState();
+        if (state != null && state.clusterId() != null) {
+            clusterId = state.clusterId();
+            term = state.term();
+            votedFor = getVote(state);
+            writeRecord();
+        }
+    }
+
+    /** Must precede each acknowledgement of {@code durableIndex}, a leader's own included. */
+    void recordDurableIndex(long durableIndex) {
+        if (durableIndex > entryIndex) {
+            recordEntry(Math.max(durableIndex, log.getBaseIndex()));
+        }
+    }
+
+    /** Withdraws the entries above {@code index}. A leader lacks them, so they were not committed. */
+    void recordTruncation(long index) {
+        if (index < entryIndex) {
+            recordEntry(index);
+        }
+    }
+
+    /** Makes the entry at {@code index} the one that the disk must hold. */
+    void recordEntry(long index) {
+        entryIndex = index;
+        entryTerm = log.getTermAt(index);
+        writeRecord();
+    }
+
+    void erase() {
+        joinId = null;
+        selectSlot(NO_RECORD);
+    }
+
+    private boolean hasRecordedVote(@Nullable HardState state) {
+        if (state == null || state.damaged() || !clusterId.equals(state.clusterId())) {
+            return false;
+        }
+        return state.term() > term || (state.term() == term && (votedFor.equals(NO_ID) || votedFor.equals(getVote(state))));
+    }
+
+    private boolean hasRecordedEntry() {
+        return entryIndex < log.getBaseIndex() || (entryIndex <= log.getLastIndex() && log.getTermAt(entryIndex) == entryTerm);
+    }
+
+    private void writeRecord() {
+        if (joinId != null) {
+            int slot = memory.get(0) == 1 ? 2 : 1;
+            memory.position(slot * SLOT_BYTES);
+            writeUuid(joinId);
+            writeUuid(clusterId);
+            writeUuid(votedFor);
+            memory.putLong(term).putLong(entryIndex).putLong(entryTerm);
+            selectSlot(slot);
+        }
+    }
+
+    private void selectSlot(int slot) {
+        VarHandle.storeStoreFence();
+        memory.put(0, (byte) slot);
+        VarHandle.storeStoreFence();
+    }
+
+    private UUID readUuid() {
+        return new UUID(memory.getLong(), memory.getLong());
+    }
+
+    private void writeUuid(UUID id) {
+        memory.putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits());
+    }
+
+    private static UUID getVote(HardState state) {
+        return state.votedFor() == null ? NO_ID : state.votedFor().id();
+    }
+}

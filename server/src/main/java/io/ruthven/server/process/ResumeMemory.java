@@ -1,0 +1,53 @@
+package io.ruthven.server.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.ruthven.consensus.ResumeRecord;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The shared memory that holds a replica's {@link ResumeRecord}. */
+final class ResumeMemory {
+    private static final Logger LOG = LoggerFactory.getLogger(ResumeMemory.class);
+    private static final Path DIRECTORY = Path.of("/dev/shm");
+
+    private ResumeMemory() {}
+
+    /** Returns private memory if shared memory is unavailable. Each process then rejoins through the log. */
+    static ByteBuffer mapFile(Path dataDirectory, int replicaId) {
+        try {
+            if (!Files.getFileStore(DIRECTORY).type().equals("tmpfs")) {
+                throw new IOException("it is not a tmpfs");
+            }
+            UUID directoryId = UUID.nameUUIDFromBytes(dataDirectory.toRealPath().toString().getBytes(UTF_8));
+            return mapOwnFile(DIRECTORY.resolve("ruthven-" + replicaId + "-" + directoryId));
+        } catch (IOException e) {
+            LOG.warn("Cannot keep a resume record in {}, so a restart will need a majority of other voters: {}", DIRECTORY, e.toString());
+            return ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
+        }
+    }
+
+    private static ByteBuffer mapOwnFile(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+            if (!Files.getOwner(path, NOFOLLOW_LINKS).equals(Files.getOwner(Path.of("/proc/self")))) {
+                throw new IOException(path + " belongs to another user");
+            }
+            // If the tmpfs is full, a write fails with an exception, but a store into the mapping with SIGBUS.
+            channel.write(ByteBuffer.allocate(1), ResumeRecord.SIZE_BYTES);
+            return channel.map(FileChannel.MapMode.READ_WRITE, 0, ResumeRecord.SIZE_BYTES);
+        }
+    }
+}
