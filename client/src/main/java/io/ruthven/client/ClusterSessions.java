@@ -36,6 +36,7 @@ final class ClusterSessions {
 
     // Written on the event loop, read from any thread.
     private volatile int leaderId;
+    private volatile List<Integer> slowReplicaIds = List.of();
     private volatile String failureText = "";
 
     ClusterSessions(
@@ -72,6 +73,10 @@ final class ClusterSessions {
 
     int getLeaderId() {
         return leaderId;
+    }
+
+    boolean isSlow(int replicaId) {
+        return slowReplicaIds.contains(replicaId);
     }
 
     String describeFailures() {
@@ -133,6 +138,10 @@ final class ClusterSessions {
         }
         ReplicaSession target = findSubmissionTarget();
         leaderId = target != null && target.isLeader() ? target.getReplicaId() : 0;
+        slowReplicaIds = sessions.stream()
+                .filter(ReplicaSession::isSlow)
+                .map(ReplicaSession::getReplicaId)
+                .toList();
         failureText = sessions.stream()
                 .map(this::describeFailure)
                 .filter(Objects::nonNull)

@@ -176,16 +176,16 @@ final class QuerySender {
         connection.send(new Request.Read(barrier, query), response -> onResponse(attempt, response));
     }
 
-    /** Prefers a replica that knows a leader, because one that does not may be partitioned and out of date. */
+    /** Prefers a replica that knows a leader, because another may be partitioned, and then one that is not slow. */
     private @Nullable ReplicaSession selectSession() {
         List<ReplicaSession> candidates = sessions.getSessions();
         ReplicaSession fallback = null;
         for (int step = 0; step < candidates.size(); step++) {
             ReplicaSession session = candidates.get((sessionIndex + step) % candidates.size());
-            if (session.isServing() && session.knowsLeader()) {
+            if (session.isServing() && session.knowsLeader() && !session.isSlow()) {
                 return session;
             }
-            if (session.isServing() && fallback == null) {
+            if (session.isServing() && (fallback == null || (session.knowsLeader() && !fallback.knowsLeader()))) {
                 fallback = session;
             }
         }

@@ -76,6 +76,10 @@ final class ReplicaSession implements RequestConnection.Observer {
         return notice.leaderId();
     }
 
+    boolean isSlow() {
+        return notice.isSlow();
+    }
+
     boolean tracksClients() {
         return notice.tracksClients();
     }

@@ -299,6 +299,11 @@ public final class RuthvenClient implements AutoCloseable {
         return sessions.getLeaderId();
     }
 
+    /** Returns whether a replica reports that it is slow or behind the leader. */
+    public boolean isSlow(int replicaId) {
+        return sessions.isSlow(replicaId);
+    }
+
     /** Returns the highest log position that any result or answer has shown. */
     public long getHighestPosition() {
         return sessions.getHistory().getWatermark().position();

@@ -15,7 +15,9 @@ final class CommittedLog {
 
     private final RaftLog log;
     private final RaftHost host;
-    private final Incarnation self; private final LastJoins lastJoins; private final ResumeRecord resumeRecord;
+    private final Incarnation self;
+    private final LastJoins lastJoins;
+    private final ResumeRecord resumeRecord;
     private final Map<Integer, Incarnation> latestJoins = new TreeMap<>();
 
     private final Queue<LogEntry> readBatch = new ArrayDeque<>();
@@ -33,7 +35,9 @@ final class CommittedLog {
     CommittedLog(RaftLog log, RaftHost host, Incarnation self, LastJoins lastJoins, ResumeRecord resumeRecord) {
         this.log = log;
         this.host = host;
-        this.self = self; this.lastJoins = lastJoins; this.resumeRecord = resumeRecord;
+        this.self = self;
+        this.lastJoins = lastJoins;
+        this.resumeRecord = resumeRecord;
         commitIndex = log.getBaseIndex();
     }
 
@@ -59,12 +63,19 @@ final class CommittedLog {
     }
 
     /** Like a JOIN, {@code readIndex} is at or above every entry that was committed before this process started. */
-void substituteJoinIndex(long readIndex) { if (getCommittedJoinIndex() == 0) { ownJoinIndex = readIndex; } }
+    void substituteJoinIndex(long readIndex) {
+        if (getCommittedJoinIndex() == 0) {
+            ownJoinIndex = readIndex;
+        }
+    }
 
-/** Undoes {@link #substituteJoinIndex}. */
-void requireOwnJoin() { ownJoinIndex = 0; current = false; }
+    /** Undoes {@link #substituteJoinIndex}. */
+    void requireOwnJoin() {
+        ownJoinIndex = 0;
+        current = false;
+    }
 
-boolean isLoaded() {
+    boolean isLoaded() {
         return loaded;
     }
 
@@ -84,10 +95,13 @@ boolean isLoaded() {
     /** Replaces the entries from the index of {@code entry}, none of which may be committed, with {@code entry}. */
     void storeEntry(LogEntry entry) {
         if (entry.index() <= log.getLastIndex()) {
-            log.truncateAfter(entry.index() - 1); lastJoins.onTruncatedAfter(entry.index() - 1); resumeRecord.recordTruncation(entry.index() - 1);
+            log.truncateAfter(entry.index() - 1);
+            lastJoins.onTruncatedAfter(entry.index() - 1);
+            resumeRecord.recordTruncation(entry.index() - 1);
             ownJoinIndex = ownJoinIndex < entry.index() ? ownJoinIndex : 0;
         }
-        log.append(entry); lastJoins.onEntryStored(entry);
+        log.append(entry);
+        lastJoins.onEntryStored(entry);
         if (ownJoinIndex == 0
                 && entry.type() == EntryType.JOIN
                 && decodeJoin(entry).equals(self)) {
@@ -114,7 +128,8 @@ boolean isLoaded() {
         }
         LogEntry entry = readBatch.remove();
         appliedIndex = entry.index();
-        appliedTerm = entry.term(); lastJoins.onEntryRead(entry);
+        appliedTerm = entry.term();
+        lastJoins.onEntryRead(entry);
         if (entry.type() == EntryType.JOIN) {
             recordJoin(decodeJoin(entry));
         }
@@ -167,7 +182,9 @@ boolean isLoaded() {
                     + checkpoint.term() + ", but the committed entry has term " + log.getTermAt(checkpoint.index()));
         }
         ownJoinIndex = getCommittedJoinIndex();
-        log.reset(checkpoint.index(), checkpoint.term()); lastJoins.onTruncatedAfter(checkpoint.index()); resumeRecord.recordEntry(checkpoint.index());
+        log.reset(checkpoint.index(), checkpoint.term());
+        lastJoins.onTruncatedAfter(checkpoint.index());
+        resumeRecord.recordEntry(checkpoint.index());
     }
 
     void resumeAfter(CheckpointMetadata checkpoint) {
@@ -176,7 +193,8 @@ boolean isLoaded() {
         appliedIndex = checkpoint.index();
         appliedTerm = checkpoint.term();
         advanceCommitIndex(appliedIndex);
-        lastJoins.onCheckpointLoaded(checkpoint); latestJoins.clear();
+        lastJoins.onCheckpointLoaded(checkpoint);
+        latestJoins.clear();
         checkpoint.joins().forEach(this::recordJoin);
         if (ownJoinIndex == 0 && checkpoint.joins().contains(self)) {
             ownJoinIndex = checkpoint.index();

@@ -1,7 +1,7 @@
 package io.ruthven.consensus;
 
-import org.jspecify.annotations.Nullable;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message with the sender's identity and state at the time of sending.
@@ -15,6 +15,7 @@ record Envelope(
         int voterSetHash,
         UUID senderIncarnation,
         UUID recipientIncarnation,
-        VoterState senderState, @Nullable UUID resumedJoinId,
+        VoterState senderState,
+        @Nullable UUID resumedJoinId,
         long term,
         Message message) {}

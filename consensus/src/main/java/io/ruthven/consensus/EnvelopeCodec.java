@@ -1,6 +1,5 @@
 package io.ruthven.consensus;
 
-import java.util.UUID;
 import io.ruthven.consensus.Message.AppendAccepted;
 import io.ruthven.consensus.Message.AppendRejected;
 import io.ruthven.consensus.Message.AppendRequest;
@@ -16,6 +15,7 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 
 /** The wire format between voters. */
 final class EnvelopeCodec {
@@ -23,9 +23,9 @@ final class EnvelopeCodec {
             List.of(VoterState.ACTIVE, VoterState.RECOVERING, VoterState.DAMAGED);
 
     /** The state code of an ACTIVE sender that has resumed. The ID of its JOIN follows. */
-private static final int RESUMED = 3;
+    private static final int RESUMED = 3;
 
-private static final int APPEND_REQUEST = 1;
+    private static final int APPEND_REQUEST = 1;
     private static final int APPEND_ACCEPTED = 2;
     private static final int APPEND_REJECTED = 3;
     private static final int VOTE_REQUEST = 4;
@@ -42,14 +42,29 @@ private static final int APPEND_REQUEST = 1;
         writer.writeUuid(envelope.clusterId())
                 .writeInt(envelope.voterSetHash())
                 .writeUuid(envelope.senderIncarnation())
-                .writeUuid(envelope.recipientIncarnation())
-                ; if (envelope.resumedJoinId() == null) { writer.writeByte(STATES_BY_CODE.indexOf(envelope.senderState())); } else { writer.writeByte(RESUMED).writeUuid(envelope.resumedJoinId()); } writer.writeVarLong(envelope.term());
+                .writeUuid(envelope.recipientIncarnation());
+        if (envelope.resumedJoinId() == null) {
+            writer.writeByte(STATES_BY_CODE.indexOf(envelope.senderState()));
+        } else {
+            writer.writeByte(RESUMED).writeUuid(envelope.resumedJoinId());
+        }
+        writer.writeVarLong(envelope.term());
         encodeMessage(envelope.message(), writer);
     }
 
     static Envelope decode(ByteReader reader) {
-        UUID clusterId = reader.readUuid(); int voterSetHash = reader.readInt(); UUID sender = reader.readUuid(); UUID recipient = reader.readUuid(); int stateCode = reader.readVarInt(RESUMED);
-Envelope envelope = new Envelope(clusterId, voterSetHash, sender, recipient, stateCode == RESUMED ? VoterState.ACTIVE : STATES_BY_CODE.get(stateCode), stateCode == RESUMED ? reader.readUuid() : null,
+        UUID clusterId = reader.readUuid();
+        int voterSetHash = reader.readInt();
+        UUID sender = reader.readUuid();
+        UUID recipient = reader.readUuid();
+        int stateCode = reader.readVarInt(RESUMED);
+        Envelope envelope = new Envelope(
+                clusterId,
+                voterSetHash,
+                sender,
+                recipient,
+                stateCode == RESUMED ? VoterState.ACTIVE : STATES_BY_CODE.get(stateCode),
+                stateCode == RESUMED ? reader.readUuid() : null,
                 readCounter(reader),
                 decodeMessage(reader));
         reader.requireEnd();

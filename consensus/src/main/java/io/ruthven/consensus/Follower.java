@@ -52,7 +52,8 @@ final class Follower implements Role {
         if (changed && getLeaderSlot() != NO_SLOT) {
             acknowledgedState = state;
             acknowledgedRound = round;
-            acknowledgedIndex = durableIndex; context.resumeRecord.recordDurableIndex(durableIndex);
+            acknowledgedIndex = durableIndex;
+            context.resumeRecord.recordDurableIndex(durableIndex);
             context.send(leaderSlot, new AppendAccepted(round, matchIndex, durableIndex));
         }
         if (!context.persistent.isDurable()) {

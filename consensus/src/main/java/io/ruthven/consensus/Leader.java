@@ -27,15 +27,16 @@ final class Leader implements Role {
     private record PendingRead(long round, int slot, ReadIndexResponse response) {}
 
     /** The entries through {@code lastIndex} were appended before {@code round} began. */
-private record TermCheck(long round, long lastIndex) {}
+    private record TermCheck(long round, long lastIndex) {}
 
-private final RaftContext context;
+    private final RaftContext context;
     private final RaftLog log;
     private final int ownSlot;
     private final long termStartIndex;
     private final long termStartNs;
     private final Replicator[] replicators;
-    private final TermCheck[] termChecks; private final long[] lastMessageNs;
+    private final TermCheck[] termChecks;
+    private final long[] lastMessageNs;
     private final QuorumTracker durableIndexes;
     private final QuorumTracker acknowledgedRounds;
     private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
@@ -48,8 +49,11 @@ private final RaftContext context;
     private long confirmedNs;
 
     private int transferSlot = NO_SLOT;
-    private long transferDeadlineNs;
+    private long transferStartNs;
     private long transferSentRound;
+
+    /** The last entry that the target of a transfer needs, once the later ones are abandoned. */
+    private long transferIndex = Long.MAX_VALUE;
 
     Leader(RaftContext context) {
         this.context = context;
@@ -64,7 +68,9 @@ private final RaftContext context;
         acknowledgedRounds = new QuorumTracker(context.voters);
         termStartNs = context.getRunningTimeNs();
         confirmedNs = termStartNs;
-        termChecks = new TermCheck[replicators.length]; Arrays.fill(termChecks, new TermCheck(0, 0)); lastMessageNs = new long[replicators.length];
+        termChecks = new TermCheck[replicators.length];
+        Arrays.fill(termChecks, new TermCheck(0, 0));
+        lastMessageNs = new long[replicators.length];
         Arrays.fill(lastMessageNs, termStartNs);
         lastMessageNs[ownSlot] = Long.MAX_VALUE;
     }
@@ -106,7 +112,7 @@ private final RaftContext context;
             return false;
         }
         transferSlot = targetSlot;
-        transferDeadlineNs = context.getRunningTimeNs() + context.settings.quorumTimeoutNs();
+        transferStartNs = context.getRunningTimeNs();
         context.reportRole("transferring leadership to replica " + context.voters.getId(targetSlot));
         return true;
     }
@@ -132,7 +138,7 @@ private final RaftContext context;
         recordOwnDurableIndex();
         for (int slot = 0; slot < replicators.length; slot++) {
             if (slot != ownSlot) {
-                replicators[slot].sendPending(round);
+                replicators[slot].sendPending(round, getLastIndexToSend());
             }
         }
         if (context.electionTimeout.isQuorumLost(nowNs - confirmedNs, nowNs)) {
@@ -159,7 +165,10 @@ private final RaftContext context;
     }
 
     void recordOwnDurableIndex() {
-        long durableIndex = log.getDurableIndex(); if (durableIndex > durableIndexes.getActiveValue(ownSlot)) { context.resumeRecord.recordDurableIndex(durableIndex); recordDurableIndex(ownSlot, context.getCountedState(), durableIndex);
+        long durableIndex = log.getDurableIndex();
+        if (durableIndex > durableIndexes.getActiveValue(ownSlot)) {
+            context.resumeRecord.recordDurableIndex(durableIndex);
+            recordDurableIndex(ownSlot, context.getCountedState(), durableIndex);
         }
     }
 
@@ -173,7 +182,11 @@ private final RaftContext context;
             recordRound(slot, context.getCountedState(slot, envelope), accepted.round());
         } else if (message instanceof AppendRejected rejected && rejected.round() > 0) {
             roundRequested |= replicators[slot].onRejected(rejected, round + 1);
-            recordRound(slot, context.getCountedState(slot, envelope), rejected.round()); if (envelope.senderState() == VoterState.DAMAGED) { countDamagedVoter(slot, rejected.round()); } } else if (message instanceof ReadIndexRequest request) {
+            recordRound(slot, context.getCountedState(slot, envelope), rejected.round());
+            if (envelope.senderState() == VoterState.DAMAGED) {
+                countDamagedVoter(slot, rejected.round());
+            }
+        } else if (message instanceof ReadIndexRequest request) {
             // Until the term's first entry commits, the commit index may trail that of the previous leader.
             long readIndex = Math.max(context.committed.getCommitIndex(), termStartIndex);
             pendingReads.add(new PendingRead(round + 1, slot, new ReadIndexResponse(request.sequence(), readIndex)));
@@ -225,18 +238,18 @@ private final RaftContext context;
     }
 
     /**
- * A DAMAGED voter counts only in the quorum of all voters, which does not rely on its disk. So it need not store the
- * entries, only confirm the term after they were appended, and the others can rejoin while it fetches its state.
- */
-private void countDamagedVoter(int slot, long answeredRound) {
-    TermCheck check = termChecks[slot];
-    if (answeredRound >= check.round()) {
-        recordDurableIndex(slot, VoterState.DAMAGED, check.lastIndex());
-        termChecks[slot] = new TermCheck(round + 1, log.getLastIndex());
+     * A DAMAGED voter counts only in the quorum of all voters, which does not rely on its disk. So it need not store the
+     * entries, only confirm the term after they were appended, and the others can rejoin while it fetches its state.
+     */
+    private void countDamagedVoter(int slot, long answeredRound) {
+        TermCheck check = termChecks[slot];
+        if (answeredRound >= check.round()) {
+            recordDurableIndex(slot, VoterState.DAMAGED, check.lastIndex());
+            termChecks[slot] = new TermCheck(round + 1, log.getLastIndex());
+        }
     }
-}
 
-private void recordRound(int slot, VoterState state, long acknowledgedRound) {
+    private void recordRound(int slot, VoterState state, long acknowledgedRound) {
         acknowledgedRounds.recordValue(slot, state, acknowledgedRound);
         if (acknowledgedRound <= confirmedRound || acknowledgedRounds.getQuorumValue() <= confirmedRound) {
             return;
@@ -260,17 +273,44 @@ private void recordRound(int slot, VoterState state, long acknowledgedRound) {
     /** The target campaigns once it has the whole log and that is committed, so that no proposal's outcome is unknown. */
     private void continueTransfer() {
         long readyIndex = Math.min(durableIndexes.getActiveValue(transferSlot), context.committed.getCommitIndex());
-        if (context.getRunningTimeNs() > transferDeadlineNs) {
+        long elapsedNs = context.getRunningTimeNs() - transferStartNs;
+        if (elapsedNs > context.settings.electionTimeoutNs()) {
+            abandonUnsentEntries();
+        }
+        if (elapsedNs > context.settings.quorumTimeoutNs()) {
             abortTransfer("it timed out");
-        } else if (readyIndex == log.getLastIndex() && transferSentRound < round) {
+        } else if (readyIndex >= getLastIndexToSend() && transferSentRound < round) {
             transferSentRound = round;
             context.send(transferSlot, new TimeoutNow());
         }
     }
 
+    /**
+     * A slow link may need seconds for the rest of the log, which clients can send to the next leader instead. This voter
+     * then refuses its vote for the shorter log, so the followers must be a majority without it.
+     */
+    private void abandonUnsentEntries() {
+        long sentIndex = termStartIndex;
+        int activeCount = 0;
+        for (int slot = 0; slot < replicators.length; slot++) {
+            if (slot != ownSlot) {
+                sentIndex = Math.max(sentIndex, replicators[slot].getSentIndex());
+                activeCount += durableIndexes.getActiveValue(slot) > 0 && lastMessageNs[slot] > transferStartNs ? 1 : 0;
+            }
+        }
+        if (activeCount >= context.voters.getMajority()) {
+            transferIndex = sentIndex;
+        }
+    }
+
+    private long getLastIndexToSend() {
+        return Math.min(log.getLastIndex(), transferIndex);
+    }
+
     private void abortTransfer(String cause) {
         int targetId = context.voters.getId(transferSlot);
         transferSlot = NO_SLOT;
+        transferIndex = Long.MAX_VALUE;
         context.reportRole("aborted the transfer to replica " + targetId + " because " + cause);
     }
 
@@ -282,7 +322,7 @@ private void recordRound(int slot, VoterState state, long acknowledgedRound) {
         context.becomeFollower("no log write completed for " + context.settings.diskTimeoutNs() / 1_000_000 + " ms");
     }
 
-    /** Prefers the follower with the most durable entries, and then the one that responded last. */
+    /** Prefers a follower that is not slow, then the most durable entries, then the one that responded last. */
     private int findBestSuccessor() {
         int bestSlot = NO_SLOT;
         for (int slot = 0; slot < replicators.length; slot++) {
@@ -294,6 +334,9 @@ private void recordRound(int slot, VoterState state, long acknowledgedRound) {
     }
 
     private int compareProgress(int slot, int otherSlot) {
+        if (context.slowVoters.get(slot) != context.slowVoters.get(otherSlot)) {
+            return context.slowVoters.get(slot) ? -1 : 1;
+        }
         int byIndex = Long.compare(durableIndexes.getActiveValue(slot), durableIndexes.getActiveValue(otherSlot));
         return byIndex != 0
                 ? byIndex

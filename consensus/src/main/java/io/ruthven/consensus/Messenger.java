@@ -93,8 +93,15 @@ final class Messenger {
         if (clusterId == null || recipient == null) {
             return;
         }
-        Envelope envelope =
-                new Envelope(clusterId, voterSetHash, incarnation, recipient, ownState, resumedJoinId, persistent.getTerm(), message);
+        Envelope envelope = new Envelope(
+                clusterId,
+                voterSetHash,
+                incarnation,
+                recipient,
+                ownState,
+                resumedJoinId,
+                persistent.getTerm(),
+                message);
         if (heldMessages.isEmpty() && persistent.isDurable()) {
             transmitEnvelope(slot, envelope);
         } else if (heldMessages.size() < MAX_HELD_MESSAGES) {

@@ -6,10 +6,14 @@ import org.jspecify.annotations.Nullable;
 /** The working copy of the hard state. Changes accumulate until {@link #saveChanges}, so a term and its vote share a write. */
 final class PersistentState {
     private final RaftLog log;
-    private final ResumeRecord resumeRecord; private HardState current;
-    private boolean changed; private boolean recorded;
+    private final ResumeRecord resumeRecord;
+    private HardState current;
+    private boolean changed;
+    private boolean recorded;
 
-    PersistentState(RaftLog log, VoterSet voters, ResumeRecord resumeRecord) { this.log = log; this.resumeRecord = resumeRecord;
+    PersistentState(RaftLog log, VoterSet voters, ResumeRecord resumeRecord) {
+        this.log = log;
+        this.resumeRecord = resumeRecord;
         HardState saved = log.getHardState();
         if (saved == null) {
             current = new HardState(voters.getOwnId(), voters.getIds(), null, 0, null, true);
@@ -38,8 +42,14 @@ final class PersistentState {
     }
 
     /** Returns whether the voter may act on the current state: it is on the disk, and then also in the resume record. */
-boolean isDurable() { boolean durable = !changed && log.isHardStateDurable();
-if (durable && !recorded) { recorded = true; resumeRecord.recordHardState(); } return durable; }
+    boolean isDurable() {
+        boolean durable = !changed && log.isHardStateDurable();
+        if (durable && !recorded) {
+            recorded = true;
+            resumeRecord.recordHardState();
+        }
+        return durable;
+    }
 
     /** Enters {@code term} without a vote, unless the current term is at least as high. */
     void advanceTerm(long term) {
@@ -74,7 +84,8 @@ if (durable && !recorded) { recorded = true; resumeRecord.recordHardState(); } r
     }
 
     private void replaceState(HardState newState) {
-        current = newState; recorded = false;
+        current = newState;
+        recorded = false;
         changed = true;
     }
 }

@@ -1,11 +1,11 @@
 package io.ruthven.consensus;
 
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a voter that outlives its roles. */
 final class RaftContext {
@@ -15,7 +15,9 @@ final class RaftContext {
     final RaftHost host;
     final RandomGenerator random;
     final Incarnation self;
-    final ResumeRecord resumeRecord; final LastJoins lastJoins; final PersistentState persistent;
+    final ResumeRecord resumeRecord;
+    final LastJoins lastJoins;
+    final PersistentState persistent;
     final Messenger messenger;
     final CommittedLog committed;
     final ElectionTimeout electionTimeout;
@@ -29,21 +31,32 @@ final class RaftContext {
     private final long[] unansweredSinceNs;
 
     private Role role;
-    private boolean active; private @Nullable UUID resumedJoinId;
+    private boolean active;
+    private @Nullable UUID resumedJoinId;
     private long forcedTerm = -1;
     private long runningTimeNs;
     private long lastTickNs;
     private long observedDurableIndex;
     private long lastDiskProgressNs;
 
-    RaftContext(VoterSet voters, RaftSettings settings, RaftLog log, ByteBuffer resumeMemory, RaftHost host, RandomGenerator random) {
+    RaftContext(
+            VoterSet voters,
+            RaftSettings settings,
+            RaftLog log,
+            ByteBuffer resumeMemory,
+            RaftHost host,
+            RandomGenerator random) {
         this.voters = voters;
         this.settings = settings;
         this.log = log;
         this.host = host;
         this.random = random;
         self = new Incarnation(voters.getOwnId(), new UUID(random.nextLong(), random.nextLong()));
-        resumeRecord = new ResumeRecord(resumeMemory, log); resumedJoinId = resumeRecord.getJoinId(); active = resumedJoinId != null; lastJoins = new LastJoins(log); persistent = new PersistentState(log, voters, resumeRecord);
+        resumeRecord = new ResumeRecord(resumeMemory, log);
+        resumedJoinId = resumeRecord.getJoinId();
+        active = resumedJoinId != null;
+        lastJoins = new LastJoins(log);
+        persistent = new PersistentState(log, voters, resumeRecord);
         messenger = new Messenger(voters, self.id(), persistent, host);
         committed = new CommittedLog(log, host, self, lastJoins, resumeRecord);
         electionTimeout = new ElectionTimeout(settings);
@@ -123,21 +136,33 @@ final class RaftContext {
     }
 
     /** Returns the state with which this voter counts its own vote or acknowledgement. */
-VoterState getCountedState() { return verifyState(voters.getOwnSlot(), getVoterState(), resumedJoinId); }
+    VoterState getCountedState() {
+        return verifyState(voters.getOwnSlot(), getVoterState(), resumedJoinId);
+    }
 
-VoterState getCountedState(int slot, Envelope response) { return verifyState(slot, response.senderState(), response.resumedJoinId()); }
+    VoterState getCountedState(int slot, Envelope response) {
+        return verifyState(slot, response.senderState(), response.resumedJoinId());
+    }
 
-/** A machine that was replaced cannot know it, so the voter that counts checks its own log for a later JOIN. */
-private VoterState verifyState(int slot, VoterState claimed, @Nullable UUID joinId) {
-return joinId == null || lastJoins.isLastJoin(voters.getId(slot), joinId) ? claimed : VoterState.RECOVERING; }
+    /** A machine that was replaced cannot know it, so the voter that counts checks its own log for a later JOIN. */
+    private VoterState verifyState(int slot, VoterState claimed, @Nullable UUID joinId) {
+        return joinId == null || lastJoins.isLastJoin(voters.getId(slot), joinId) ? claimed : VoterState.RECOVERING;
+    }
 
-/** Returns whether this voter is ACTIVE by the JOIN of an earlier process. */
-boolean hasResumed() { return resumedJoinId != null; }
+    /** Returns whether this voter is ACTIVE by the JOIN of an earlier process. */
+    boolean hasResumed() {
+        return resumedJoinId != null;
+    }
 
-/** Makes a resumed voter RECOVERING, as after a start without a record. */
-void cancelResumption() { resumeRecord.erase(); resumedJoinId = null; active = false; committed.requireOwnJoin(); }
+    /** Makes a resumed voter RECOVERING, as after a start without a record. */
+    void cancelResumption() {
+        resumeRecord.erase();
+        resumedJoinId = null;
+        active = false;
+        committed.requireOwnJoin();
+    }
 
-boolean isServing() {
+    boolean isServing() {
         return active && committed.isCurrent();
     }
 
@@ -147,9 +172,13 @@ boolean isServing() {
     }
 
     void recordForcedQuorum() {
-        forcedTerm = persistent.getTerm(); resumeRecord.erase(); }
+        forcedTerm = persistent.getTerm();
+        resumeRecord.erase();
+    }
 
-boolean wasForced() { return forcedTerm >= 0; }
+    boolean wasForced() {
+        return forcedTerm >= 0;
+    }
 
     /** Returns whether an operator has forced a quorum since the last election that this voter knows of. */
     boolean isForcedTerm() {

@@ -1,6 +1,5 @@
 package io.ruthven.consensus;
 
-import java.nio.ByteBuffer;
 import io.ruthven.consensus.Message.AppendRejected;
 import io.ruthven.consensus.Message.AppendRequest;
 import io.ruthven.consensus.Message.Proposal;
@@ -8,6 +7,7 @@ import io.ruthven.consensus.Message.ReadIndexResponse;
 import io.ruthven.consensus.Message.VoteRequest;
 import io.ruthven.consensus.Message.VoteResponse;
 import io.ruthven.protocol.ByteReader;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -33,19 +33,21 @@ public final class RaftNode {
     private final Consumer<Envelope> localReceiver;
 
     /** Starts as a follower. Throws {@link IllegalArgumentException} if the IDs differ from those that {@code log} holds.
- *
- * @param resumeMemory holds the {@link ResumeRecord}; all zeros if there is none
- */
+     *
+     * @param resumeMemory holds the {@link ResumeRecord}; all zeros if there is none
+     */
     public RaftNode(
             int nodeId,
             List<Integer> voterIds,
             RaftSettings settings,
-            RaftLog log, ByteBuffer resumeMemory,
+            RaftLog log,
+            ByteBuffer resumeMemory,
             RaftHost host,
             RandomGenerator random) {
         voters = new VoterSet(nodeId, voterIds);
         context = new RaftContext(voters, settings, log, resumeMemory, host, random);
-        readIndexRequests = new ReadIndexRequests(context); recovery = new Recovery(context, readIndexRequests);
+        readIndexRequests = new ReadIndexRequests(context);
+        recovery = new Recovery(context, readIndexRequests);
         localReceiver = envelope -> dispatchEnvelope(voters.getOwnSlot(), envelope);
     }
 
@@ -220,12 +222,14 @@ public final class RaftNode {
     }
 
     /**
- * Starts the {@link ResumeRecord} if this voter qualifies. The host calls it periodically once no voter can run release
- * 0.1.0, which does not decode the messages of a resumed voter.
- */
-public void enableResumption() { recovery.startResumeRecord(); }
+     * Starts the {@link ResumeRecord} if this voter qualifies. The host calls it periodically once no voter can run release
+     * 0.1.0, which does not decode the messages of a resumed voter.
+     */
+    public void enableResumption() {
+        recovery.startResumeRecord();
+    }
 
-/** Returns whether this voter may answer clients: it is ACTIVE and has replayed its log, its own JOIN included. */
+    /** Returns whether this voter may answer clients: it is ACTIVE and has replayed its log, its own JOIN included. */
     public boolean isServing() {
         return context.isServing();
     }

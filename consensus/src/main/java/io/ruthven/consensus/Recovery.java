@@ -10,15 +10,19 @@ import java.util.UUID;
 final class Recovery {
     private final RaftContext context;
     private final PersistentState persistent;
-    private final CommittedLog committed; private final ReadIndexRequests readIndexRequests;
+    private final CommittedLog committed;
+    private final ReadIndexRequests readIndexRequests;
     private final Queue<Runnable> damageCallbacks = new ArrayDeque<>();
 
-    private boolean repairPending; private boolean resumptionReported;
+    private boolean repairPending;
+    private boolean resumptionReported;
     private boolean clearingDamagedFlag;
     private long joinRequestTerm;
     private long joinRetryNs;
 
-    Recovery(RaftContext context, ReadIndexRequests readIndexRequests) { this.context = context; this.readIndexRequests = readIndexRequests;
+    Recovery(RaftContext context, ReadIndexRequests readIndexRequests) {
+        this.context = context;
+        this.readIndexRequests = readIndexRequests;
         persistent = context.persistent;
         committed = context.committed;
     }
@@ -31,9 +35,14 @@ final class Recovery {
         if (!committed.isLoaded()) {
             committed.requestCheckpoint(context.log.getBaseIndex());
         } else {
-context.lastJoins.continueScan();
-if (context.hasResumed()) { verifyResumption(); }
-if (!repairPending) { continueJoin(); } }
+            context.lastJoins.continueScan();
+            if (context.hasResumed()) {
+                verifyResumption();
+            }
+            if (!repairPending) {
+                continueJoin();
+            }
+        }
         if (clearingDamagedFlag && persistent.isDurable() && !persistent.isDamaged()) {
             clearingDamagedFlag = false;
             context.host.onStatusChanged("cleared the damaged flag");
@@ -84,7 +93,10 @@ if (!repairPending) { continueJoin(); } }
         if (context.getVoterState() == VoterState.DAMAGED) {
             throw new IllegalStateException(describeSelf() + " is damaged and cannot be part of a forced quorum");
         }
-        context.recordForcedQuorum(); if (context.hasResumed()) { context.cancelResumption(); }
+        context.recordForcedQuorum();
+        if (context.hasResumed()) {
+            context.cancelResumption();
+        }
         if (!isActive()) {
             context.becomeActive("an operator forced a quorum of replicas " + memberIds
                     + "; acknowledged fills are lost if one of their disks is old");
@@ -126,18 +138,26 @@ if (!repairPending) { continueJoin(); } }
     }
 
     /** Lets the next process resume, if a committed JOIN has made this one ACTIVE. */
-void startResumeRecord() {
-if (context.resumeRecord.getJoinId() == null && isActive() && !context.wasForced() && persistent.isDurable()) { context.resumeRecord.start(context.self.id()); } }
+    void startResumeRecord() {
+        if (context.resumeRecord.getJoinId() == null && isActive() && !context.wasForced() && persistent.isDurable()) {
+            context.resumeRecord.start(context.self.id());
+        }
+    }
 
-private void verifyResumption() {
-if (context.getCountedState() == VoterState.ACTIVE) {
-   if (!resumptionReported) { resumptionReported = true; context.host.onStatusChanged("ACTIVE: resumed, because the disk has all that the previous process acknowledged"); }
-} else if (context.lastJoins.isKnown()) {
-   context.cancelResumption();
-   context.host.onStatusChanged("cannot resume, because another machine has joined with this replica ID");
-} }
+    private void verifyResumption() {
+        if (context.getCountedState() == VoterState.ACTIVE) {
+            if (!resumptionReported) {
+                resumptionReported = true;
+                context.host.onStatusChanged(
+                        "ACTIVE: resumed, because the disk has all that the previous process acknowledged");
+            }
+        } else if (context.lastJoins.isKnown()) {
+            context.cancelResumption();
+            context.host.onStatusChanged("cannot resume, because another machine has joined with this replica ID");
+        }
+    }
 
-private void continueJoin() {
+    private void continueJoin() {
         long joinIndex = committed.getCommittedJoinIndex();
         if (joinIndex == 0) {
             requestJoin();
@@ -154,15 +174,23 @@ private void continueJoin() {
     private void requestJoin() {
         boolean due = joinRequestTerm != persistent.getTerm() || context.getRunningTimeNs() >= joinRetryNs;
         if (due && context.getRole().getLeaderSlot() != VoterSet.NO_SLOT) {
-if (context.hasResumed()) { readIndexRequests.addRead(this::onReadIndex); } else { context.trySendToLeader(new JoinRequest()); }
+            if (context.hasResumed()) {
+                readIndexRequests.addRead(this::onReadIndex);
+            } else {
+                context.trySendToLeader(new JoinRequest());
+            }
             joinRequestTerm = persistent.getTerm();
             joinRetryNs = context.getRunningTimeNs() + context.settings.electionTimeoutNs();
         }
     }
 
-    private void onReadIndex(long readIndex) { if (readIndex != RaftNode.NO_INDEX && context.hasResumed()) { committed.substituteJoinIndex(readIndex); } }
+    private void onReadIndex(long readIndex) {
+        if (readIndex != RaftNode.NO_INDEX && context.hasResumed()) {
+            committed.substituteJoinIndex(readIndex);
+        }
+    }
 
-private boolean isActive() {
+    private boolean isActive() {
         return context.getVoterState() == VoterState.ACTIVE;
     }
 

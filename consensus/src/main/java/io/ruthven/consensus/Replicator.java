@@ -3,25 +3,18 @@ package io.ruthven.consensus;
 import io.ruthven.consensus.Message.AppendAccepted;
 import io.ruthven.consensus.Message.AppendRejected;
 import io.ruthven.consensus.Message.AppendRequest;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 
 /** Sends the leader's log to one follower: it probes for the last common entry, then streams within a window. */
 final class Replicator {
-    private static final int MAX_IN_FLIGHT_MESSAGES = 1024;
 
     /** How long a new commit index may wait for the next entry to carry it, while more commits are on their way. */
     private static final long COMMIT_NOTICE_DELAY_NS = 200_000;
 
-    private record InFlightMessage(long lastIndex, int byteCount) {}
-
     private final RaftContext context;
     private final RaftLog log;
     private final int slot;
-    private final Queue<InFlightMessage> inFlight = new ArrayDeque<>();
-
-    private long inFlightBytes;
+    private final SendWindow window;
     private long sentIndex;
     private long sentRound;
     private long sentCommitIndex;
@@ -36,6 +29,7 @@ final class Replicator {
         this.context = context;
         this.log = context.log;
         this.slot = slot;
+        window = new SendWindow(context.settings);
         sentIndex = log.getLastIndex();
     }
 
@@ -43,13 +37,13 @@ final class Replicator {
         return sentIndex;
     }
 
-    void sendPending(long round) {
+    void sendPending(long round, long lastIndex) {
         if (sentIndex < log.getBaseIndex()) {
             startProbe(log.getBaseIndex(), round);
         }
-        while (!probing && sentIndex < log.getLastIndex() && !isWindowFull()) {
-            List<LogEntry> entries =
-                    log.getEntries(sentIndex + 1, log.getLastIndex(), context.settings.maxAppendBytes());
+        while (!probing && sentIndex < lastIndex && window.getFreeBytes() > 0) {
+            int maxBytes = (int) Math.min(context.settings.maxAppendBytes(), window.getFreeBytes());
+            List<LogEntry> entries = log.getEntries(sentIndex + 1, lastIndex, maxBytes);
             if (entries.isEmpty()) {
                 break;
             }
@@ -66,9 +60,7 @@ final class Replicator {
             sentIndex = accepted.matchIndex();
             probing = false;
         }
-        while (!inFlight.isEmpty() && inFlight.element().lastIndex() <= accepted.durableIndex()) {
-            inFlightBytes -= inFlight.remove().byteCount();
-        }
+        window.onAccepted(accepted.matchIndex(), accepted.durableIndex(), context.getRunningTimeNs());
     }
 
     /** Returns whether a probe at a lower index must be sent in {@code nextRound}. */
@@ -89,12 +81,7 @@ final class Replicator {
         probing = true;
         probeRound = round;
         sentIndex = index;
-        inFlight.clear();
-        inFlightBytes = 0;
-    }
-
-    private boolean isWindowFull() {
-        return inFlightBytes >= context.settings.maxInFlightBytes() || inFlight.size() >= MAX_IN_FLIGHT_MESSAGES;
+        window.clear();
     }
 
     private boolean isCommitNoticeDue() {
@@ -120,7 +107,6 @@ final class Replicator {
             byteCount += entry.payload().length;
         }
         sentIndex += entries.size();
-        inFlightBytes += byteCount;
-        inFlight.add(new InFlightMessage(sentIndex, byteCount));
+        window.onSent(sentIndex, byteCount);
     }
 }

@@ -104,11 +104,13 @@ public final class ResumeRecord {
         if (state == null || state.damaged() || !clusterId.equals(state.clusterId())) {
             return false;
         }
-        return state.term() > term || (state.term() == term && (votedFor.equals(NO_ID) || votedFor.equals(getVote(state))));
+        return state.term() > term
+                || (state.term() == term && (votedFor.equals(NO_ID) || votedFor.equals(getVote(state))));
     }
 
     private boolean hasRecordedEntry() {
-        return entryIndex < log.getBaseIndex() || (entryIndex <= log.getLastIndex() && log.getTermAt(entryIndex) == entryTerm);
+        return entryIndex < log.getBaseIndex()
+                || (entryIndex <= log.getLastIndex() && log.getTermAt(entryIndex) == entryTerm);
     }
 
     private void writeRecord() {

@@ -29,7 +29,25 @@ class EnvelopeCodecTest {
                         new Message.Proposal(new byte[] {1, 2}),
                         new Message.ReadIndexRequest(300),
                         new Message.ReadIndexResponse(300, 400))
-                .flatMap(message -> Stream.of(new Envelope(new UUID(1, 2), 3, new UUID(4, 5), new UUID(6, 7), VoterState.DAMAGED, null, 8, message), new Envelope(new UUID(1, 2), 3, new UUID(4, 5), new UUID(6, 7), VoterState.ACTIVE, new UUID(9, 10), 8, message)));
+                .flatMap(message -> Stream.of(
+                        new Envelope(
+                                new UUID(1, 2),
+                                3,
+                                new UUID(4, 5),
+                                new UUID(6, 7),
+                                VoterState.DAMAGED,
+                                null,
+                                8,
+                                message),
+                        new Envelope(
+                                new UUID(1, 2),
+                                3,
+                                new UUID(4, 5),
+                                new UUID(6, 7),
+                                VoterState.ACTIVE,
+                                new UUID(9, 10),
+                                8,
+                                message)));
     }
 
     static byte[] encodeEnvelope(Envelope envelope) {

@@ -1,14 +1,14 @@
 package io.ruthven.consensus;
 
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.consensus.MemoryLog.Image;
 import io.ruthven.consensus.TestCluster.Packet;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -40,14 +40,16 @@ class RandomizedRaftTest {
         private final TestCluster cluster;
         private final SplittableRandom random;
         private final List<Image> backups = new ArrayList<>();
-        private final Map<Integer, TestVoter> replacedMachines = new HashMap<>(); private final List<Packet> delayedPackets = new ArrayList<>();
+        private final Map<Integer, TestVoter> replacedMachines = new HashMap<>();
+        private final List<Packet> delayedPackets = new ArrayList<>();
 
         /** The voters that got an old or empty disk and have not rejoined since. */
         private final BitSet badDisks = new BitSet();
 
         Execution(long seed) {
             cluster = new TestCluster(seed % 3 == 0 ? 5 : 3, seed).bootstrapVoters();
-            cluster.resumptionEnabled = seed % 4 != 0; random = cluster.random;
+            cluster.resumptionEnabled = seed % 4 != 0;
+            random = cluster.random;
             cluster.voters.forEach(voter -> backups.add(voter.log.disk.createCopy()));
         }
 
@@ -118,24 +120,35 @@ class RandomizedRaftTest {
                 case 7 -> voter.takeCheckpoint();
                 case 8, 9 -> cluster.healNetwork();
                 case 10 -> cluster.replaceMachine(voter, voter.log.disk);
-case 11 -> replaceMachine(voter);
-case 12 -> returnToReplacedMachine(voter.id);
-default -> restartStoppedVoters();
+                case 11 -> replaceMachine(voter);
+                case 12 -> returnToReplacedMachine(voter.id);
+                default -> restartStoppedVoters();
             }
         }
 
         private void replaceDisk(TestVoter voter, Image disk) {
-            if (tryMarkBadDisk(voter.id)) { cluster.restartVoter(voter, disk); } }
+            if (tryMarkBadDisk(voter.id)) {
+                cluster.restartVoter(voter, disk);
+            }
+        }
 
-private void replaceMachine(TestVoter voter) {
-replacedMachines.put(voter.id, voter);
-cluster.replaceMachine(voter, tryMarkBadDisk(voter.id) ? new Image() : voter.log.disk); }
+        private void replaceMachine(TestVoter voter) {
+            replacedMachines.put(voter.id, voter);
+            cluster.replaceMachine(voter, tryMarkBadDisk(voter.id) ? new Image() : voter.log.disk);
+        }
 
-private void returnToReplacedMachine(int id) {
-if (replacedMachines.containsKey(id) && tryMarkBadDisk(id)) { cluster.returnToMachine(replacedMachines.remove(id)); } }
+        private void returnToReplacedMachine(int id) {
+            if (replacedMachines.containsKey(id) && tryMarkBadDisk(id)) {
+                cluster.returnToMachine(replacedMachines.remove(id));
+            }
+        }
 
-private boolean tryMarkBadDisk(int id) {
-if (badDisks.cardinality() < cluster.voters.size() / 2) { badDisks.set(id); } return badDisks.get(id); }
+        private boolean tryMarkBadDisk(int id) {
+            if (badDisks.cardinality() < cluster.voters.size() / 2) {
+                badDisks.set(id);
+            }
+            return badDisks.get(id);
+        }
 
         private void restartStoppedVoters() {
             List.copyOf(cluster.voters).stream().filter(voter -> !voter.running).forEach(cluster::restartVoter);

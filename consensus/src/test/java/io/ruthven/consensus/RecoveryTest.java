@@ -165,7 +165,8 @@ class RecoveryTest extends ThreeVoterFixture {
                 cluster.voterIds.hashCode(),
                 b.node.getIncarnation(),
                 c.node.getIncarnation(),
-                VoterState.ACTIVE, null,
+                VoterState.ACTIVE,
+                null,
                 other.term(),
                 request));
 
@@ -178,7 +179,8 @@ class RecoveryTest extends ThreeVoterFixture {
     @Test
     void changedVoterSetIsRefused() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> new RaftNode(a.id, List.of(a.id), TestCluster.SETTINGS, a.log, a.resumeMemory, a, cluster.random))
+                .isThrownBy(() -> new RaftNode(
+                        a.id, List.of(a.id), TestCluster.SETTINGS, a.log, a.resumeMemory, a, cluster.random))
                 .withMessageContaining("voters [0, 1, 2]");
     }
 

@@ -83,7 +83,8 @@ class ResumptionTest extends ThreeVoterFixture {
     void forcedVoterDoesNotResume() {
         cluster.killVoter(c);
         TestVoter forced = cluster.replaceMachine(b, b.log.disk);
-        forced.node.forceQuorum(List.of(new Incarnation(a.id, a.node.getIncarnation()), new Incarnation(b.id, forced.node.getIncarnation())));
+        forced.node.forceQuorum(List.of(
+                new Incarnation(a.id, a.node.getIncarnation()), new Incarnation(b.id, forced.node.getIncarnation())));
         cluster.runUntilConverged();
 
         assertThat(cluster.restartVoter(forced).getState()).isEqualTo(VoterState.RECOVERING);

@@ -1,9 +1,8 @@
 package io.ruthven.consensus;
 
-import io.ruthven.consensus.ResumeRecord;
-import java.nio.ByteBuffer;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -39,7 +38,8 @@ final class TestCluster {
     /** Sees every sent packet, and returns true to drop it. */
     Predicate<Packet> dropFilter = packet -> false;
 
-    boolean resumptionEnabled; long nowNs;
+    boolean resumptionEnabled;
+    long nowNs;
     private long proposalCount;
 
     TestCluster(int voterCount, long seed) {
@@ -98,16 +98,24 @@ final class TestCluster {
         return restartVoter(voter, voter.log.disk);
     }
 
-    TestVoter restartVoter(TestVoter voter, MemoryLog.Image disk) { return startProcess(voter, disk, voter.resumeMemory); }
+    TestVoter restartVoter(TestVoter voter, MemoryLog.Image disk) {
+        return startProcess(voter, disk, voter.resumeMemory);
+    }
 
-TestVoter replaceMachine(TestVoter voter, MemoryLog.Image disk) { return startProcess(voter, disk, createResumeMemory()); }
+    TestVoter replaceMachine(TestVoter voter, MemoryLog.Image disk) {
+        return startProcess(voter, disk, createResumeMemory());
+    }
 
-/** Replaces the current process of a voter with one on the machine where {@code stopped} ran. */
-TestVoter returnToMachine(TestVoter stopped) { return startProcess(voters.get(stopped.id), stopped.log.disk, stopped.resumeMemory); }
+    /** Replaces the current process of a voter with one on the machine where {@code stopped} ran. */
+    TestVoter returnToMachine(TestVoter stopped) {
+        return startProcess(voters.get(stopped.id), stopped.log.disk, stopped.resumeMemory);
+    }
 
-private static ByteBuffer createResumeMemory() { return ByteBuffer.allocate(ResumeRecord.SIZE_BYTES); }
+    private static ByteBuffer createResumeMemory() {
+        return ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
+    }
 
-private TestVoter startProcess(TestVoter voter, MemoryLog.Image disk, ByteBuffer resumeMemory) {
+    private TestVoter startProcess(TestVoter voter, MemoryLog.Image disk, ByteBuffer resumeMemory) {
         killVoter(voter);
         TestVoter restarted = new TestVoter(this, voter.id, disk.createCopy(), resumeMemory);
         voters.set(voter.id, restarted);

@@ -7,7 +7,8 @@ import java.util.Arrays;
 final class TestVoter implements RaftHost {
     final int id;
     final MemoryLog log;
-    final ByteBuffer resumeMemory; final RaftNode node;
+    final ByteBuffer resumeMemory;
+    final RaftNode node;
 
     boolean running = true;
     boolean paused;
@@ -19,7 +20,8 @@ final class TestVoter implements RaftHost {
     private final TestCluster cluster;
     private long requestedCheckpointIndex = RaftNode.NO_INDEX;
 
-    TestVoter(TestCluster cluster, int id, MemoryLog.Image disk, ByteBuffer resumeMemory) { this.resumeMemory = resumeMemory;
+    TestVoter(TestCluster cluster, int id, MemoryLog.Image disk, ByteBuffer resumeMemory) {
+        this.resumeMemory = resumeMemory;
         this.cluster = cluster;
         this.id = id;
         log = new MemoryLog(disk);
@@ -61,7 +63,10 @@ final class TestVoter implements RaftHost {
         if (!applyBlocked) {
             applyCommittedEntries();
         }
-        node.tick(cluster.nowNs); if (cluster.resumptionEnabled) { node.enableResumption(); }
+        node.tick(cluster.nowNs);
+        if (cluster.resumptionEnabled) {
+            node.enableResumption();
+        }
         for (TestVoter peer : cluster.voters) {
             if (peer.id != id) {
                 peer.node.setPeerServing(id, node.isServing());

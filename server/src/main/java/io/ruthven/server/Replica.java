@@ -1,6 +1,5 @@
 package io.ruthven.server;
 
-import java.nio.ByteBuffer;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.protocol.handshake.Purpose;
@@ -29,6 +28,7 @@ import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.log.LogExecutors;
 import io.ruthven.storage.log.SegmentedLog;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -54,7 +54,8 @@ public final class Replica {
             ClusterConfig config,
             ReplicaSettings settings,
             Platform platform,
-            DataDirectory directory, ByteBuffer resumeMemory,
+            DataDirectory directory,
+            ByteBuffer resumeMemory,
             Supplier<PrincipalRegistry> principals,
             ReplicaListener listener) {
         List<Integer> voterIds = config.getReplicaIds();
@@ -94,7 +95,9 @@ public final class Replica {
                 settings,
                 platform,
                 loop,
-                dialer, log, resumeMemory,
+                dialer,
+                log,
+                resumeMemory,
                 host -> new StateStore(storeEnvironment, log, fileSources, host),
                 listener));
 

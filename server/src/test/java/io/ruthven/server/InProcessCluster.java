@@ -1,7 +1,5 @@
 package io.ruthven.server;
 
-import io.ruthven.consensus.ResumeRecord;
-import java.nio.ByteBuffer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +9,7 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.consensus.RaftSettings;
+import io.ruthven.consensus.ResumeRecord;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Fill;
@@ -32,6 +31,7 @@ import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.storage.file.MemoryDirectory;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
@@ -106,7 +106,15 @@ final class InProcessCluster implements AutoCloseable {
                 id,
                 new RunningReplica(
                         platform,
-                        new Replica(id, config, settings, platform, disks.get(id), ByteBuffer.allocate(ResumeRecord.SIZE_BYTES), () -> principals, listener)));
+                        new Replica(
+                                id,
+                                config,
+                                settings,
+                                platform,
+                                disks.get(id),
+                                ByteBuffer.allocate(ResumeRecord.SIZE_BYTES),
+                                () -> principals,
+                                listener)));
     }
 
     void stopReplica(int id) {

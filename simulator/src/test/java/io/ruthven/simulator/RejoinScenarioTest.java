@@ -93,7 +93,10 @@ class RejoinScenarioTest extends ThreeReplicaFixture {
     }
 
     private static void restartWithStalledReplay(SimulatedReplica replica) {
-        replica.losePower(); replica.start(); replica.getProcess().stallThreads("log-reader", PERMANENT_STALL_NS);
+        replica.kill();
+        replica.losePower();
+        replica.start();
+        replica.getProcess().stallThreads("log-reader", PERMANENT_STALL_NS);
     }
 
     private ReplicaStatus getStatus(SimulatedReplica replica) {

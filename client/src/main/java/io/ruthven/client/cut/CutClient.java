@@ -92,7 +92,7 @@ public final class CutClient implements AutoCloseable {
                 throw createRefusal(requestId, result);
             }
             return result.status() == Status.APPLIED
-                    ? startDownload(result.position(), Math.max(1, replicas.size() - 1), NEW_CUT_ROUND_TIMEOUT_NS)
+                    ? startDownload(result.position(), countFastFollowers(), NEW_CUT_ROUND_TIMEOUT_NS)
                     : getCut(result.position());
         });
     }
@@ -136,12 +136,22 @@ public final class CutClient implements AutoCloseable {
         return download.getResult();
     }
 
-    /** The leader comes last because its link carries the fills. All clients ask the same follower for one old cut. */
+    private int countFastFollowers() {
+        return (int) Math.max(
+                1,
+                replicas.stream()
+                                .filter(replica -> !client.isSlow(replica.id()))
+                                .count()
+                        - 1);
+    }
+
+    /** The leader, whose link carries the fills, precedes only slow replicas. All clients ask the same follower for one old cut. */
     private List<CutDownload.Replica> orderReplicas(long position) {
         int leaderId = client.getLeaderId();
         List<CutDownload.Replica> ordered = new ArrayList<>(replicas);
         Collections.rotate(ordered, (int) position);
-        ordered.sort(Comparator.comparing(replica -> replica.id() == leaderId));
+        ordered.sort(Comparator.comparing((CutDownload.Replica replica) -> client.isSlow(replica.id()))
+                .thenComparing(replica -> replica.id() == leaderId));
         return ordered;
     }
 

@@ -62,6 +62,7 @@ public record Frame(long requestId, Message message) {
                         in.readVarLong(),
                         in.readUnsignedByte(),
                         in.readBoolean(),
+                        in.hasRemaining() && in.readBoolean(),
                         in.hasRemaining() && in.readBoolean())),
         new Type(71, ReplicaStatus.class, ReplicaStatus::decode),
     };

@@ -75,10 +75,12 @@ public sealed interface Response extends Message
      * @param leaderId 0 if the sender knows no leader
      * @param isServing whether the sender answers reads
      * @param tracksClients whether the cluster records each {@link ClientSequence}, and so forwards submissions
+     * @param isSlow whether the sender is slow or behind, so that reads and downloads should prefer another replica
      */
-    record LeaderNotice(long term, int leaderId, boolean isServing, boolean tracksClients) implements Response {
+    record LeaderNotice(long term, int leaderId, boolean isServing, boolean tracksClients, boolean isSlow)
+            implements Response {
         public LeaderNotice(long term, int leaderId, boolean isServing) {
-            this(term, leaderId, isServing, false);
+            this(term, leaderId, isServing, false, false);
         }
 
         @Override
@@ -89,8 +91,8 @@ public sealed interface Response extends Message
         @Override
         public void encodeFields(ByteWriter writer) {
             writer.writeVarLong(term).writeByte(leaderId).writeBoolean(isServing);
-            if (tracksClients) {
-                writer.writeBoolean(true);
+            if (tracksClients || isSlow) {
+                writer.writeBoolean(tracksClients).writeBoolean(isSlow);
             }
         }
     }

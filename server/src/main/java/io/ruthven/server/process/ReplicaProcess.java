@@ -59,7 +59,14 @@ public final class ReplicaProcess {
         }
         try {
             replica = new Replica(
-                    replicaId, config, settings, platform, directory, ResumeMemory.mapFile(dataDirectory, replicaId), PrincipalFile.watch(config), listener);
+                    replicaId,
+                    config,
+                    settings,
+                    platform,
+                    directory,
+                    ResumeMemory.mapFile(dataDirectory, replicaId),
+                    PrincipalFile.watch(config),
+                    listener);
         } catch (RuntimeException e) {
             closeResources();
             throw e;

@@ -31,16 +31,22 @@ final class ResumeMemory {
             if (!Files.getFileStore(DIRECTORY).type().equals("tmpfs")) {
                 throw new IOException("it is not a tmpfs");
             }
-            UUID directoryId = UUID.nameUUIDFromBytes(dataDirectory.toRealPath().toString().getBytes(UTF_8));
+            UUID directoryId =
+                    UUID.nameUUIDFromBytes(dataDirectory.toRealPath().toString().getBytes(UTF_8));
             return mapOwnFile(DIRECTORY.resolve("ruthven-" + replicaId + "-" + directoryId));
         } catch (IOException e) {
-            LOG.warn("Cannot keep a resume record in {}, so a restart will need a majority of other voters: {}", DIRECTORY, e.toString());
+            LOG.warn(
+                    "Cannot keep a resume record in {}, so a restart will need a majority of other voters: {}",
+                    DIRECTORY,
+                    e.toString());
             return ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
         }
     }
 
     private static ByteBuffer mapOwnFile(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
+        try (FileChannel channel = FileChannel.open(
+                path,
+                Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
             if (!Files.getOwner(path, NOFOLLOW_LINKS).equals(Files.getOwner(Path.of("/proc/self")))) {
                 throw new IOException(path + " belongs to another user");

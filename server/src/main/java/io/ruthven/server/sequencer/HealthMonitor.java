@@ -52,6 +52,10 @@ final class HealthMonitor {
         return pressure == ResourcePressure.NONE ? followerRefusal : pressure.toRefusal(ownId);
     }
 
+    boolean isSlow() {
+        return slowness != Condition.HEALTHY;
+    }
+
     /** Must be called once per tick interval. */
     void tick(long nowNs) {
         if (!peers.getSlownessDetector().takeSample(nowNs)) {
@@ -81,7 +85,7 @@ final class HealthMonitor {
         if (current != slowness) {
             LOG.info("This replica's speed changed from {} to {}", slowness.getLabel(), current.getLabel());
             slowness = current;
-            raft.setSlow(ownId, current != Condition.HEALTHY);
+            raft.setSlow(ownId, isSlow());
             peers.broadcastPeerStatus();
         }
     }

@@ -1,6 +1,5 @@
 package io.ruthven.server.sequencer;
 
-import java.nio.ByteBuffer;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.RaftHost;
@@ -32,6 +31,7 @@ import io.ruthven.state.StateSnapshot;
 import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.storage.log.SegmentedLog;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -53,7 +53,8 @@ public final class Sequencer {
             Platform platform,
             EventLoop loop,
             Dialer dialer,
-            SegmentedLog log, ByteBuffer resumeMemory,
+            SegmentedLog log,
+            ByteBuffer resumeMemory,
             Function<StoreHost, StateStore> storeFactory,
             ReplicaListener listener) {}
 
@@ -93,7 +94,9 @@ public final class Sequencer {
                 environment.replicaId,
                 environment.voterIds,
                 settings.raft(),
-                environment.log, environment.resumeMemory, callbacks,
+                environment.log,
+                environment.resumeMemory,
+                callbacks,
                 platform.getRandom());
         membership = new RaftMembership(environment, raft);
         store = environment.storeFactory.apply(callbacks);
@@ -238,7 +241,10 @@ public final class Sequencer {
         barriers.handleTimeouts(clock.getMonotonicNs());
         long agreedMicros = peers.getClusterClock().advanceTime();
         internalCommands.proposeIfDue(peers.getCommonVersion());
-        health.tick(clock.getMonotonicNs()); if (applier.isLoaded() && applier.getState().getVersion() > 1) { raft.enableResumption(); }
+        health.tick(clock.getMonotonicNs());
+        if (applier.isLoaded() && applier.getState().getVersion() > 1) {
+            raft.enableResumption();
+        }
         activity = new ReplicaActivity(
                 raft.isServing(),
                 raft.isLeader(),
@@ -261,11 +267,11 @@ public final class Sequencer {
 
     private void publishLeaderChange() {
         boolean tracksClients = applier.isLoaded() && applier.getState().getVersion() >= ClientCatalog.MIN_VERSION;
-        if (!hasLeaderChanged() && tracksClients == notice.tracksClients()) {
+        if (!hasLeaderChanged() && tracksClients == notice.tracksClients() && health.isSlow() == notice.isSlow()) {
             return;
         }
-        LeaderNotice current =
-                new LeaderNotice(raft.getTerm(), Math.max(0, raft.getLeaderId()), raft.isServing(), tracksClients);
+        LeaderNotice current = new LeaderNotice(
+                raft.getTerm(), Math.max(0, raft.getLeaderId()), raft.isServing(), tracksClients, health.isSlow());
         subscribers.forEach(subscriber -> subscriber.outbox.execute(() -> subscriber.onNotice.accept(current)));
         if (hasLeaderChanged()) {
             proposals.failAll(new Failure(ErrorCode.NOT_LEADER, "this replica no longer leads term " + notice.term()));

@@ -19,6 +19,7 @@ final class SlownessDetector {
     private static final int MAX_OUTLIER_WINDOWS = 2;
     private static final int HEADROOM_FACTOR = 5;
     private static final long QUEUE_THRESHOLD_NS = 50_000_000;
+    private static final long DISK_THRESHOLD_NS = 20_000_000;
     private static final long TIMER_THRESHOLD_NS = 15_000_000;
 
     /** A lag of this length counts at once. */
@@ -30,7 +31,7 @@ final class SlownessDetector {
     private final QueueDelay diskDelay = new QueueDelay();
     private final QueueDelay linkDelay = new QueueDelay();
     private final QueueDelay lagDelay = new QueueDelay();
-    private final DelayHistory disk = new DelayHistory(QUEUE_THRESHOLD_NS);
+    private final DelayHistory disk = new DelayHistory(DISK_THRESHOLD_NS);
     private final DelayHistory link = new DelayHistory(QUEUE_THRESHOLD_NS);
     private final DelayHistory lag = new DelayHistory(QUEUE_THRESHOLD_NS);
     private final DelayHistory cpu = new DelayHistory(TIMER_THRESHOLD_NS);
@@ -58,7 +59,7 @@ final class SlownessDetector {
         if (nowNs - windowStartNs < WINDOW_NS) {
             return false;
         }
-        windowStartNs = nowNs;
+        windowStartNs = nowNs - (nowNs - windowStartNs) % WINDOW_NS;
         lag.closeWindow();
         disk.closeWindow();
         link.closeWindow();

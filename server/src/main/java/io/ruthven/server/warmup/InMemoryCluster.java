@@ -1,11 +1,10 @@
 package io.ruthven.server.warmup;
 
-import io.ruthven.consensus.ResumeRecord;
-import java.nio.ByteBuffer;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.consensus.RaftSettings;
+import io.ruthven.consensus.ResumeRecord;
 import io.ruthven.history.HistorySettings;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
@@ -26,6 +25,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -94,7 +94,8 @@ final class InMemoryCluster implements AutoCloseable {
                 createConfig(principal),
                 reduceSizes(environment.settings()),
                 platform,
-                directories.computeIfAbsent(replicaId, MemoryDirectory::new), ByteBuffer.allocate(ResumeRecord.SIZE_BYTES),
+                directories.computeIfAbsent(replicaId, MemoryDirectory::new),
+                ByteBuffer.allocate(ResumeRecord.SIZE_BYTES),
                 credentials::getRegistry,
                 environment.listenerFactory().get());
         replicas.put(replicaId, new RunningReplica(replica, platform));

@@ -1,12 +1,11 @@
 package io.ruthven.simulator.cluster;
 
-import io.ruthven.consensus.ResumeRecord;
-import java.nio.ByteBuffer;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.consensus.RaftRole;
 import io.ruthven.consensus.RaftStatus;
+import io.ruthven.consensus.ResumeRecord;
 import io.ruthven.consensus.VoterState;
 import io.ruthven.server.Replica;
 import io.ruthven.server.sequencer.ReplicaListener;
@@ -17,6 +16,7 @@ import io.ruthven.state.StateMachine;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.MemoryDirectory;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +28,18 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedReplica {
     /** Phrases of the operator's log that identify a recovery path. */
     private static final Map<String, Counter> COUNTERS_BY_PHRASE = new TreeMap<>(Map.of(
-            "ACTIVE: resumed", Counter.RESUMED_AFTER_PROCESS_RESTART,
-"has heard no majority", Counter.LEADER_SUSPECTED_AS_UNANSWERED,
-"no quorum responded", Counter.LEADER_LOST_QUORUM,
-            "no log write completed", Counter.LEADER_RESIGNED_FOR_DISK,
-            "transferred leadership", Counter.LEADERSHIP_TRANSFERRED,
-            "forced a quorum", Counter.QUORUM_FORCED));
+            "ACTIVE: resumed",
+            Counter.RESUMED_AFTER_PROCESS_RESTART,
+            "has heard no majority",
+            Counter.LEADER_SUSPECTED_AS_UNANSWERED,
+            "no quorum responded",
+            Counter.LEADER_LOST_QUORUM,
+            "no log write completed",
+            Counter.LEADER_RESIGNED_FOR_DISK,
+            "transferred leadership",
+            Counter.LEADERSHIP_TRANSFERRED,
+            "forced a quorum",
+            Counter.QUORUM_FORCED));
 
     private final SimulatedCluster cluster;
     private final Trace trace;
@@ -41,7 +47,8 @@ public final class SimulatedReplica {
     private int maxStateMachineVersion = StateMachine.VERSION;
     private final List<FlippedBit> flippedBits = new ArrayList<>();
 
-    private MemoryDirectory disk; private ByteBuffer resumeMemory = ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
+    private MemoryDirectory disk;
+    private ByteBuffer resumeMemory = ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
     private SimulatedProcess process;
     private @Nullable RaftStatus status;
 
@@ -134,7 +141,8 @@ public final class SimulatedReplica {
 
     /** Stops the machine without closing its connections, and drops or tears its unsynced writes. */
     public void losePower() {
-        process.losePower(); resumeMemory = ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
+        process.losePower();
+        resumeMemory = ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
         if (disk.losePower()) {
             trace.countEvent(Counter.UNSYNCED_WRITE_TORN);
         }
@@ -183,7 +191,9 @@ public final class SimulatedReplica {
                     id,
                     cluster.createConfig(getHost()),
                     cluster.createSettings().withMaxStateMachineVersion(maxStateMachineVersion),
-                    process, disk, resumeMemory,
+                    process,
+                    disk,
+                    resumeMemory,
                     cluster::getPrincipals,
                     new Observer());
         } catch (RuntimeException failure) {

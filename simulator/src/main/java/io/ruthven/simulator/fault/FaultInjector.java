@@ -101,6 +101,9 @@ public final class FaultInjector {
             case PAUSE -> pauseProcess(drawProcess(target), durationNs);
             case THREAD_STALL -> scheduler.drawElement(process.getThreads()).stallFor(durationNs);
             case BLOCKED_FSYNC -> process.stallThreads("log", durationNs);
+            case SLOW_DISK -> throttleThreads(process, "log", 2 * durationNs);
+            case SLOW_CPU -> throttleThreads(process, "sequencer", 2 * durationNs);
+            case SLOW_LINK -> limitBandwidth(target.getHost(), 2 * durationNs);
             case CLOCK_JUMP -> drawProcess(target).jumpClock(random.nextLong(-MAX_CLOCK_JUMP_NS, MAX_CLOCK_JUMP_NS));
             case CLOCK_STEP -> drawProcess(target).stepWallClock(Duration.ofDays(random.nextInt(-400, 400)));
             case MINORITY_PARTITION -> injected = networkFaults.isolateMinority(target, durationNs);
@@ -133,6 +136,16 @@ public final class FaultInjector {
     private void pauseProcess(SimulatedProcess process, long durationNs) {
         process.setPaused(true);
         scheduleUndo(durationNs, () -> process.setPaused(false));
+    }
+
+    private void throttleThreads(SimulatedProcess process, String namePrefix, long durationNs) {
+        process.throttleThreads(namePrefix, random.nextLong(150_000_000));
+        scheduleUndo(durationNs, () -> process.throttleThreads(namePrefix, 0));
+    }
+
+    private void limitBandwidth(String host, long durationNs) {
+        cluster.getNetwork().limitBandwidth(host, 20_000L << random.nextInt(4));
+        scheduleUndo(durationNs, () -> cluster.getNetwork().removeBandwidthLimit(host));
     }
 
     private void makeFramesUnreliable(long durationNs) {

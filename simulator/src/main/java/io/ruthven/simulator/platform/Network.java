@@ -30,6 +30,8 @@ public final class Network {
     private final long typicalLatencyNs;
     private final Map<String, Listener> listeners = new HashMap<>();
     private final Set<String> unpoweredHosts = new HashSet<>();
+    private final Map<String, Long> bytesPerSecondByHost = new HashMap<>();
+    private final Map<String, Long> busyUntilNsByHost = new HashMap<>();
     private final List<Runnable> retransmissions = new ArrayList<>();
     private BiPredicate<String, String> blockedLinks = (sender, recipient) -> false;
     private FrameInterceptor interceptor = FrameInterceptor.NONE;
@@ -54,6 +56,29 @@ public final class Network {
 
     public void setInterceptor(FrameInterceptor interceptor) {
         this.interceptor = interceptor;
+    }
+
+    /** Limits what {@code host} sends on all its connections together. */
+    public void limitBandwidth(String host, long bytesPerSecond) {
+        bytesPerSecondByHost.put(host, bytesPerSecond);
+    }
+
+    public void removeBandwidthLimit(String host) {
+        bytesPerSecondByHost.remove(host);
+        busyUntilNsByHost.remove(host);
+    }
+
+    /** Runs {@code departure} once the link of {@code host} has transmitted {@code byteCount} more bytes. */
+    void transmitBytes(String host, int byteCount, Runnable departure) {
+        Long bytesPerSecond = bytesPerSecondByHost.get(host);
+        if (bytesPerSecond == null) {
+            departure.run();
+            return;
+        }
+        long endNs = Math.max(scheduler.getNowNs(), busyUntilNsByHost.getOrDefault(host, 0L))
+                + byteCount * 1_000_000_000L / bytesPerSecond;
+        busyUntilNsByHost.put(host, endNs);
+        scheduler.scheduleEvent(endNs - scheduler.getNowNs(), departure);
     }
 
     FrameInterceptor getInterceptor() {

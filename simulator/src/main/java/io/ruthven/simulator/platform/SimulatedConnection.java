@@ -78,7 +78,8 @@ final class SimulatedConnection implements Connection {
             outputBytes -= frame.bytes().length;
             inFlightBytes += frame.bytes().length;
             inFlight.add(frame);
-            sendPacket(() -> onFrameArrived(recipient));
+            network.transmitBytes(
+                    process.host, frame.bytes().length, () -> sendPacket(() -> onFrameArrived(recipient)));
         }
     }
 

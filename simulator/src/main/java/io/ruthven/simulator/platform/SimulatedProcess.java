@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** One process, from its start until it stops, on the machine named {@code host}. */
 public final class SimulatedProcess implements Platform, Clock {
@@ -127,9 +128,12 @@ public final class SimulatedProcess implements Platform, Clock {
     }
 
     public void stallThreads(String namePrefix, long durationNs) {
-        threads.stream()
-                .filter(thread -> thread.getName().startsWith(namePrefix))
-                .forEach(thread -> thread.stallFor(durationNs));
+        selectThreads(namePrefix).forEach(thread -> thread.stallFor(durationNs));
+    }
+
+    /** Models a slow disk or CPU; {@code stepDurationNs} 0 ends that. */
+    public void throttleThreads(String namePrefix, long stepDurationNs) {
+        selectThreads(namePrefix).forEach(thread -> thread.throttleSteps(stepDurationNs));
     }
 
     public List<SimulatedThread> getThreads() {
@@ -143,6 +147,10 @@ public final class SimulatedProcess implements Platform, Clock {
     void terminateWithFailure(RuntimeException failure) {
         failureHandler.accept(failure);
         close();
+    }
+
+    private Stream<SimulatedThread> selectThreads(String namePrefix) {
+        return threads.stream().filter(thread -> thread.getName().startsWith(namePrefix));
     }
 
     private <T extends SimulatedThread> T addThread(T thread) {

@@ -8,6 +8,7 @@ public abstract sealed class SimulatedThread permits SimulatedEventLoop, Simulat
     private final String name;
     private final Runnable stepEvent = this::onStepDue;
     private long stalledUntilNs;
+    private long stepDurationNs;
 
     SimulatedThread(SimulatedProcess process, String name) {
         this.process = process;
@@ -22,6 +23,11 @@ public abstract sealed class SimulatedThread permits SimulatedEventLoop, Simulat
     /** Runs nothing for {@code durationNs}, like a thread that is descheduled or blocked in a system call. */
     public void stallFor(long durationNs) {
         stalledUntilNs = Math.max(stalledUntilNs, scheduler.getNowNs() + durationNs);
+    }
+
+    /** Makes each step wait {@code durationNs} after the previous one. */
+    void throttleSteps(long durationNs) {
+        stepDurationNs = durationNs;
     }
 
     abstract void runStep();
@@ -41,6 +47,7 @@ public abstract sealed class SimulatedThread permits SimulatedEventLoop, Simulat
         } else {
             scheduler.setCurrentHost(process.host);
             try {
+                stallFor(stepDurationNs);
                 runStep();
             } catch (RuntimeException failure) {
                 process.terminateWithFailure(failure);
