@@ -30,6 +30,8 @@ final class MarkConverter {
     private final List<SourceStatistics> sources;
     private final Map<Integer, Ratio> ratiosByInstrumentId = new HashMap<>();
 
+    private long firstChangePosition;
+
     MarkConverter(HistoryClient history, List<SourceStatistics> sources) {
         this.history = history;
         this.sources = sources;
@@ -40,6 +42,9 @@ final class MarkConverter {
         if (entry.continuation()) {
             return;
         }
+        if (ratiosByInstrumentId.isEmpty()) {
+            firstChangePosition = entry.position();
+        }
         if (entry.command() instanceof Split split) {
             multiplyMark(split.instrumentId(), split.numerator(), split.denominator());
         } else if (entry.command() instanceof Reversal reversal) {
@@ -47,13 +52,14 @@ final class MarkConverter {
         }
     }
 
-    /** Omits a mark whose units are unknown, as under state machine version 1, which does not convert marks. */
+    /** Omits a mark whose units are unknown, as after a split under state machine version 1, which does not convert marks. */
     List<Mark> convertMarks(List<Mark> marks) {
         boolean areUnitsKnown = ratiosByInstrumentId.isEmpty()
-                || history.findActiveVersion()
-                                .orElseThrow(
-                                        () -> new EndOfDayException("no replica reports its state machine version"))
-                        > 1;
+                || (history.findActiveVersion()
+                                        .orElseThrow(() ->
+                                                new EndOfDayException("no replica reports its state machine version"))
+                                > 1
+                        && history.getActivationPosition() < firstChangePosition);
         return marks.stream()
                 .filter(mark -> areUnitsKnown || !ratiosByInstrumentId.containsKey(mark.instrumentId()))
                 .flatMap(mark -> convertMark(mark).stream())

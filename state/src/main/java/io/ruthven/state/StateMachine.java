@@ -168,6 +168,10 @@ public final class StateMachine {
         return log.getTimestampMicros();
     }
 
+    public long getActivationPosition() {
+        return log.getActivationPosition();
+    }
+
     /** Returns the active version, at most {@link #VERSION}. */
     public int getVersion() {
         return log.getVersion();

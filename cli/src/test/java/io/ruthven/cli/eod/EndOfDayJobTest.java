@@ -260,6 +260,35 @@ class EndOfDayJobTest {
         assertThat(readColumns(file, "fill_id")).isEqualTo(Collections.nCopies(holderCount, "expiry"));
     }
 
+    @Test
+    void splitFromBeforeTheUpgradeLeavesNoMarkByTradeDate() throws IOException {
+        startCluster(1);
+        cluster.loadCsv("marks", "instrument_id,mark\n1,100\n", "--marks-version", "before-split")
+                .assertExitStatus(0);
+        applyCommands(
+                client, createFill(1, "a", 1), new Split(FillId.ofBackOffice(getDate(2), "split"), 1, 4, 1, "ratio"));
+        runJob(1, "before");
+
+        cluster.getCluster().kill();
+        Path configFile = cluster.getCluster().getConfigFile();
+        Files.writeString(
+                configFile,
+                Files.readString(configFile).replace("max_state_machine_version=1", "max_state_machine_version=2"));
+        cluster.getCluster().getReplica(1).start();
+        assertThat(Polling.waitUntil(
+                        Duration.ofMinutes(1),
+                        () -> client.getStatus()
+                                        .join()
+                                        .findStateMachineVersion()
+                                        .orElse(1)
+                                == 2))
+                .isTrue();
+        runJob(1, "after");
+
+        assertThat(readColumns(directory.resolve("after/trade-date-positions.csv"), "mark"))
+                .containsExactly("");
+    }
+
     private void startCluster(int stateMachineVersion) throws IOException {
         cluster = ClusterFixture.start(
                 directory,

@@ -2,6 +2,7 @@ package io.ruthven.client.history;
 
 import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.history.HistoryEntry;
@@ -99,6 +100,13 @@ public final class HistoryClient {
     /** Returns the state machine version under which new entries are recorded, if a replica reports it. Blocks. */
     public OptionalInt findActiveVersion() {
         return awaiter.await(client.getStatus()).findStateMachineVersion();
+    }
+
+    /** Returns the position at which the active version took effect. Requires a version above 1. */
+    public long getActivationPosition() {
+        return new ByteReader(awaiter.await(client.query(Query.Table.ACTIVATION_POSITION))
+                        .value())
+                .readVarLong();
     }
 
     private <T> Iterator<T> startScan(

@@ -35,7 +35,9 @@ public sealed interface Query {
         SUMMARY,
         SPLITS,
         EXPIRIES,
-        RETIRED_INSTRUMENTS;
+        RETIRED_INSTRUMENTS,
+        /** The position at which the active state machine version took effect. */
+        ACTIVATION_POSITION;
 
         private static final int TYPE = 2;
 

@@ -163,6 +163,10 @@ final class QueryService {
             case EXPIRIES -> createListSender(actions.getAllExpiries(), BookedAction::encode);
             case RETIRED_INSTRUMENTS ->
                 createListSender(state.getReferenceData().getRetiredIds(), IdBlock::encode);
+            case ACTIVATION_POSITION -> {
+                long position = state.getActivationPosition();
+                yield createValueSender(writer -> writer.writeVarLong(position));
+            }
             case SUMMARY -> createValueSender(state.getSummary()::encode);
         };
     }

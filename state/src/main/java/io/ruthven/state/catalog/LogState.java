@@ -20,6 +20,7 @@ public final class LogState {
     private long position;
     private long timestampMicros;
     private long leaderTimeMicros;
+    private long activationPosition;
     private List<TimeReset> timeResets = List.of();
     private long term;
     private long termStartPosition;
@@ -86,8 +87,16 @@ public final class LogState {
         return genesis == null ? 1 : Math.max(1, genesis.stateMachineVersion());
     }
 
+    /** Returns the position of the genesis that raised the version to its present value, or 0 in version 1. */
+    public long getActivationPosition() {
+        return activationPosition;
+    }
+
     /** Adopts the cluster ID and any higher version of {@code next}. The first hash seed stays: indexes depend on it. */
     public void setGenesis(Genesis next) {
+        if (next.stateMachineVersion() > getVersion()) {
+            activationPosition = position;
+        }
         genesis = genesis == null
                 ? next
                 : new Genesis(next.clusterId(), genesis.hashSeed(), Math.max(getVersion(), next.stateMachineVersion()));
@@ -98,6 +107,7 @@ public final class LogState {
         copy.position = position;
         copy.timestampMicros = timestampMicros;
         copy.timeResets = timeResets;
+        copy.activationPosition = activationPosition;
         copy.term = term;
         copy.termStartPosition = termStartPosition;
         copy.termStarts = termStarts;
@@ -112,6 +122,7 @@ public final class LogState {
                 termStarts.values(),
                 (start, output) -> output.writeVarLong(start.position()).writeVarLong(start.term()));
         if (getVersion() > 1) {
+            writer.writeVarLong(activationPosition);
             writer.writeList(
                     timeResets,
                     (reset, output) -> output.writeVarLong(reset.position())
@@ -128,6 +139,7 @@ public final class LogState {
         reader.readList(input -> new TermStart(input.readVarLong(), input.readVarLong()))
                 .forEach(log::addTermStart);
         if (log.getVersion() > 1) {
+            log.activationPosition = reader.readVarLong();
             log.timeResets =
                     reader.readList(input -> new TimeReset(input.readVarLong(), input.readLong(), input.readLong()));
         }
