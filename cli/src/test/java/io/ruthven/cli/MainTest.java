@@ -55,7 +55,7 @@ class MainTest {
     void everyCommandOfTheClassArchiveTrainingSucceeds(@TempDir Path directory) throws IOException {
         ClassArchiveTraining.main(new String[] {directory.toString()});
 
-        assertThat(directory.resolve("book.csv")).content().endsWith("1,1,A,USD,1,-1.5,2,0.5\n");
+        assertThat(directory.resolve("book.csv")).content().endsWith("1,1,A,USD,1,-1.5,2,0.5,a,d,1\n");
     }
 
     private static void assertHelp(CommandLine command) {

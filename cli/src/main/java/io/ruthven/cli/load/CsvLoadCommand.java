@@ -14,12 +14,16 @@ import io.ruthven.csv.booking.ColumnChecks;
 import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.csv.booking.ReferenceIndex;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -52,6 +56,12 @@ abstract class CsvLoadCommand extends BaseCommand {
     @Mixin
     private ClientOptions clientOptions;
 
+    private boolean hasStartedSubmitting;
+
+    private interface ResultProducer {
+        void produceResults(LoadReport report) throws IOException;
+    }
+
     abstract List<CsvColumn> getRequiredColumns();
 
     abstract RowParser createParser(CsvInput input, FieldResolver resolver);
@@ -70,6 +80,17 @@ abstract class CsvLoadCommand extends BaseCommand {
                 clients.add(clientOptions.openClient());
             }
             return loadFile(clients);
+        } catch (CompletionException e) {
+            if (hasStartedSubmitting
+                    || !Files.isRegularFile(file)
+                    || !(e.getCause() instanceof RequestFailedException failure
+                            && failure.getCode().isRetryable())
+                    || file.toString().endsWith(".cut")) {
+                throw e;
+            }
+            printMessage("cannot check the file against the cluster's reference data: "
+                    + e.getCause().getMessage());
+            return reportRows(clients, file + ", line ", this::reportAllRowsUnknown);
         } finally {
             clients.forEach(RuthvenClient::close);
         }
@@ -115,14 +136,30 @@ abstract class CsvLoadCommand extends BaseCommand {
 
     private ExitStatus submitInput(List<RuthvenClient> clients, String locationPrefix, CheckedInput input)
             throws IOException {
+        hasStartedSubmitting = true;
+        return reportRows(clients, locationPrefix, report -> {
+            CommandSubmitter submitter = new CommandSubmitter(clients, new RateLimiter(rowsPerSecond), report);
+            input.replayCommands(submitter);
+            submitter.waitForResults();
+            report.checkRebookings(input);
+        });
+    }
+
+    private void reportAllRowsUnknown(LoadReport report) throws IOException {
+        try (CsvInput input = CsvInput.open(file, formatOptions.toCsvOptions(), getRequiredColumns())) {
+            while (input.nextRow()) {
+                report.onResult(input.getLineNumber(), 1, Result.ofUnknown(Reason.NO_QUORUM));
+            }
+        }
+    }
+
+    private ExitStatus reportRows(List<RuthvenClient> clients, String locationPrefix, ResultProducer producer)
+            throws IOException {
         try (OutputFile results = resultsFile == null ? null : new OutputFile(resultsFile)) {
             LoadReport report;
             try (OutputStream output = results == null ? null : results.openStream()) {
                 report = new LoadReport(locationPrefix, this::printMessage, startProgress("rows loaded"), output);
-                CommandSubmitter submitter = new CommandSubmitter(clients, new RateLimiter(rowsPerSecond), report);
-                input.replayCommands(submitter);
-                submitter.waitForResults();
-                report.checkRebookings(input);
+                producer.produceResults(report);
             }
             if (results != null) {
                 results.commit();

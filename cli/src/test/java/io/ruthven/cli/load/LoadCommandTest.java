@@ -168,8 +168,8 @@ class LoadCommandTest {
                 .assertExitStatus(0);
         cluster.runJson("cut", "create", "--output", extract.resolve("positions.cut"));
         try (ClusterFixture other = ClusterFixture.start(extract, ONE_REPLICA)) {
-            other.runJson("load", "positions", extract, "--trade-date", "2024-02-01");
-            CommandResult repeated = other.runCommand("load", "positions", extract, "--trade-date", "2024-02-02");
+            other.runJson("load", "positions", extract, "--trade-date", "2027-01-01");
+            CommandResult repeated = other.runCommand("load", "positions", extract, "--trade-date", "2027-01-02");
 
             assertThat(repeated.assertExitStatus(1).err()).contains("row_has_balance");
             assertThat(readRows(other, "seven")).containsExactly("2 -3 0.370370367");
