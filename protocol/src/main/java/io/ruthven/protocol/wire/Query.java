@@ -15,7 +15,10 @@ public sealed interface Query {
         return this;
     }
 
-    /** The rows of one account, or one row if {@code instrumentId} is not 0. */
+    /** Returns false if a replica of {@code protocolVersion} has nothing like this query, and would disconnect. */
+default boolean isSupportedBy(int protocolVersion) { return true; }
+
+/** The rows of one account, or one row if {@code instrumentId} is not 0. */
     record Positions(int accountId, int instrumentId) implements Query {
         private static final int TYPE = 1;
 
@@ -40,6 +43,8 @@ public sealed interface Query {
         ACTIVATION_POSITION;
 
         private static final int TYPE = 2;
+
+@Override public boolean isSupportedBy(int protocolVersion) { return protocolVersion > 1 || compareTo(SUMMARY) <= 0; }
 
         @Override
         public void encode(ByteWriter writer) {
