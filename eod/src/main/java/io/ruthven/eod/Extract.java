@@ -94,7 +94,7 @@ public final class Extract {
                 ? existing
                 : startRevision(cut, endOfDay);
         writeExports(manifest, CUT_STEM, cut);
-        SplitHistory splits = SplitSidecar.fetchSplits(context.client(), cut);
+        SplitHistory splits = SplitSidecar.fetchSplits(context.client(), context.awaiter(), cut);
         if (splits.isKnown()) {
             writeFile(manifest, SPLITS_NAME, output -> splits.writeSidecar(cut, output));
         }

@@ -1,5 +1,6 @@
 package io.ruthven.eod;
 
+import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.protocol.cut.Cut;
@@ -14,10 +15,10 @@ import java.util.concurrent.CompletionException;
 public final class SplitSidecar {
     private SplitSidecar() {}
 
-    /** Returns {@link SplitHistory#UNKNOWN}  if the replicas are too old to list their splits. */
-    public static SplitHistory fetchSplits(RuthvenClient client, Cut cut) {
+    /** Returns {@link SplitHistory#UNKNOWN} if the replicas are too old to list their splits. */
+    public static SplitHistory fetchSplits(RuthvenClient client, Awaiter awaiter, Cut cut) {
         try {
-            return SplitHistory.of(client.listSplits().join().value(), cut.getPosition());
+            return SplitHistory.of(awaiter.await(client.listSplits()).value(), cut.getPosition());
         } catch (CompletionException e) {
             if (RequestFailedException.fromCause(e).getCode() != ErrorCode.MALFORMED_REQUEST) {
                 throw e;
@@ -28,7 +29,7 @@ public final class SplitSidecar {
 
     /** Writes nothing if the splits are unknown. */
     public static SplitHistory saveSplits(RuthvenClient client, Cut cut, Path cutFile) throws IOException {
-        SplitHistory splits = fetchSplits(client, cut);
+        SplitHistory splits = fetchSplits(client, Awaiter.BLOCKING, cut);
         if (splits.isKnown()) {
             OutputFile.writeFile(SplitHistory.getSidecarFile(cutFile), output -> splits.writeSidecar(cut, output));
         }

@@ -162,9 +162,13 @@ public final class RequestConnection {
 
     private void sendFrame(Connection authenticated, Frame frame, byte[] trailer, int length) {
         if (frame.message() instanceof Request.Read read && !read.query().isSupportedBy(protocolVersion)) {
-Failure failure = createFailure(ErrorCode.MALFORMED_REQUEST, "protocol version " + protocolVersion + " has no query " + read.query());
-loop.execute(() -> deliverResponse(frame.requestId(), failure)); return; }
-frame.downgradeTo(protocolVersion).encode(writer);
+            Failure failure = createFailure(
+                    ErrorCode.MALFORMED_REQUEST,
+                    "protocol version " + protocolVersion + " has no query " + read.query());
+            loop.execute(() -> deliverResponse(frame.requestId(), failure));
+            return;
+        }
+        frame.downgradeTo(protocolVersion).encode(writer);
         writer.writeRaw(trailer, 0, length);
         authenticated.send(writer.getArray(), 0, writer.getLength());
     }

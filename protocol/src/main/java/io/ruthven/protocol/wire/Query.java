@@ -16,9 +16,11 @@ public sealed interface Query {
     }
 
     /** Returns false if a replica of {@code protocolVersion} has nothing like this query, and would disconnect. */
-default boolean isSupportedBy(int protocolVersion) { return true; }
+    default boolean isSupportedBy(int protocolVersion) {
+        return true;
+    }
 
-/** The rows of one account, or one row if {@code instrumentId} is not 0. */
+    /** The rows of one account, or one row if {@code instrumentId} is not 0. */
     record Positions(int accountId, int instrumentId) implements Query {
         private static final int TYPE = 1;
 
@@ -44,7 +46,10 @@ default boolean isSupportedBy(int protocolVersion) { return true; }
 
         private static final int TYPE = 2;
 
-@Override public boolean isSupportedBy(int protocolVersion) { return protocolVersion > 1 || compareTo(SUMMARY) <= 0; }
+        @Override
+        public boolean isSupportedBy(int protocolVersion) {
+            return protocolVersion > 1 || compareTo(SUMMARY) <= 0;
+        }
 
         @Override
         public void encode(ByteWriter writer) {
