@@ -12,10 +12,12 @@ import io.ruthven.risk.export.CsvExporter;
 import io.ruthven.risk.export.ParquetExporter;
 import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -92,7 +94,7 @@ public final class Extract {
     Manifest writeCut(JobContext context, Cut cut, EndOfDay endOfDay) throws IOException {
         Manifest manifest = existing != null && existing.getChecksum().equals(cut.getChecksum())
                 ? existing
-                : startRevision(cut, endOfDay);
+                : startRevision(context, cut, endOfDay);
         writeExports(manifest, CUT_STEM, cut);
         SplitHistory splits = SplitSidecar.fetchSplits(context.client(), context.awaiter(), cut);
         if (splits.isKnown()) {
@@ -126,11 +128,15 @@ public final class Extract {
         Files.deleteIfExists(incompleteManifestFile);
     }
 
-    private Manifest startRevision(Cut cut, EndOfDay endOfDay) throws IOException {
+    private Manifest startRevision(JobContext context, Cut cut, EndOfDay endOfDay) throws IOException {
         if (existing == null) {
             requireNoForeignFiles(cut);
         } else if (existing.getRevision() < endOfDay.revision()) {
-            moveToSubdirectory(existing);
+            moveToSubdirectory(existing, "revision-" + existing.getRevision(), REVISION_FILE_NAMES);
+        } else if (!existing.getClusterId().equals(cut.getHeader().clusterId().toString())) {
+            String name = "cluster-" + existing.getClusterId();
+            context.onWarning().accept("moving the extract of another cluster to " + directory.resolve(name));
+            moveToSubdirectory(existing, name, listClusterFileNames());
         } else {
             throw describeConflict("revision " + existing.getRevision() + " with the cut " + existing.getChecksum()
                     + ", but the cluster's revision " + endOfDay.revision() + " is " + cut.getChecksum());
@@ -153,14 +159,23 @@ public final class Extract {
         }
     }
 
-    /** The manifest moves last, so that the next run resumes an interrupted move. Archives belong to every revision, and stay. */
-    private void moveToSubdirectory(Manifest earlier) throws IOException {
-        Path subdirectory = OutputFile.createDirectories(directory.resolve("revision-" + earlier.getRevision()));
+    /** Archives belong to every revision, but to one cluster. */
+    private List<String> listClusterFileNames() throws IOException {
+        List<String> names = new ArrayList<>(REVISION_FILE_NAMES);
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "{fills-*.csv.gz,revision-*}")) {
+            files.forEach(file -> names.add(String.valueOf(file.getFileName())));
+        }
+        return names;
+    }
+
+    /** The manifest moves last, so that the next run resumes an interrupted move. */
+    private void moveToSubdirectory(Manifest earlier, String subdirectoryName, List<String> names) throws IOException {
+        Path subdirectory = OutputFile.createDirectories(directory.resolve(subdirectoryName));
         if (Files.exists(manifestFile)) {
             Files.move(manifestFile, incompleteManifestFile, StandardCopyOption.ATOMIC_MOVE);
             OutputFile.syncPath(directory);
         }
-        for (String name : REVISION_FILE_NAMES) {
+        for (String name : names) {
             if (Files.exists(directory.resolve(name))) {
                 Files.move(directory.resolve(name), subdirectory.resolve(name));
             }

@@ -97,6 +97,10 @@ public final class Manifest {
                 .toList();
     }
 
+    String getClusterId() {
+        return json.path("cluster_id").asString();
+    }
+
     int getRevision() {
         return json.path("revision").asInt();
     }

@@ -289,9 +289,24 @@ class EndOfDayJobTest {
                 .containsExactly("");
     }
 
+    @Test
+    void keepsTheExtractAndArchiveOfAnotherCluster() throws IOException {
+        startCluster(2);
+        applyCommands(client, createFill(1, "first", 1), createFill(2, "b", 1));
+        String subdirectory = "out/cluster-" + runJob(2, "out").toMap().get("cluster_id");
+        stopCluster();
+        startCluster(2);
+        applyCommands(client, createFill(1, "second", 1), createFill(2, "b", 1));
+        runJob(2, "out");
+
+        assertThat(readArchive("out", 1)).containsExactly("second");
+        assertThat(readArchive(subdirectory, 1)).containsExactly("first");
+        assertThat(directory.resolve(subdirectory + "/manifest.json")).exists();
+    }
+
     private void startCluster(int stateMachineVersion) throws IOException {
         cluster = ClusterFixture.start(
-                directory,
+                Files.createTempDirectory(directory, "cluster"),
                 LocalClusterSettings.DEFAULT
                         .withReplicaCount(1)
                         .withServerSetting("max_state_machine_version", Integer.toString(stateMachineVersion)));
