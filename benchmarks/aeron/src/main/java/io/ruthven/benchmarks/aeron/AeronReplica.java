@@ -8,6 +8,7 @@ import io.aeron.cluster.service.ClusteredServiceContainer;
 import io.aeron.driver.MediaDriver;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -41,7 +42,8 @@ public final class AeronReplica {
                         .errorHandler(Throwable::printStackTrace));
         ClusteredServiceContainer.launch(new ClusteredServiceContainer.Context()
                 .clusterDir(dataDirectory.resolve("cluster").toFile())
-                .clusteredService(new PositionService(dataDirectory.resolve("cut")))
+                .clusteredService(new PositionService(
+                        new InetSocketAddress(endpoints.hosts().get(memberId), CutServer.BASE_PORT + memberId)))
                 .errorHandler(Throwable::printStackTrace));
 
         System.in.transferTo(OutputStream.nullOutputStream());

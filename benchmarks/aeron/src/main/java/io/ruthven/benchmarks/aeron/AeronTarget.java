@@ -4,7 +4,6 @@ import io.aeron.Aeron;
 import io.aeron.cluster.client.AeronCluster;
 import io.aeron.cluster.client.EgressListener;
 import io.aeron.driver.MediaDriver;
-import io.ruthven.benchmarks.aeron.CutWriter.CompletedCut;
 import io.ruthven.loadgen.run.Target;
 import io.ruthven.loadgen.traffic.FillSession;
 import io.ruthven.loadgen.verify.ReferenceModel;
@@ -13,10 +12,15 @@ import io.ruthven.loadgen.workload.Book;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.agrona.concurrent.YieldingIdleStrategy;
 
@@ -29,6 +33,8 @@ final class AeronTarget implements Target, AutoCloseable {
     private final MediaDriver driver;
     private final Aeron aeron;
     private final ControlSession control;
+    private final Map<Integer, List<CutReceiver>> receiversByMemberId = new HashMap<>();
+    private long cutNumber;
 
     AeronTarget(AeronProcesses processes, Endpoints endpoints, String generatorHost, Duration timeout) {
         this.processes = processes;
@@ -78,35 +84,54 @@ final class AeronTarget implements Target, AutoCloseable {
     }
 
     @Override
-    public DeliveredCut takeCut() {
-        CompletedCut cut = control.takeCut();
-        long byteCount = (long) cut.rowCount() * CutWriter.ROW_LENGTH;
+    public synchronized DeliveredCut takeCut() {
+        long number = ++cutNumber;
+        List<CutReceiver.Part> parts =
+                receiversByMemberId.computeIfAbsent(control.takeCut(number), this::connectReceivers).parallelStream()
+                        .map(receiver -> receiver.receivePart(number))
+                        .toList();
+        CutReceiver.Part first = parts.get(0);
         return new DeliveredCut(
-                cut.position(),
-                cut.rowCount(),
-                byteCount,
-                Long.toHexString(cut.checksum()),
-                model -> checkCut(cut, model));
+                first.position(),
+                first.cutRowCount(),
+                (long) first.cutRowCount() * CutServer.ROW_LENGTH,
+                Long.toHexString(first.checksum()),
+                model -> checkCut(parts, model));
     }
 
-    /** The peer delivers no rows, so this compares the checksum of its file with that of the model's rows. */
-    private static void checkCut(CompletedCut cut, ReferenceModel model) {
-        Book book = model.getBook();
-        CRC32C checksum = new CRC32C();
-        ByteBuffer buffer = ByteBuffer.allocate(CutWriter.ROW_LENGTH);
+    private List<CutReceiver> connectReceivers(int memberId) {
+        InetSocketAddress address =
+                new InetSocketAddress(endpoints.hosts().get(memberId), CutServer.BASE_PORT + memberId);
+        return IntStream.range(0, CutServer.PART_COUNT)
+                .mapToObj(partIndex -> new CutReceiver(address, partIndex))
+                .toList();
+    }
 
-        for (int row = 0; row < book.getRowCapacity(); row++) {
-            if (model.hasRow(row)) {
+    /** Compares the checksum of each part with that of the model's rows. */
+    private static void checkCut(List<CutReceiver.Part> parts, ReferenceModel model) {
+        Book book = model.getBook();
+        ByteBuffer buffer = ByteBuffer.allocate(CutServer.ROW_LENGTH);
+        PrimitiveIterator.OfInt rows =
+                IntStream.range(0, book.getRowCapacity()).filter(model::hasRow).iterator();
+        for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
+            CRC32C checksum = new CRC32C();
+            int rowCount = parts.get(partIndex).cutRowCount();
+            for (int index = CutServer.getPartStart(rowCount, partIndex);
+                    index < CutServer.getPartStart(rowCount, partIndex + 1);
+                    index++) {
+                int row = rows.nextInt();
                 long key = PositionTable.packKey(
                         book.getAccountId(book.getAccountIndex(row)),
                         book.getInstrumentId(book.getInstrumentIndex(row)));
-                checksum.update(CutWriter.encodeRow(buffer.clear(), key, model.getQuantity(row), -model.getCost(row))
+                checksum.update(CutServer.encodeRow(buffer.clear(), key, model.getQuantity(row), -model.getCost(row))
                         .flip());
             }
+            if (checksum.getValue() != parts.get(partIndex).checksum()) {
+                throw new VerificationException("part " + partIndex + " differs from the model");
+            }
         }
-        if (checksum.getValue() != cut.checksum()) {
-            throw new VerificationException(
-                    "expected checksum %x, found %x".formatted(checksum.getValue(), cut.checksum()));
+        if (rows.hasNext()) {
+            throw new VerificationException("the cut lacks row " + rows.nextInt());
         }
     }
 

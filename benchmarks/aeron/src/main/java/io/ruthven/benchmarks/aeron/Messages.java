@@ -41,16 +41,5 @@ final class Messages {
         private Ack() {}
     }
 
-    /** Describes the leader's last completed cut. */
-    static final class CutStatus {
-        static final int NUMBER = 0;
-        static final int POSITION = 8;
-        static final int ROW_COUNT = 16;
-        static final int CHECKSUM = 24;
-        static final int LENGTH = 32;
-
-        private CutStatus() {}
-    }
-
     private Messages() {}
 }

@@ -12,10 +12,10 @@ import io.aeron.cluster.service.Cluster;
 import io.aeron.cluster.service.ClusteredService;
 import io.aeron.logbuffer.Header;
 import io.ruthven.benchmarks.aeron.Messages.Ack;
-import io.ruthven.benchmarks.aeron.Messages.CutStatus;
 import io.ruthven.benchmarks.aeron.Messages.Fill;
 import io.ruthven.benchmarks.aeron.Messages.Request;
-import java.nio.file.Path;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -34,12 +34,12 @@ final class PositionService implements ClusteredService {
     private final Int2ObjectHashMap<Source> sources = new Int2ObjectHashMap<>();
     private final UnsafeBuffer response = new UnsafeBuffer(new byte[Ack.LENGTH + MAX_FILLS_PER_BATCH]);
     private final long[] batchKeys = new long[MAX_FILLS_PER_BATCH];
-    private final CutWriter cutWriter;
+    private final CutServer cutServer;
     private long position;
     private long lastCutNumber;
 
-    PositionService(Path cutFile) {
-        cutWriter = new CutWriter(table, cutFile);
+    PositionService(InetSocketAddress cutAddress) throws IOException {
+        cutServer = new CutServer(table, cutAddress);
     }
 
     @Override
@@ -92,14 +92,10 @@ final class PositionService implements ClusteredService {
     private void onCutRequest(ClientSession session, long number) {
         if (number > lastCutNumber) {
             lastCutNumber = number;
-            cutWriter.startCut(number, ++position);
+            cutServer.takeCut(number, ++position);
         }
-        CutWriter.CompletedCut cut = cutWriter.getLastCut();
-        response.putLong(CutStatus.NUMBER, cut.number());
-        response.putLong(CutStatus.POSITION, cut.position());
-        response.putLong(CutStatus.ROW_COUNT, cut.rowCount());
-        response.putLong(CutStatus.CHECKSUM, cut.checksum());
-        sendResponse(session, CutStatus.LENGTH);
+        response.putLong(0, lastCutNumber);
+        sendResponse(session, Long.BYTES);
     }
 
     /** Retries after a term rotation only. A gateway resends the batch of a response that back-pressure dropped. */
