@@ -173,7 +173,7 @@ public final class RaftNode {
         context.committed.requestCheckpoint(context.log.getBaseIndex());
     }
 
-    /** Completes {@link RaftHost#loadCheckpoint}, and with it any repair. The next polled entry follows the checkpoint. */
+    /** Completes {@link RaftHost#loadCheckpoint}. The next polled entry follows the checkpoint. */
     public void onCheckpointLoaded(CheckpointMetadata checkpoint) {
         if (!context.committed.completeRequest(checkpoint)) {
             return;
@@ -184,21 +184,10 @@ public final class RaftNode {
             context.becomeFollower("the checkpoint at index " + checkpoint.index() + " replaced the log");
         }
         context.committed.resumeAfter(checkpoint);
-        recovery.markRepaired();
+        
     }
 
-    /**
-     * Persists the damaged flag and then runs {@code onDurable}, which may start the repair. A voter that is not ACTIVE
-     * does not join before {@link #markRepaired}. An ACTIVE voter stays ACTIVE, because its log and votes are intact.
-     */
-    public void markDamaged(Runnable onDurable) {
-        recovery.markDamaged(onDurable);
-    }
-
-    /** Reports that every file is complete again. The damaged flag is cleared once the voter is also ACTIVE. */
-    public void markRepaired() {
-        recovery.markRepaired();
-    }
+    
 
     /**
      * Makes an empty voter a member of a new cluster. The caller first verifies that all voters report term 0, reuses a

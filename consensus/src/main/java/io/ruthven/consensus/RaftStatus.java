@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A snapshot of one voter for operators.
  *
  * @param serving whether it answers clients, which an ACTIVE voter does once it has replayed its log
- * @param damaged whether a restart could find the damaged flag set; also true while an ACTIVE voter repairs a file
+ * @param damaged whether a restart could find the damaged flag set
  * @param term 0 if and only if this voter's disk has no record of any election
  * @param leaderId {@link RaftNode#NO_NODE} if no leader is known
  * @param waitingFor why the voter cannot serve; empty if it serves and knows a leader

@@ -12,9 +12,9 @@ final class Recovery {
     private final PersistentState persistent;
     private final CommittedLog committed;
     private final ReadIndexRequests readIndexRequests;
-    private final Queue<Runnable> damageCallbacks = new ArrayDeque<>();
+    
 
-    private boolean repairPending;
+    
     private boolean resumptionReported;
     private boolean clearingDamagedFlag;
     private long joinRequestTerm;
@@ -39,31 +39,16 @@ final class Recovery {
             if (context.hasResumed()) {
                 verifyResumption();
             }
-            if (!repairPending) {
-                continueJoin();
-            }
+            continueJoin();
         }
         if (clearingDamagedFlag && persistent.isDurable() && !persistent.isDamaged()) {
             clearingDamagedFlag = false;
             context.host.onStatusChanged("cleared the damaged flag");
         }
-        while (!damageCallbacks.isEmpty() && persistent.isDurable()) {
-            damageCallbacks.remove().run();
-        }
+        
     }
 
-    void markDamaged(Runnable onDurable) {
-        if (!persistent.isDamaged()) {
-            persistent.setDamaged(true);
-            context.host.onStatusChanged("marked damaged: a file is missing or corrupt");
-        }
-        repairPending = true;
-        damageCallbacks.add(onDurable);
-    }
-
-    void markRepaired() {
-        repairPending = false;
-    }
+    
 
     void bootstrap(UUID clusterId) {
         UUID currentId = persistent.getClusterId();
@@ -118,9 +103,7 @@ final class Recovery {
         if (context.isServing()) {
             return "";
         }
-        if (repairPending) {
-            return "the repair of corrupt files from a peer";
-        }
+        
         String goal = isActive() ? "the replay of its log" : "its JOIN entry";
         return goal + ": applied " + committed.getAppliedIndex() + " of " + committed.getCommitIndex()
                 + " committed entries";

@@ -116,20 +116,7 @@ class RecoveryTest extends ThreeVoterFixture {
         cluster.runUntil(restarted.node::isServing);
     }
 
-    @Test
-    void damagedFlagIsDurableBeforeTheRepairAndClearedAfterIt() {
-        TestVoter restarted = cluster.restartVoter(c);
-        cluster.runForMillis(2);
-        List<Boolean> flagsOnDisk = new ArrayList<>();
-        restarted.node.markDamaged(() -> flagsOnDisk.add(restarted.log.disk.hardState.damaged()));
-        cluster.runForMillis(1000);
-
-        assertThat(flagsOnDisk).containsExactly(true);
-        assertThat(restarted.getState()).isEqualTo(VoterState.DAMAGED);
-        restarted.node.markRepaired();
-        cluster.runUntilConverged();
-        assertThat(restarted.log.disk.hardState.damaged()).isFalse();
-    }
+    
 
     @Test
     void forcedQuorumResumesWithoutTheThirdVoter() {

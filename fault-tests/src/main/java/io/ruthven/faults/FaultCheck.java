@@ -140,7 +140,7 @@ public final class FaultCheck implements Callable<Integer> {
                                 leaderOffset == 0 ? "the leader" : "a follower",
                                 durationMs,
                                 workload.getEventCounts().get("applied")));
-                cluster.injectFault(fault, leaderOffset, Duration.ofMillis(durationMs), workload::probeMinority);
+                cluster.injectFault(fault, leaderOffset, Duration.ofMillis(durationMs), workload::probeMinority, workload::waitForProgress);
             }
             return finishHistory(workload);
         }

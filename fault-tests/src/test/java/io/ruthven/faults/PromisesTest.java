@@ -19,12 +19,12 @@ class PromisesTest {
 
     @Test
     void leaderFailuresLoseAndRepeatNothing() throws Exception {
-        checkPromises(3, Fault.KILL, Fault.PAUSE, Fault.TERMINATE);
+        checkPromises(3, Fault.KILL, Fault.PAUSE, Fault.TERMINATE, Fault.INBOUND_PARTITION, Fault.SLOW_LINK);
     }
 
     @Test
     void restartOfAllReplicasLosesNothing() throws Exception {
-        checkPromises(3, Fault.KILL_ALL, Fault.KILL_ALL);
+        checkPromises(3, Fault.KILL_ALL, Fault.KILL_ALL, Fault.RESTART_IN_BARE_MAJORITY);
     }
 
     @Test

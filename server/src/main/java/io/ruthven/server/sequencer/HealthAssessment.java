@@ -63,7 +63,10 @@ record HealthAssessment(
                 : List.of();
     }
 
-    Condition getCondition(int id) {
+    /** The leader's link carries the fills, so downloads prefer it only to slow followers. */
+boolean isLastChoiceForDownloads(int id) { return !isFast(getStatus(id)) || (id == leaderId && !listOtherVoters(id, HealthAssessment::isFast).isEmpty()); }
+
+Condition getCondition(int id) {
         PeerStatus status = statuses.get(id);
         if (status == null) {
             return Condition.UNREACHABLE;
@@ -119,7 +122,7 @@ record HealthAssessment(
                 && isMajority(listOtherVoters(id, isCurrent))
                 && !isNeededForMajority(id, isCurrent.and(HealthAssessment::hasResources))
                 && !isNeededForMajority(
-                        id, isCurrent.and(status -> status.health().slowness() == Condition.HEALTHY));
+                        id, isCurrent.and(HealthAssessment::isFast));
     }
 
     private boolean isNeededForMajority(int id, Predicate<PeerStatus> quality) {
@@ -189,7 +192,9 @@ record HealthAssessment(
         return status.pressure() == ResourcePressure.NONE;
     }
 
-    private static boolean isCurrent(PeerStatus status) {
+    private static boolean isFast(PeerStatus status) { return status.isServing() && status.health().slowness() == Condition.HEALTHY; }
+
+private static boolean isCurrent(PeerStatus status) {
         return status.isServing() && status.health().lagMs() <= MAX_CURRENT_LAG_MS;
     }
 

@@ -362,8 +362,7 @@ public final class Sequencer {
         }
 
         @Override
-        public boolean isLeader() {
-            return raft.isLeader();
+        public boolean isBusy() { return peers.assessHealth().isLastChoiceForDownloads(environment.replicaId);
         }
 
         @Override

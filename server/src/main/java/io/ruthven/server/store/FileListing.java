@@ -14,7 +14,7 @@ import java.util.TreeMap;
  * A replica's newest checkpoint. A checkpoint that lists its own files is reduced to its position and its own file, so
  * the message has a fixed size and the list travels in the chunks of that file.
  */
-record FileListing(boolean isLeader, CheckpointHeader checkpoint, NavigableMap<String, SealedFileInfo> files) {
+record FileListing(boolean isBusy, CheckpointHeader checkpoint, NavigableMap<String, SealedFileInfo> files) {
     /** {@code directory} must expect every file of {@code header}. */
     static FileListing describeCheckpoint(CheckpointHeader header, VerifiedDirectory directory) {
         CheckpointHeader listed = header.contents() == null
@@ -26,7 +26,7 @@ record FileListing(boolean isLeader, CheckpointHeader checkpoint, NavigableMap<S
     }
 
     byte[] toBytes() {
-        ByteWriter writer = new ByteWriter().writeBoolean(isLeader);
+        ByteWriter writer = new ByteWriter().writeBoolean(isBusy);
         checkpoint.encode(writer);
         writer.writeList(files.values(), SealedFileInfo::encode);
         return writer.toByteArray();

@@ -29,8 +29,8 @@ record FileServer(
     /** Below the frame limit. Only the listing of a version 1 checkpoint grows. */
     private static final int MAX_LISTING_BYTES = 4_000_000;
 
-    void listFiles(Request.ListFiles request, boolean isLeader, Responder responder) {
-        executor.execute(() -> responder.respond(encodeListing(request.minIndex(), isLeader)));
+    void listFiles(Request.ListFiles request, boolean isBusy, Responder responder) {
+        executor.execute(() -> responder.respond(encodeListing(request.minIndex(), isBusy)));
     }
 
     void fetchFile(Request.FetchFile request, Responder responder) {
@@ -53,14 +53,14 @@ record FileServer(
         }
     }
 
-    private Response encodeListing(long minIndex, boolean isLeader) {
+    private Response encodeListing(long minIndex, boolean isBusy) {
         FileListing listing = catalog.getListing();
         long index = listing.checkpoint().metadata().index();
         if (index < minIndex) {
             return new Response.Failure(
                     ErrorCode.UNAVAILABLE, "the newest checkpoint has index " + index + ", below minIndex " + minIndex);
         }
-        byte[] bytes = new FileListing(isLeader, listing.checkpoint(), listing.files()).toBytes();
+        byte[] bytes = new FileListing(isBusy, listing.checkpoint(), listing.files()).toBytes();
         return bytes.length <= MAX_LISTING_BYTES
                 ? new Response.Data(bytes)
                 : new Response.Failure(

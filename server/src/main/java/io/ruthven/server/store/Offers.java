@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The listings of the replicas that answered, the leader's last. */
+/** The listings of the replicas that answered, the busy ones last. */
 record Offers(List<Offer> offers) {
     private static final Logger LOG = LoggerFactory.getLogger(Offers.class);
 
@@ -67,7 +67,7 @@ record Offers(List<Offer> offers) {
                 LOG.debug("A replica offers no files: {}", e.getMessage());
             }
         }
-        offers.sort(Comparator.comparing(offer -> offer.listing.isLeader()));
+        offers.sort(Comparator.comparing(offer -> offer.listing.isBusy()));
         return new Offers(offers);
     }
 }

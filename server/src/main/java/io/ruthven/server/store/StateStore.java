@@ -160,7 +160,7 @@ public final class StateStore {
 
     /** Thread-safe. */
     public void listFiles(Request.ListFiles request, Responder responder) {
-        environment.sequencer().execute(() -> fileServer.listFiles(request, host.isLeader(), responder));
+        environment.sequencer().execute(() -> fileServer.listFiles(request, host.isBusy(), responder));
     }
 
     /** Thread-safe. */

@@ -11,6 +11,6 @@ public interface StoreHost {
     /** Asks the leader for a checkpoint, so that compaction can remove a corrupt log segment. May be lost. */
     void requestCheckpoint();
 
-    /** Returns whether this replica leads, in which case downloads prefer another source. */
-    boolean isLeader();
+    /** Returns whether downloads should prefer another source, because this replica leads or is slow. */
+    boolean isBusy();
 }

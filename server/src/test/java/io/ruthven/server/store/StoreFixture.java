@@ -234,7 +234,7 @@ final class StoreFixture implements StoreHost, StateListener {
     }
 
     @Override
-    public boolean isLeader() {
+    public boolean isBusy() {
         return leader;
     }
 
