@@ -53,7 +53,7 @@ final class ReferenceLookup {
         }
     }
 
-    private static ByteReader queryEntries(ApiCall call, Query.Table table, List<String> keys) {
+    static ByteReader queryEntries(ApiCall call, Query.Table table, List<String> keys) {
         return new ByteReader(call.runQuery(new Query.Lookup(new ReferenceFilter(table, keys, false)))
                 .fragment());
     }

@@ -21,10 +21,10 @@ public final class ReplicaMetrics implements ReplicaListener {
     private static final int SIGNIFICANT_DIGITS = 2;
     private static final long UNKNOWN_POSITION = -1;
 
-    /** About one second of activity. Latencies are null if this replica acknowledged nothing. */
+    /** About one second of activity. The rate is null while this replica catches up, and latencies are null if this replica acknowledged nothing. */
     record Sample(
             Instant time,
-            long commandsPerSecond,
+            @Nullable Long commandsPerSecond,
             @Nullable Double medianAckMs,
             @Nullable Double p99AckMs) {}
 
@@ -36,7 +36,7 @@ public final class ReplicaMetrics implements ReplicaListener {
     // Guarded by this.
     private final Histogram totalLatencyMicros = new Histogram(MAX_LATENCY_MICROS, SIGNIFICANT_DIGITS);
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
-    private long sampledCommandCount;
+    private boolean wasReady; private long sampledCommandCount;
     private long sampledNs = System.nanoTime();
 
     /** A checkpoint moves the position without any command being applied. */
@@ -75,7 +75,7 @@ public final class ReplicaMetrics implements ReplicaListener {
         return List.copyOf(samples);
     }
 
-    synchronized void recordSample() {
+    synchronized void recordSample(boolean isReady) {
         Histogram interval = latencyMicros.getIntervalHistogram();
         totalLatencyMicros.add(interval);
         long nowNs = System.nanoTime();
@@ -86,7 +86,7 @@ public final class ReplicaMetrics implements ReplicaListener {
         if (samples.size() == MAX_SAMPLE_COUNT) {
             samples.remove();
         }
-        samples.add(new Sample(Instant.now(), rate, getPercentileMs(interval, 50), getPercentileMs(interval, 99)));
+        samples.add(new Sample(Instant.now(), wasReady && isReady ? rate : null, getPercentileMs(interval, 50), getPercentileMs(interval, 99))); wasReady = isReady;
     }
 
     private static @Nullable Double getPercentileMs(Histogram micros, double percentile) {

@@ -54,6 +54,16 @@ paths:
           description: The sources
           content: {application/json: {schema: {$ref: "#/components/schemas/Sources"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/account:
+    get:
+      summary: An account's first 1,000 rows, with symbols and currencies
+      parameters:
+        - {name: account, in: query, required: true, description: An ID or a name., schema: {type: string}}
+      responses:
+        "200":
+          description: The account. An undefined one gets 404 instead.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Account"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/positions:
     get:
       summary: An account's rows at one log position, which includes every earlier acknowledgement
@@ -225,7 +235,7 @@ components:
             type: object
             properties:
               time: {type: string, format: date-time}
-              commands_per_second: {type: integer}
+              commands_per_second: {type: [integer, "null"], description: Null while the replica catches up.}
               median_ack_ms: {type: [number, "null"]}
               p99_ack_ms: {type: [number, "null"]}
     Sources:
@@ -244,6 +254,24 @@ components:
               fill_count: {$ref: "#/components/schemas/Count"}
               last_position: {$ref: "#/components/schemas/Count"}
               last_fill_time: {type: string, format: date-time}
+    Account:
+      type: object
+      properties:
+        account_id: {$ref: "#/components/schemas/Id"}
+        account_name: {type: string}
+        desk: {type: string}
+        position: {$ref: "#/components/schemas/Count"}
+        row_count: {$ref: "#/components/schemas/Count"}
+        rows:
+          type: array
+          items:
+            type: object
+            properties:
+              instrument_id: {$ref: "#/components/schemas/Id"}
+              symbol: {type: [string, "null"]}
+              currency: {type: [string, "null"]}
+              quantity: {$ref: "#/components/schemas/Decimal"}
+              cash: {$ref: "#/components/schemas/Decimal"}
     Positions:
       type: object
       properties:

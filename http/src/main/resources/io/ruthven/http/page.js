@@ -3,10 +3,23 @@
 // Data reaches the document only as text nodes, never as markup.
 
 const REFRESH_INTERVAL_MS = 1000;
+const MAX_AGE_MS = 2500;
+const AGE_CHECK_INTERVAL_MS = 200;
+const REASON_TEXTS = {
+  not_bootstrapped: "the cluster is not bootstrapped",
+  no_quorum: "there is no quorum",
+  no_leader: "there is no leader",
+  leader_replaying: "the leader is replaying its log",
+  disk_full: "disk space is low",
+  memory_full: "heap space is low",
+};
 const CHART = { width: 580, height: 180, left: 62, right: 574, top: 10, bottom: 156 };
 
 const formatNumber = (value) => (value === null ? "" : value.toLocaleString("en-US"));
 const formatTime = (time) => new Date(time).toLocaleTimeString("en-GB");
+// The Swedish locale writes dates as ISO 8601 does.
+const formatDateTime = (time) => new Date(time).toLocaleString("sv-SE", { timeZoneName: "short" });
+const getAccountKey = () => new URLSearchParams(`key=${location.hash.slice(1)}`).get("key");
 
 function formatAge(milliseconds) {
   const seconds = Math.max(0, milliseconds / 1000);
@@ -29,12 +42,14 @@ function createSvgElement(tag, attributes, ...children) {
 }
 
 /** Each column is [heading, function from a row to its cell's contents, optional class]. */
-function createTable(rows, columns) {
+function createTable(rows, getKey, columns) {
   if (rows.length === 0) return createElement("p", {}, "None.");
-  const createRow = (tag, getContents) =>
-    createElement("tr", {}, columns.map((column) => createElement(tag, { class: column[2] ?? "" }, getContents(column))));
-  const body = rows.map((row) => createRow("td", ([, getCell]) => getCell(row)));
-  return createElement("table", {}, createRow("th", ([heading]) => heading), body);
+  const createRow = (tag, key, getContents) => {
+    const cells = columns.map((column) => createElement(tag, { class: column[2] ?? "" }, getContents(column)));
+    return createElement("tr", { "data-key": key }, cells);
+  };
+  const body = rows.map((row) => createRow("td", getKey(row), ([, getCell]) => getCell(row)));
+  return createElement("table", {}, createRow("th", "heading", ([heading]) => heading), body);
 }
 
 /** Returns the smallest of 1, 2 or 5 times a power of ten that is at least `value`. */
@@ -69,33 +84,46 @@ function createChart(samples, series) {
   return createSvgElement("svg", { viewBox: `0 0 ${CHART.width} ${CHART.height}` }, grid, paths, timeLabels);
 }
 
-async function fetchJson(path) {
+/** Throws unless the status is a success or one of `expectedStatuses`. */
+async function fetchJson(path, expectedStatuses = []) {
   const response = await fetch(location.origin + path, { signal: AbortSignal.timeout(10_000) });
   const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
+  if (!response.ok && !expectedStatuses.includes(response.status)) throw new Error(body.message);
   return body;
+}
+
+function showHeadline(className, title, action) {
+  const contents = [createElement("h2", { class: className }, title), createElement("p", {}, action ?? "")];
+  updateChildren(document.getElementById("headline"), contents);
 }
 
 async function renderReplicas() {
   const status = await fetchJson("/v1/status");
   document.getElementById("identity").textContent =
     `Replica ${status.replica_id} of cluster ${status.cluster_id ?? "(not bootstrapped)"}`;
-  const highest = Math.max(...status.replicas.map((replica) => replica.applied_position));
+  if (status.accepts_fills) {
+    showHeadline(status.action ? "secondary" : "healthy", "Fills are accepted", status.action);
+  } else {
+    showHeadline("error", `Fills are refused: ${REASON_TEXTS[status.reason] ?? status.reason}`, status.action);
+  }
   const roleClasses = { leader: "primary", follower: "" };
-  return createTable(status.replicas, [
+  return createTable(status.replicas, ({ id }) => id, [
     ["Replica", ({ id, url }) => (url ? createElement("a", { href: url }, `${id} at ${new URL(url).host}`) : id)],
     ["Role", ({ role }) => createElement("strong", { class: roleClasses[role] ?? "error" }, role)],
+    ["Condition", ({ condition }) => createElement("span", { class: condition === "healthy" ? "" : "error" }, condition ?? "")],
+    ["Safe to stop", ({ safe_to_stop }) => (safe_to_stop ? "yes" : "no")],
     ["Term", ({ term }) => formatNumber(term), "number"],
     ["Applied position", ({ applied_position }) => formatNumber(applied_position), "number"],
-    ["Lag", ({ applied_position }) => (applied_position === null ? "" : formatNumber(highest - applied_position)), "number"],
-    ["Detail", ({ detail }) => detail],
+    ["Lag", ({ lag }) => formatNumber(lag), "number"],
+    ["Detail", ({ detail }) => detail, "prose"],
   ]);
 }
 
 async function renderRate() {
   const { samples } = await fetchJson("/v1/activity");
-  const latest = formatNumber(samples.at(-1)?.commands_per_second ?? 0);
-  return [createChart(samples, [["commands_per_second", "primary"]]), createElement("p", {}, `Now ${latest}`)];
+  const latest = samples.at(-1)?.commands_per_second ?? null;
+  const caption = latest === null ? "Unknown until this replica has caught up" : `Now ${formatNumber(latest)}`;
+  return [createChart(samples, [["commands_per_second", "primary"]]), createElement("p", {}, caption)];
 }
 
 async function renderLatency() {
@@ -113,7 +141,7 @@ async function renderLatency() {
 
 async function renderSources() {
   const { time, sources } = await fetchJson("/v1/sources");
-  return createTable(sources, [
+  return createTable(sources, ({ trade_date, source }) => `${trade_date} ${source}`, [
     ["Trade date", ({ trade_date }) => trade_date],
     ["Source", ({ source }) => source || "back office", "number"],
     ["Fills", ({ fill_count }) => formatNumber(fill_count), "number"],
@@ -123,49 +151,136 @@ async function renderSources() {
 
 async function renderCuts() {
   const { cuts } = await fetchJson("/v1/cuts?limit=10");
-  return createTable(cuts, [
+  const createChecksum = (checksum) => [
+    createElement("button", { "data-copy": checksum }, "Copy"),
+    createElement("code", {}, checksum),
+  ];
+  return createTable(cuts, ({ position }) => position, [
     ["Position", ({ position }) => position, "number"],
-    ["Time", ({ time, pinned }) => formatTime(time) + (pinned ? " (end of day)" : "")],
+    ["Time", ({ time, pinned }) => formatDateTime(time) + (pinned ? " (end of day)" : "")],
+    ["Request ID", ({ request_id }) => request_id],
     ["Rows", ({ row_count }) => formatNumber(row_count), "number"],
     ["Marks", ({ marks_version }) => marks_version],
-    ["Checksum", ({ checksum }) => createElement("code", { title: checksum }, checksum.slice(0, 12) || "pending")],
+    ["Checksum", ({ checksum }) => (checksum ? createChecksum(checksum) : "pending")],
   ]);
 }
 
 async function renderPositions() {
-  const accountId = location.hash.slice(1);
-  if (!accountId) return [];
-  const { position, rows } = await fetchJson(`/v1/positions?account_id=${encodeURIComponent(accountId)}`);
-  const table = createTable(rows, [
-    ["Instrument ID", ({ instrument_id }) => instrument_id],
+  const key = getAccountKey();
+  if (!key) return [];
+  const account = await fetchJson(`/v1/account?account=${encodeURIComponent(key)}`, [400, 404]);
+  if (key !== getAccountKey()) return renderPositions();
+  if (account.error) return createElement("p", { class: "error" }, `Not shown: ${account.message}`);
+  const { account_name, account_id, desk, position, row_count, rows } = account;
+  const subject = `${account_name} (ID ${account_id}${desk && `, desk ${desk}`}) at log position ${position}`;
+  if (row_count === 0) return createElement("p", {}, `${subject} is flat.`);
+  const table = createTable(rows, ({ instrument_id }) => instrument_id, [
+    ["Symbol", ({ symbol }) => symbol ?? ""],
     ["Quantity", ({ quantity }) => quantity, "number"],
     ["Cash", ({ cash }) => cash, "number"],
+    ["Currency", ({ currency }) => currency ?? ""],
+    ["Instrument ID", ({ instrument_id }) => instrument_id, "number"],
   ]);
-  return [createElement("p", {}, `Account ${accountId} at log position ${position}`), table];
+  const extent = rows.length < row_count ? `: the first ${rows.length} of ${row_count} rows` : "";
+  return [createElement("p", {}, subject + extent), table];
 }
 
-/** A failure replaces the section's contents, so old data never passes for current. */
-async function refreshSection(sectionId, render) {
-  const contents = await render().catch((error) => createElement("p", { class: "error" }, `Unavailable: ${error.message}`));
-  document.querySelector(`#${sectionId} .content`).replaceChildren(...[contents].flat());
+/** Changes only the nodes that differ, so that a selection, the focus and a click in progress survive a refresh. */
+function updateChildren(parent, newNodes) {
+  const getKey = (node, index) => `${node.nodeName} ${node.dataset?.key ?? index}`;
+  const newKeys = new Set(newNodes.map(getKey));
+  const oldNodes = new Map([...parent.childNodes].map((node, index) => [getKey(node, index), node]));
+  oldNodes.forEach((node, key) => newKeys.has(key) || node.remove());
+  newNodes.forEach((newNode, index) => {
+    const node = oldNodes.get(getKey(newNode, index)) ?? newNode;
+    if (parent.childNodes[index] !== node) parent.insertBefore(node, parent.childNodes[index] ?? null);
+    if (!node.isEqualNode(newNode)) updateNode(node, newNode);
+  });
 }
 
-async function refreshPeriodically(sectionId, render) {
-  if (!document.hidden) await refreshSection(sectionId, render);
-  setTimeout(refreshPeriodically, REFRESH_INTERVAL_MS, sectionId, render);
+function updateNode(node, newNode) {
+  if (node.nodeType === Node.TEXT_NODE) {
+    node.data = newNode.data;
+    return;
+  }
+  node.getAttributeNames().forEach((name) => newNode.hasAttribute(name) || node.removeAttribute(name));
+  [...newNode.attributes].forEach(({ name, value }) => node.setAttribute(name, value));
+  updateChildren(node, [...newNode.childNodes]);
 }
+
+/** A part of the page that refreshes itself, and is marked as stale when it cannot. */
+class Section {
+  #updatedMs = Date.now();
+  #errorText = "";
+
+  constructor(id, render) {
+    this.element = document.getElementById(id);
+    this.render = render;
+    this.#refreshPeriodically();
+  }
+
+  isStale() {
+    return this.#errorText !== "" || Date.now() - this.#updatedMs > MAX_AGE_MS;
+  }
+
+  showAge() {
+    const notice = `Not updated since ${formatTime(this.#updatedMs)}: ${this.#errorText || "no response"}`;
+    this.element.classList.toggle("stale", this.isStale());
+    updateChildren(this.element.querySelector(".notice"), this.isStale() ? [new Text(notice)] : []);
+  }
+
+  showContents(contents) {
+    updateChildren(this.element.querySelector(".content"), [contents].flat());
+  }
+
+  async refresh() {
+    try {
+      this.showContents(await this.render());
+      this.#updatedMs = Date.now();
+      this.#errorText = "";
+    } catch (error) {
+      this.#errorText = error.message;
+    }
+  }
+
+  async #refreshPeriodically() {
+    const nextMs = performance.now() + REFRESH_INTERVAL_MS;
+    if (!document.hidden) await this.refresh();
+    setTimeout(() => this.#refreshPeriodically(), nextMs - performance.now());
+  }
+}
+
+const replicas = new Section("replicas", renderReplicas);
+const positions = new Section("positions", renderPositions);
+const sections = [
+  replicas,
+  positions,
+  new Section("rate", renderRate),
+  new Section("latency", renderLatency),
+  new Section("sources", renderSources),
+  new Section("cuts", renderCuts),
+];
+
+setInterval(() => {
+  sections.forEach((section) => section.showAge());
+  if (replicas.isStale()) {
+    showHeadline("secondary", "Unknown whether fills are accepted", "This replica gives no status. Open another one's page.");
+  }
+}, AGE_CHECK_INTERVAL_MS);
 
 const accountInput = document.getElementById("account");
-accountInput.value = location.hash.slice(1);
+accountInput.value = getAccountKey();
 document.getElementById("account-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = accountInput.value;
-  refreshSection("positions", renderPositions);
+  location.hash = encodeURIComponent(accountInput.value.trim());
 });
-
-refreshPeriodically("replicas", renderReplicas);
-refreshPeriodically("rate", renderRate);
-refreshPeriodically("latency", renderLatency);
-refreshPeriodically("sources", renderSources);
-refreshPeriodically("cuts", renderCuts);
-refreshPeriodically("positions", renderPositions);
+window.addEventListener("hashchange", () => {
+  accountInput.value = getAccountKey();
+  positions.showContents([]);
+  positions.refresh();
+});
+document.addEventListener("click", async ({ target }) => {
+  if (!target.dataset.copy) return;
+  await navigator.clipboard.writeText(target.dataset.copy);
+  target.textContent = "Copied";
+});

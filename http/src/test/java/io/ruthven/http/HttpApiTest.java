@@ -36,7 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** The HTTP API and the status page of three replica processes, through curl and Chromium. */
+/** The HTTP API of three replica processes, through curl. */
 @Timeout(180)
 class HttpApiTest {
     @TempDir
@@ -218,54 +218,7 @@ class HttpApiTest {
                 .allSatisfy(field -> assertThat(specification).contains(field.group(1) + ":"));
     }
 
-    @Test
-    void rendersStatusPageInBrowser() throws Exception {
-        assumeTrue(
-                Stream.of(System.getenv("PATH").split(":", -1))
-                        .anyMatch(entry -> Files.isExecutable(Path.of(entry, "chromium"))),
-                "chromium is not on PATH");
-        gateway.postJson(1, "/v1/fills", formatBody(formatFill("g", 4, ""))).getJson();
-        assertThat(ReferenceDataLoader.loadMarks(
-                                cluster.getClient(),
-                                MarksVersion.of("<b>close</b>", List.of(new Mark(1, BigDecimal.ONE)), List.of()))
-                        .join()
-                        .isSuccess())
-                .isTrue();
-        String checksum =
-                reader.postJson(1, "/v1/cuts", "{}").getJson().get("checksum").asString();
 
-        String token = Files.readString(
-                        reader.config().getCredentialsDirectory().getTokenFile("reader"))
-                .strip();
-        String page = renderPage("http://reader:" + token + "@"
-                + ReplicaAddress.formatAddress(reader.config().getHttpAddress(1)) + "/#4");
-        assertThat(page)
-                .contains(">leader<", ">follower<", ">2027-01-08<", checksum, "&lt;b&gt;close&lt;/b&gt;", ">-18725<")
-                .doesNotContain("Unavailable");
-    }
-
-    private static String renderPage(String url) throws IOException {
-        List<String> command = new ArrayList<>(List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--user-data-dir=" + directory.resolve("browser"),
-                "--virtual-time-budget=900",
-                "--dump-dom",
-                url));
-        if (System.getProperty("user.name").equals("root")) {
-            command.add(1, "--no-sandbox");
-        }
-        Process browser = new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
-        return new String(browser.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    }
 
     private static int findFollower() throws IOException {
         return cluster.waitForLeader() % 3 + 1;

@@ -1,0 +1,86 @@
+package io.ruthven.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Instrument;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The status page in a browser at phone width. */
+@Timeout(180)
+class StatusPageTest {
+    @TempDir
+    Path directory;
+
+    @TempDir
+    Path browserHome;
+
+    @Test
+    void operatorReadsAccountsAndCutsUnderMutualTls() throws Exception {
+        try (HttpCluster cluster = new HttpCluster(directory, 3, true); Browser browser = new Browser(browserHome)) {
+            Curl curl = new Curl(cluster, "admin");
+            cluster.loadReferenceData(
+                    List.of(new Account(2, "idle", ""), new Account(7, "macro2", "rates")),
+                    List.of(new Instrument(1, "<b>SAP</b>", "EUR", BigDecimal.ONE, 2, 0)));
+            curl.postJson(1, "/v1/fills", """
+                    {"fills": [{"trade_date": "2026-03-02", "source": 1, "fill_id": "a", "account_id": 7,
+                    "instrument_id": 1, "quantity": "100", "price": "187.25"}]}""").getJson();
+            browser.openStatusPage(cluster.getConfig());
+
+            browser.waitForText("#headline", "Fills are accepted");
+            browser.waitForText("#replicas", "leader");
+            browser.waitForText("#replicas", "follower");
+            browser.waitForText("#sources", "2026-03-02");
+            browser.submitText("#account", "macro2");
+            browser.waitForText("#positions", "macro2 (ID 7, desk rates)");
+            browser.waitForText("#positions", "<b>SAP</b>\t100\t-18725\tEUR");
+            browser.submitText("#account", "2");
+            browser.waitForText("#positions", "is flat");
+            browser.submitText("#account", "3");
+            browser.waitForText("#positions", "no account has the ID or name '3'");
+            checkCuts(browser, curl);
+            assertThat(browser.evaluateScript("document.documentElement.scrollWidth")).isEqualTo("" + Browser.WIDTH_PIXELS);
+        }
+    }
+
+    @Test
+    void headlineGivesTheRefusalAndIsWithdrawnWhenStale() throws Exception {
+        try (HttpCluster cluster = new HttpCluster(directory, 1, false, 100_000_000); Browser browser = new Browser(browserHome)) {
+            browser.openStatusPage(cluster.getConfig());
+            browser.waitForText("#headline", "Fills are refused: disk space is low");
+            browser.waitForText("#headline", "Add disk space on replica 1");
+
+            cluster.stopService(1);
+            browser.waitForText("#headline", "Unknown whether fills are accepted");
+            browser.waitForText("#replicas.stale", "Not updated since");
+        }
+    }
+
+    @Test
+    void replayHasNoRate() {
+        ReplicaMetrics metrics = new ReplicaMetrics();
+        List.of(false, true, true, false).forEach(metrics::recordSample);
+
+        assertThat(metrics.getSamples()).map(ReplicaMetrics.Sample::commandsPerSecond).containsExactly(null, null, 0L, null);
+    }
+
+    /** The second cut inserts a row above the selection and the focused button. */
+    private static void checkCuts(Browser browser, Curl curl) throws Exception {
+        String checksum = curl.postJson(1, "/v1/cuts", "{\"request_id\": \"first\"}").getJson().get("checksum").asString();
+        browser.waitForText("#cuts", checksum);
+        browser.clickElement("#cuts button");
+        assertThat(browser.readClipboard()).isEqualTo(checksum);
+        browser.evaluateScript("getSelection().selectAllChildren(document.querySelector('#cuts code'))");
+        curl.postJson(1, "/v1/cuts", "{\"request_id\": \"second\"}").getJson();
+        browser.waitForText("#cuts", "second");
+
+        assertThat(browser.evaluateScript("getSelection()")).isEqualTo(checksum);
+        assertThat(browser.evaluateScript("document.activeElement.dataset.copy")).isEqualTo(checksum);
+        assertThat(browser.evaluateScript("document.getElementById('cuts').innerText")).containsPattern("\\d{4}-\\d\\d-\\d\\d [\\d:]{8} \\S+\tfirst");
+    }
+}
