@@ -184,10 +184,7 @@ public final class RaftNode {
             context.becomeFollower("the checkpoint at index " + checkpoint.index() + " replaced the log");
         }
         context.committed.resumeAfter(checkpoint);
-        
     }
-
-    
 
     /**
      * Makes an empty voter a member of a new cluster. The caller first verifies that all voters report term 0, reuses a

@@ -1,9 +1,7 @@
 package io.ruthven.consensus;
 
 import io.ruthven.consensus.Message.JoinRequest;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.UUID;
 
 /** Takes an incarnation from its untrusted start to ACTIVE, and maintains the damaged flag. */
@@ -12,9 +10,7 @@ final class Recovery {
     private final PersistentState persistent;
     private final CommittedLog committed;
     private final ReadIndexRequests readIndexRequests;
-    
 
-    
     private boolean resumptionReported;
     private boolean clearingDamagedFlag;
     private long joinRequestTerm;
@@ -45,10 +41,7 @@ final class Recovery {
             clearingDamagedFlag = false;
             context.host.onStatusChanged("cleared the damaged flag");
         }
-        
     }
-
-    
 
     void bootstrap(UUID clusterId) {
         UUID currentId = persistent.getClusterId();
@@ -103,7 +96,7 @@ final class Recovery {
         if (context.isServing()) {
             return "";
         }
-        
+
         String goal = isActive() ? "the replay of its log" : "its JOIN entry";
         return goal + ": applied " + committed.getAppliedIndex() + " of " + committed.getCommitIndex()
                 + " committed entries";

@@ -116,8 +116,6 @@ class RecoveryTest extends ThreeVoterFixture {
         cluster.runUntil(restarted.node::isServing);
     }
 
-    
-
     @Test
     void forcedQuorumResumesWithoutTheThirdVoter() {
         cluster.killVoter(a);

@@ -140,7 +140,12 @@ public final class FaultCheck implements Callable<Integer> {
                                 leaderOffset == 0 ? "the leader" : "a follower",
                                 durationMs,
                                 workload.getEventCounts().get("applied")));
-                cluster.injectFault(fault, leaderOffset, Duration.ofMillis(durationMs), workload::probeMinority, workload::waitForProgress);
+                cluster.injectFault(
+                        fault,
+                        leaderOffset,
+                        Duration.ofMillis(durationMs),
+                        workload::probeMinority,
+                        workload::waitForProgress);
             }
             return finishHistory(workload);
         }

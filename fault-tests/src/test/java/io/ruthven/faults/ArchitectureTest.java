@@ -36,6 +36,7 @@ class ArchitectureTest {
             "server.process.HeapMonitor",
             "server.process.SystemFiles",
             "server.process.ReplicaProcess",
+            "server.process.ResumeMemory",
             "server.security.CertificateAuthority",
             "server.security.ClusterInitializer",
             "server.security.CredentialStore",

@@ -34,7 +34,8 @@ public final class SmallCluster {
                 workload.waitForProgress();
             } while (workload.getEventCounts().get("applied") < CHECKPOINT_COMMAND_COUNT * 4 / 3);
             for (Fault fault : faults) {
-                cluster.injectFault(fault, 0, Duration.ofSeconds(1), workload::probeMinority, workload::waitForProgress);
+                cluster.injectFault(
+                        fault, 0, Duration.ofSeconds(1), workload::probeMinority, workload::waitForProgress);
                 workload.waitForProgress();
             }
             return workload.finishHistory();

@@ -18,38 +18,62 @@ import org.jspecify.annotations.Nullable;
 final class AccountEndpoint {
     private static final int MAX_ROW_COUNT = 1000;
 
-    record AccountBody(int accountId, String accountName, String desk, long position, int rowCount, List<RowBody> rows) {}
+    record AccountBody(
+            int accountId, String accountName, String desk, long position, int rowCount, List<RowBody> rows) {}
 
-    record RowBody(int instrumentId, @Nullable String symbol, @Nullable String currency, String quantity, String cash) {
+    record RowBody(
+            int instrumentId,
+            @Nullable String symbol,
+            @Nullable String currency,
+            String quantity,
+            String cash) {
         RowBody(PositionRow row, @Nullable Instrument instrument) {
-            this(row.instrumentId(), instrument == null ? null : instrument.symbol(), instrument == null ? null : instrument.currency(),
-                    Decimals.formatDecimal(row.quantity()), Decimals.formatDecimal(row.cash()));
+            this(
+                    row.instrumentId(),
+                    instrument == null ? null : instrument.symbol(),
+                    instrument == null ? null : instrument.currency(),
+                    Decimals.formatDecimal(row.quantity()),
+                    Decimals.formatDecimal(row.cash()));
         }
     }
 
     private AccountEndpoint() {}
 
     static void getAccount(ApiCall call) throws IOException {
-        Account account = findAccount(call,
-                call.findParameter("account").orElseThrow(() -> ApiException.ofBadRequest("parameter account is required")));
+        Account account = findAccount(
+                call,
+                call.findParameter("account")
+                        .orElseThrow(() -> ApiException.ofBadRequest("parameter account is required")));
         Response.Answer answer = call.runQuery(new Query.Positions(account.id(), 0));
         List<PositionRow> allRows = PositionRow.decodeAll(account.id(), answer.fragment());
         List<PositionRow> rows = allRows.subList(0, Math.min(allRows.size(), MAX_ROW_COUNT));
-        List<String> instrumentIds = rows.stream().map(row -> Integer.toString(row.instrumentId())).toList();
+        List<String> instrumentIds =
+                rows.stream().map(row -> Integer.toString(row.instrumentId())).toList();
         Map<Integer, Instrument> instruments = new HashMap<>();
         ReferenceLookup.queryEntries(call, Query.Table.INSTRUMENTS, instrumentIds)
                 .readList(Instrument::decode)
                 .forEach(instrument -> instruments.put(instrument.id(), instrument));
-        call.sendJson(new AccountBody(account.id(), account.name(), account.desk(), answer.watermark().position(), allRows.size(),
-                rows.stream().map(row -> new RowBody(row, instruments.get(row.instrumentId()))).toList()));
+        call.sendJson(new AccountBody(
+                account.id(),
+                account.name(),
+                account.desk(),
+                answer.watermark().position(),
+                allRows.size(),
+                rows.stream()
+                        .map(row -> new RowBody(row, instruments.get(row.instrumentId())))
+                        .toList()));
     }
 
     private static Account findAccount(ApiCall call, String idOrName) {
-        List<Account> matches = ReferenceLookup.queryEntries(call, Query.Table.ACCOUNTS, List.of(idOrName)).readList(Account::decode);
+        List<Account> matches = ReferenceLookup.queryEntries(call, Query.Table.ACCOUNTS, List.of(idOrName))
+                .readList(Account::decode);
         try {
             int id = ReferenceIndex.ofAccounts(() -> matches).findId(idOrName);
-            return matches.stream().filter(account -> account.id() == id).findFirst()
-                    .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, "no account has the ID or name '" + idOrName + "'"));
+            return matches.stream()
+                    .filter(account -> account.id() == id)
+                    .findFirst()
+                    .orElseThrow(() ->
+                            new ApiException(ErrorCode.NOT_FOUND, "no account has the ID or name '" + idOrName + "'"));
         } catch (IllegalArgumentException e) {
             throw ApiException.ofBadRequest("parameter account: " + e.getMessage());
         }

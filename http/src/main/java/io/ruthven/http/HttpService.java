@@ -40,7 +40,8 @@ public final class HttpService implements AutoCloseable {
                 .addRoute("GET", "/metrics", new MetricsEndpoint(process, metrics, dataDirectory)::getMetrics)
                 .addRoute("GET", "/v1/status", status::getClusterStatus)
                 .addRoute("GET", "/v1/activity", status::getActivity)
-                .addRoute("GET", "/v1/account", AccountEndpoint::getAccount, "account").addRoute("GET", "/v1/sources", ReadEndpoints::getSources)
+                .addRoute("GET", "/v1/account", AccountEndpoint::getAccount, "account")
+                .addRoute("GET", "/v1/sources", ReadEndpoints::getSources)
                 .addRoute(
                         "GET",
                         "/v1/positions",
@@ -56,7 +57,12 @@ public final class HttpService implements AutoCloseable {
                 .addRoute("POST", "/v1/cuts", CutEndpoints::createCut, "min_position", "min_term")
                 .addRoute("GET", "/v1/cuts/{position}", cuts::downloadCut, "min_position", "min_term");
         server = bindServer(address, config.getTlsCredentials(), router);
-        sampler.scheduleWithFixedDelay(() -> metrics.recordSample(StatusEndpoints.isReady(process.getReplica().getStatus().join())), 1, 1, TimeUnit.SECONDS);
+        sampler.scheduleWithFixedDelay(
+                () -> metrics.recordSample(
+                        StatusEndpoints.isReady(process.getReplica().getStatus().join())),
+                1,
+                1,
+                TimeUnit.SECONDS);
         // The delay leaves the CPU to the replica while it joins the cluster.
         sampler.schedule(() -> requestThreads.execute(Json::warmUp), 1, TimeUnit.SECONDS);
     }

@@ -36,7 +36,8 @@ public final class ReplicaMetrics implements ReplicaListener {
     // Guarded by this.
     private final Histogram totalLatencyMicros = new Histogram(MAX_LATENCY_MICROS, SIGNIFICANT_DIGITS);
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
-    private boolean wasReady; private long sampledCommandCount;
+    private boolean wasReady;
+    private long sampledCommandCount;
     private long sampledNs = System.nanoTime();
 
     /** A checkpoint moves the position without any command being applied. */
@@ -86,7 +87,12 @@ public final class ReplicaMetrics implements ReplicaListener {
         if (samples.size() == MAX_SAMPLE_COUNT) {
             samples.remove();
         }
-        samples.add(new Sample(Instant.now(), wasReady && isReady ? rate : null, getPercentileMs(interval, 50), getPercentileMs(interval, 99))); wasReady = isReady;
+        samples.add(new Sample(
+                Instant.now(),
+                wasReady && isReady ? rate : null,
+                getPercentileMs(interval, 50),
+                getPercentileMs(interval, 99)));
+        wasReady = isReady;
     }
 
     private static @Nullable Double getPercentileMs(Histogram micros, double percentile) {

@@ -23,7 +23,8 @@ import tools.jackson.databind.json.JsonMapper;
 final class Browser implements AutoCloseable {
     static final int WIDTH_PIXELS = 360;
 
-    private final HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final Path home;
     private Process driver;
     private String sessionUrl;
@@ -39,14 +40,19 @@ final class Browser implements AutoCloseable {
         if (config.isTls()) {
             importCertificates(files);
         } else {
-            url = url.replace("//", "//admin:" + Files.readString(files.getTokenFile("admin")).strip() + "@");
+            url = url.replace(
+                    "//",
+                    "//admin:" + Files.readString(files.getTokenFile("admin")).strip() + "@");
         }
         startSession();
         sendCommand("/url", Map.of("url", url));
     }
 
     String evaluateScript(String expression) throws Exception {
-        return sendCommand("/execute/sync", Map.of("script", "return String(await (" + expression + "))", "args", List.of())).asString();
+        return sendCommand(
+                        "/execute/sync",
+                        Map.of("script", "return String(await (" + expression + "))", "args", List.of()))
+                .asString();
     }
 
     void waitForText(String selector, String expected) throws Exception {
@@ -75,7 +81,11 @@ final class Browser implements AutoCloseable {
     @Override
     public void close() {
         if (driver != null) {
-            client.sendAsync(HttpRequest.newBuilder(URI.create(sessionUrl)).DELETE().build(), HttpResponse.BodyHandlers.discarding())
+            client.sendAsync(
+                            HttpRequest.newBuilder(URI.create(sessionUrl))
+                                    .DELETE()
+                                    .build(),
+                            HttpResponse.BodyHandlers.discarding())
                     .whenComplete((response, error) -> driver.destroy())
                     .join();
         }
@@ -84,7 +94,16 @@ final class Browser implements AutoCloseable {
     private void importCertificates(CredentialsDirectory files) throws Exception {
         String database = "sql:" + Files.createDirectories(home.resolve(".pki/nssdb"));
         Path bundle = home.resolve("admin.p12");
-        runProgram("openssl", "pkcs12", "-export", "-in", files.getIdentityFile("admin"), "-out", bundle, "-passout", "pass:");
+        runProgram(
+                "openssl",
+                "pkcs12",
+                "-export",
+                "-in",
+                files.getIdentityFile("admin"),
+                "-out",
+                bundle,
+                "-passout",
+                "pass:");
         runProgram("certutil", "-d", database, "-N", "--empty-password");
         runProgram("certutil", "-d", database, "-A", "-n", "ca", "-t", "C,,", "-i", files.getTrustedCertificatesFile());
         runProgram("pk12util", "-d", database, "-i", bundle, "-W", "");
@@ -92,24 +111,40 @@ final class Browser implements AutoCloseable {
 
     private void startSession() throws Exception {
         driver = startProgram("chromedriver", "--port=0");
-        String line = driver.inputReader().lines().filter(text -> text.contains("successfully")).findFirst().orElseThrow();
+        String line = driver.inputReader()
+                .lines()
+                .filter(text -> text.contains("successfully"))
+                .findFirst()
+                .orElseThrow();
         sessionUrl = "http://127.0.0.1:" + line.replaceAll("\\D", "") + "/session";
-        List<String> arguments = new ArrayList<>(List.of("--headless", "--disable-gpu", "--no-proxy-server",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=" + home.resolve("profile")));
+        List<String> arguments = new ArrayList<>(List.of(
+                "--headless",
+                "--disable-gpu",
+                "--no-proxy-server",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                "--user-data-dir=" + home.resolve("profile")));
         if (System.getProperty("user.name").equals("root")) {
             arguments.add("--no-sandbox");
         }
         Map<String, Object> options = Map.of(
                 "args", arguments,
-                "mobileEmulation", Map.of("deviceMetrics", Map.of("width", WIDTH_PIXELS, "height", 740, "touch", false)),
-                "prefs", Map.of("profile.content_settings.exceptions.auto_select_certificate",
-                        Curl.parseJson("{\"https://*,*\": {\"setting\": {\"filters\": [{}]}}}")));
-        JsonNode session = sendCommand("", Map.of("capabilities", Map.of("alwaysMatch", Map.of("goog:chromeOptions", options))));
+                "mobileEmulation",
+                        Map.of("deviceMetrics", Map.of("width", WIDTH_PIXELS, "height", 740, "touch", false)),
+                "prefs",
+                        Map.of(
+                                "profile.content_settings.exceptions.auto_select_certificate",
+                                Curl.parseJson("{\"https://*,*\": {\"setting\": {\"filters\": [{}]}}}")));
+        JsonNode session =
+                sendCommand("", Map.of("capabilities", Map.of("alwaysMatch", Map.of("goog:chromeOptions", options))));
         sessionUrl += "/" + session.get("sessionId").asString();
     }
 
     private String findElement(String selector) throws Exception {
-        return "/element/" + sendCommand("/element", Map.of("using", "css selector", "value", selector)).iterator().next().asString();
+        return "/element/"
+                + sendCommand("/element", Map.of("using", "css selector", "value", selector))
+                        .iterator()
+                        .next()
+                        .asString();
     }
 
     private JsonNode sendCommand(String path, Object body) throws Exception {
@@ -129,7 +164,9 @@ final class Browser implements AutoCloseable {
 
     private Process startProgram(Object... command) throws Exception {
         List<String> words = Stream.of(command).map(Object::toString).toList();
-        assumeTrue(Stream.of(System.getenv("PATH").split(":", -1)).anyMatch(entry -> Files.isExecutable(Path.of(entry, words.get(0)))),
+        assumeTrue(
+                Stream.of(System.getenv("PATH").split(":", -1))
+                        .anyMatch(entry -> Files.isExecutable(Path.of(entry, words.get(0)))),
                 words.get(0) + " is not on PATH");
         ProcessBuilder builder = new ProcessBuilder(words).redirectErrorStream(true);
         builder.environment().put("HOME", home.toString());

@@ -2,15 +2,10 @@ package io.ruthven.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.ruthven.client.NameResolver;
-import io.ruthven.client.ReferenceDataLoader;
-import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
-import io.ruthven.protocol.command.Mark;
-import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
 import io.ruthven.server.security.Principal;
@@ -18,15 +13,12 @@ import io.ruthven.server.security.Role;
 import io.ruthven.server.security.SourceSet;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -217,8 +209,6 @@ class HttpApiTest {
                 .isNotEmpty()
                 .allSatisfy(field -> assertThat(specification).contains(field.group(1) + ":"));
     }
-
-
 
     private static int findFollower() throws IOException {
         return cluster.waitForLeader() % 3 + 1;

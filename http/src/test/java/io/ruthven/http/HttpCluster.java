@@ -35,11 +35,16 @@ final class HttpCluster implements AutoCloseable {
     private final List<HttpService> services = new ArrayList<>();
     private final RuthvenClient client;
 
-    HttpCluster(Path directory, int replicaCount, boolean tls) throws IOException { this(directory, replicaCount, tls, 1024); }
+    HttpCluster(Path directory, int replicaCount, boolean tls) throws IOException {
+        this(directory, replicaCount, tls, 1024);
+    }
 
-HttpCluster(Path directory, int replicaCount, boolean tls, int diskReserveMb) throws IOException {
+    HttpCluster(Path directory, int replicaCount, boolean tls, int diskReserveMb) throws IOException {
         configFile = ClusterInitializer.createCluster(
-                directory, findFreeAddresses(replicaCount), tls, Map.of("pretouch_mb", "0", "disk_reserve_mb", Integer.toString(diskReserveMb)));
+                directory,
+                findFreeAddresses(replicaCount),
+                tls,
+                Map.of("pretouch_mb", "0", "disk_reserve_mb", Integer.toString(diskReserveMb)));
         for (int id = 1; id <= replicaCount; id++) {
             ReplicaMetrics metrics = new ReplicaMetrics();
             Path dataDirectory = directory.resolve("replica-" + id);

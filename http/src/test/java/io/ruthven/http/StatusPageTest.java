@@ -22,7 +22,8 @@ class StatusPageTest {
 
     @Test
     void operatorReadsAccountsAndCutsUnderMutualTls() throws Exception {
-        try (HttpCluster cluster = new HttpCluster(directory, 3, true); Browser browser = new Browser(browserHome)) {
+        try (HttpCluster cluster = new HttpCluster(directory, 3, true);
+                Browser browser = new Browser(browserHome)) {
             Curl curl = new Curl(cluster, "admin");
             cluster.loadReferenceData(
                     List.of(new Account(2, "idle", ""), new Account(7, "macro2", "rates")),
@@ -44,13 +45,15 @@ class StatusPageTest {
             browser.submitText("#account", "3");
             browser.waitForText("#positions", "no account has the ID or name '3'");
             checkCuts(browser, curl);
-            assertThat(browser.evaluateScript("document.documentElement.scrollWidth")).isEqualTo("" + Browser.WIDTH_PIXELS);
+            assertThat(browser.evaluateScript("document.documentElement.scrollWidth"))
+                    .isEqualTo("" + Browser.WIDTH_PIXELS);
         }
     }
 
     @Test
     void headlineGivesTheRefusalAndIsWithdrawnWhenStale() throws Exception {
-        try (HttpCluster cluster = new HttpCluster(directory, 1, false, 100_000_000); Browser browser = new Browser(browserHome)) {
+        try (HttpCluster cluster = new HttpCluster(directory, 1, false, 100_000_000);
+                Browser browser = new Browser(browserHome)) {
             browser.openStatusPage(cluster.getConfig());
             browser.waitForText("#headline", "Fills are refused: disk space is low");
             browser.waitForText("#headline", "Add disk space on replica 1");
@@ -66,12 +69,17 @@ class StatusPageTest {
         ReplicaMetrics metrics = new ReplicaMetrics();
         List.of(false, true, true, false).forEach(metrics::recordSample);
 
-        assertThat(metrics.getSamples()).map(ReplicaMetrics.Sample::commandsPerSecond).containsExactly(null, null, 0L, null);
+        assertThat(metrics.getSamples())
+                .map(ReplicaMetrics.Sample::commandsPerSecond)
+                .containsExactly(null, null, 0L, null);
     }
 
     /** The second cut inserts a row above the selection and the focused button. */
     private static void checkCuts(Browser browser, Curl curl) throws Exception {
-        String checksum = curl.postJson(1, "/v1/cuts", "{\"request_id\": \"first\"}").getJson().get("checksum").asString();
+        String checksum = curl.postJson(1, "/v1/cuts", "{\"request_id\": \"first\"}")
+                .getJson()
+                .get("checksum")
+                .asString();
         browser.waitForText("#cuts", checksum);
         browser.clickElement("#cuts button");
         assertThat(browser.readClipboard()).isEqualTo(checksum);
@@ -80,7 +88,9 @@ class StatusPageTest {
         browser.waitForText("#cuts", "second");
 
         assertThat(browser.evaluateScript("getSelection()")).isEqualTo(checksum);
-        assertThat(browser.evaluateScript("document.activeElement.dataset.copy")).isEqualTo(checksum);
-        assertThat(browser.evaluateScript("document.getElementById('cuts').innerText")).containsPattern("\\d{4}-\\d\\d-\\d\\d [\\d:]{8} \\S+\tfirst");
+        assertThat(browser.evaluateScript("document.activeElement.dataset.copy"))
+                .isEqualTo(checksum);
+        assertThat(browser.evaluateScript("document.getElementById('cuts').innerText"))
+                .containsPattern("\\d{4}-\\d\\d-\\d\\d [\\d:]{8} \\S+\tfirst");
     }
 }

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ruthven.cli.framework.Polling;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.server.process.ResumeMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -80,12 +82,16 @@ class LocalClusterTest {
     }
 
     @Test
-    void restartedMajorityWaitsUntilQuorumIsForced() throws IOException {
+    void rebootedMajorityWaitsUntilQuorumIsForced() throws IOException {
         try (ClusterFixture fixture = startWithReferenceData()) {
             fixture.loadCsv("fills", formatFills(10)).assertExitStatus(0);
             fixture.getCluster().kill();
-            fixture.getCluster().getReplica(1).start();
-            fixture.getCluster().getReplica(2).start();
+            for (int id : List.of(1, 2)) {
+                LocalReplica replica = fixture.getCluster().getReplica(id);
+                // As a reboot does.
+                Files.delete(ResumeMemory.getPath(replica.getDataDirectory(), id));
+                replica.start();
+            }
 
             CommandResult refused = fixture.loadCsv("fills", formatFills(200_000), "--timeout", "2s");
             assertThat(refused.assertExitStatus(1).getJson().get("unknown").asInt())

@@ -12,12 +12,12 @@ public enum Fault {
     PARTITION,
     /** The target's messages reach no other replica, but it receives theirs. */
     ONE_WAY_PARTITION,
-/** The target receives no replica's messages, but they receive its own. The others must make progress. */
-INBOUND_PARTITION,
-/** The target sends only 50 kB/s on each connection to a replica. The cluster must make progress. */
-SLOW_LINK,
-/** The largest minority is killed, and the target's process restarts. The majority must make progress. */
-RESTART_IN_BARE_MAJORITY,
+    /** The target receives no replica's messages, but they receive its own. The others must make progress. */
+    INBOUND_PARTITION,
+    /** The target sends only 50 kB/s on each connection to a replica. The cluster must make progress. */
+    SLOW_LINK,
+    /** The largest minority is killed, and the target's process restarts. The majority must make progress. */
+    RESTART_IN_BARE_MAJORITY,
     /** SIGKILL, then a restart without a data directory. */
     EMPTY_DISK,
     /** SIGKILL, then a restart from a copy of the data directory that lacks acknowledged operations. */

@@ -56,7 +56,8 @@ public final class FaultyCluster implements AutoCloseable {
      * @param minorityProbe called with the ID of a replica while that replica must not acknowledge anything
      * @param progressCheck called while the fault lasts, if the cluster must work despite it
      */
-    public void injectFault(Fault fault, int leaderOffset, Duration duration, IntConsumer minorityProbe, Runnable progressCheck)
+    public void injectFault(
+            Fault fault, int leaderOffset, Duration duration, IntConsumer minorityProbe, Runnable progressCheck)
             throws IOException, InterruptedException {
         int targetIndex = cluster.waitForLeader() - 1 + leaderOffset;
         List<LocalReplica> replicas = IntStream.range(targetIndex, targetIndex + replicaCount)
@@ -78,10 +79,20 @@ public final class FaultyCluster implements AutoCloseable {
                 others.forEach(LocalReplica::kill);
                 minorityProbe.accept(target.getId());
             }
-            case INBOUND_PARTITION -> { blockTraffic(others, List.of(target)); progressCheck.run(); }
-case SLOW_LINK -> { network.limitBandwidth(target.getId()); progressCheck.run(); }
-case RESTART_IN_BARE_MAJORITY -> { replicas.subList(0, replicaCount / 2 + 1).forEach(LocalReplica::kill); target.start(); progressCheck.run(); }
-case ONE_WAY_PARTITION -> {
+            case INBOUND_PARTITION -> {
+                blockTraffic(others, List.of(target));
+                progressCheck.run();
+            }
+            case SLOW_LINK -> {
+                network.limitBandwidth(target.getId());
+                progressCheck.run();
+            }
+            case RESTART_IN_BARE_MAJORITY -> {
+                replicas.subList(0, replicaCount / 2 + 1).forEach(LocalReplica::kill);
+                target.start();
+                progressCheck.run();
+            }
+            case ONE_WAY_PARTITION -> {
                 blockTraffic(List.of(target), others);
                 minorityProbe.accept(target.getId());
             }
@@ -96,7 +107,8 @@ case ONE_WAY_PARTITION -> {
         Thread.sleep(duration.toMillis());
         network.unblockAll();
         List<LocalReplica> stopped = switch (fault) {
-            case PAUSE, PARTITION, ONE_WAY_PARTITION, INBOUND_PARTITION, SLOW_LINK -> List.of(); case RESTART_IN_BARE_MAJORITY -> others.subList(0, replicaCount / 2);
+            case PAUSE, PARTITION, ONE_WAY_PARTITION, INBOUND_PARTITION, SLOW_LINK -> List.of();
+            case RESTART_IN_BARE_MAJORITY -> others.subList(0, replicaCount / 2);
             case KILL, TERMINATE, EMPTY_DISK, OLD_DISK, STALE_MAJORITY, REPLAYING_VOTER -> List.of(target);
             case KILL_OTHERS -> others;
             case KILL_ALL -> replicas;

@@ -26,10 +26,11 @@ final class ProxyNetwork implements AutoCloseable {
 
     private static final int SLOW_BYTES_PER_INTERVAL = 250;
 
-private record Direction(int fromId, int toId) {}
+    private record Direction(int fromId, int toId) {}
 
     private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
-    private final Set<Integer> slowSenderIds = ConcurrentHashMap.newKeySet(); private final List<ServerSocket> listeners = new ArrayList<>();
+    private final Set<Integer> slowSenderIds = ConcurrentHashMap.newKeySet();
+    private final List<ServerSocket> listeners = new ArrayList<>();
 
     /** Returns the port at which replica {@code fromId} reaches replica {@code toId}, which listens on {@code port}. */
     int startProxy(int fromId, int toId, int port) throws IOException {
@@ -48,9 +49,12 @@ private record Direction(int fromId, int toId) {}
         blockedDirections.add(new Direction(fromId, toId));
     }
 
-    void limitBandwidth(int fromId) { slowSenderIds.add(fromId); }
+    void limitBandwidth(int fromId) {
+        slowSenderIds.add(fromId);
+    }
 
-void unblockAll() { slowSenderIds.clear();
+    void unblockAll() {
+        slowSenderIds.clear();
         blockedDirections.clear();
     }
 
@@ -77,7 +81,11 @@ void unblockAll() { slowSenderIds.clear();
             byte[] buffer = new byte[BUFFER_BYTES];
             for (int length = 0; length >= 0; ) {
                 target.getOutputStream().write(buffer, 0, length);
-                boolean isSlow = slowSenderIds.contains(direction.fromId()); length = source.getInputStream().read(buffer, 0, isSlow ? SLOW_BYTES_PER_INTERVAL : BUFFER_BYTES); if (isSlow) { LockSupport.parkNanos(POLL_INTERVAL_NS); }
+                boolean isSlow = slowSenderIds.contains(direction.fromId());
+                length = source.getInputStream().read(buffer, 0, isSlow ? SLOW_BYTES_PER_INTERVAL : BUFFER_BYTES);
+                if (isSlow) {
+                    LockSupport.parkNanos(POLL_INTERVAL_NS);
+                }
                 while (blockedDirections.contains(direction)) {
                     LockSupport.parkNanos(POLL_INTERVAL_NS);
                 }

@@ -64,9 +64,13 @@ record HealthAssessment(
     }
 
     /** The leader's link carries the fills, so downloads prefer it only to slow followers. */
-boolean isLastChoiceForDownloads(int id) { return !isFast(getStatus(id)) || (id == leaderId && !listOtherVoters(id, HealthAssessment::isFast).isEmpty()); }
+    boolean isLastChoiceForDownloads(int id) {
+        return !isFast(getStatus(id))
+                || (id == leaderId
+                        && !listOtherVoters(id, HealthAssessment::isFast).isEmpty());
+    }
 
-Condition getCondition(int id) {
+    Condition getCondition(int id) {
         PeerStatus status = statuses.get(id);
         if (status == null) {
             return Condition.UNREACHABLE;
@@ -121,8 +125,7 @@ Condition getCondition(int id) {
         return statuses.containsKey(leaderId)
                 && isMajority(listOtherVoters(id, isCurrent))
                 && !isNeededForMajority(id, isCurrent.and(HealthAssessment::hasResources))
-                && !isNeededForMajority(
-                        id, isCurrent.and(HealthAssessment::isFast));
+                && !isNeededForMajority(id, isCurrent.and(HealthAssessment::isFast));
     }
 
     private boolean isNeededForMajority(int id, Predicate<PeerStatus> quality) {
@@ -192,9 +195,11 @@ Condition getCondition(int id) {
         return status.pressure() == ResourcePressure.NONE;
     }
 
-    private static boolean isFast(PeerStatus status) { return status.isServing() && status.health().slowness() == Condition.HEALTHY; }
+    private static boolean isFast(PeerStatus status) {
+        return status.isServing() && status.health().slowness() == Condition.HEALTHY;
+    }
 
-private static boolean isCurrent(PeerStatus status) {
+    private static boolean isCurrent(PeerStatus status) {
         return status.isServing() && status.health().lagMs() <= MAX_CURRENT_LAG_MS;
     }
 

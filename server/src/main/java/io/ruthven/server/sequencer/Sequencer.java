@@ -362,7 +362,8 @@ public final class Sequencer {
         }
 
         @Override
-        public boolean isBusy() { return peers.assessHealth().isLastChoiceForDownloads(environment.replicaId);
+        public boolean isBusy() {
+            return peers.assessHealth().isLastChoiceForDownloads(environment.replicaId);
         }
 
         @Override
