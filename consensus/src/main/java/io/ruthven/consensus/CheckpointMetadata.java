@@ -1,5 +1,7 @@
 package io.ruthven.consensus;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import java.util.List;
@@ -15,7 +17,13 @@ public record CheckpointMetadata(long index, long term, List<Incarnation> joins)
     /** Describes the empty state before the first entry. */
     public static final CheckpointMetadata INITIAL = new CheckpointMetadata(0, 0, List.of());
 
-    public void encode(ByteWriter writer) {
+    /** Returns the metadata of a checkpoint that also includes the next {@code entry}. */
+public CheckpointMetadata advanceTo(LogEntry entry) {
+if (entry.type() != EntryType.JOIN) { return new CheckpointMetadata(entry.index(), entry.term(), joins); }
+Incarnation join = Incarnation.decode(new ByteReader(entry.payload()));
+return new CheckpointMetadata(entry.index(), entry.term(), Stream.concat(joins.stream().filter(other -> other.nodeId() != join.nodeId()), Stream.of(join)).sorted(Comparator.comparingInt(Incarnation::nodeId)).toList()); }
+
+public void encode(ByteWriter writer) {
         writer.writeLong(index).writeLong(term).writeList(joins, Incarnation::encode);
     }
 

@@ -1,5 +1,6 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Booking;
@@ -213,7 +214,9 @@ public final class StateMachine {
         return catalogs.getPending().getAll();
     }
 
-    public LedgerSummary getSummary() {
+    public List<SourceStatistics> getSourceStatistics() { return state.getLedger().getSourceStatistics(); }
+
+public LedgerSummary getSummary() {
         return new LedgerSummary(
                 getPosition(),
                 LocalDate.ofEpochDay(catalogs.getClosedDates().firstOpenEpochDay()),

@@ -1,62 +1,48 @@
 package io.ruthven.cli.backup;
 
-import io.ruthven.cli.framework.JsonObject;
-import io.ruthven.cli.framework.UsageException;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.server.store.BackupSummary;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.protocol.Sha256;
-import io.ruthven.protocol.command.FillId;
-import io.ruthven.server.store.Backup;
 import io.ruthven.storage.file.UnsupportedFormatException;
-import io.ruthven.storage.sealed.SealedFileInfo;
-import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.util.List;
 import java.util.UUID;
+import java.io.IOException;
+import io.ruthven.storage.sealed.SealedFileNames;
+import java.time.LocalDate;
+import io.ruthven.cli.framework.JsonObject;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
+import io.ruthven.storage.sealed.SealedFile;
+import io.ruthven.protocol.command.FillId;
+import java.nio.file.Path;
 import tools.jackson.databind.json.JsonMapper;
-
+import tools.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.time.Instant;
+import io.ruthven.storage.sealed.SealedFileInfo;
+import io.ruthven.server.store.Backup;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import io.ruthven.server.store.BackupSummary.LastFill;
 /**
- * The last file of a backup, whose presence shows that the backup is complete and was verified.
+ * The last file of a backup, whose presence shows that the backup is complete and was verified. Every field derives
+ * from the other files, so a restore checks them all.
  *
- * @param checksum the SHA-256 of the names, sizes and checksums of the backup's files
+ * @param checksum the SHA-256 of the names, sizes and checksums of the files; format version 1 includes index files
  */
-record BackupManifest(UUID clusterId, long position, String checksum, List<LastFill> lastFills) {
+record BackupManifest(int formatVersion, String checksum, BackupSummary summary) {
     static final String FILE_NAME = "backup.json";
+    static final int FORMAT_VERSION = 2;
 
-    private static final int FORMAT_VERSION = 1;
-
-    /** The last booking of one source on one open trade date. */
-    record LastFill(FillId id, long position, Instant time, long fillCount) {
-        JsonObject toJson() {
-            return new JsonObject()
-                    .put("trade_date", id.tradeDate())
-                    .put("source", id.source())
-                    .put("fill_count", fillCount)
-                    .put("last_fill_id", id.text())
-                    .put("last_position", position)
-                    .put("last_time", time);
+    static BackupManifest describeBackup(Backup backup, int formatVersion) {
+        List<SealedFileInfo> files = new ArrayList<>(backup.listFiles());
+        if (formatVersion == 1) {
+            files.addAll(0, files.stream().map(SealedFileInfo::name).filter(name -> name.startsWith(SealedFileNames.HISTORY))
+                    .map(name -> name.replace(SealedFileNames.HISTORY, SealedFileNames.INDEX))
+                    .filter(backup.directory()::hasFile).map(name -> SealedFile.readInfo(backup.directory(), name)).toList());
         }
-
-        static LastFill parseJson(JsonNode json) {
-            FillId id = new FillId(
-                    LocalDate.parse(json.required("trade_date").asString()),
-                    json.required("source").asInt(),
-                    json.required("last_fill_id").asString());
-            return new LastFill(
-                    id,
-                    json.required("last_position").asLong(),
-                    Instant.parse(json.required("last_time").asString()),
-                    json.required("fill_count").asLong());
-        }
-    }
-
-    static String computeChecksum(Backup backup) {
-        ByteWriter writer = new ByteWriter().writeList(backup.listFiles(), SealedFileInfo::encode);
-        return Sha256.computeHex(writer.toByteArray());
+        String checksum = Sha256.computeHex(new ByteWriter().writeList(files, SealedFileInfo::encode).toByteArray());
+        return new BackupManifest(formatVersion, checksum, backup.readSummary());
     }
 
     static BackupManifest readFrom(Path directory) throws IOException {
@@ -67,32 +53,29 @@ record BackupManifest(UUID clusterId, long position, String checksum, List<LastF
         try {
             JsonNode json = JsonMapper.shared().readTree(Files.readAllBytes(file));
             int version = json.required("format_version").asInt();
-            if (version != FORMAT_VERSION) {
+            if (version < 1 || version > FORMAT_VERSION) {
                 throw new UnsupportedFormatException(file.toString(), version, FORMAT_VERSION);
             }
-            return new BackupManifest(
-                    UUID.fromString(json.required("cluster_id").asString()),
-                    json.required("position").asLong(),
-                    json.required("checksum").asString(),
-                    json.required("sources")
-                            .valueStream()
-                            .map(LastFill::parseJson)
-                            .toList());
-        } catch (JacksonException | IllegalArgumentException e) {
+            return new BackupManifest(version, json.required("checksum").asString(), new BackupSummary(
+                    UUID.fromString(json.required("cluster_id").asString()), json.required("position").asLong(),
+                    json.required("sources").valueStream().map(BackupManifest::parseLastFill).toList()));
+        } catch (JacksonException | IllegalArgumentException | DateTimeParseException e) {
             throw new UsageException(file + " is malformed: " + e.getMessage());
         }
     }
 
     JsonObject toJson() {
-        return new JsonObject()
-                .put("format_version", FORMAT_VERSION)
-                .put("cluster_id", clusterId)
-                .put("position", position)
-                .put("checksum", checksum)
-                .put("sources", describeSources());
+        return new JsonObject().put("format_version", formatVersion).put("cluster_id", summary.clusterId()).put("position", summary.position())
+                .put("checksum", checksum).put("sources", describeSources());
     }
 
     List<JsonObject> describeSources() {
-        return lastFills.stream().map(LastFill::toJson).toList();
+        return summary.lastFills().stream().map(fill -> new JsonObject().put("trade_date", fill.id().tradeDate()).put("source", fill.id().source())
+                .put("fill_count", fill.fillCount()).put("last_fill_id", fill.id().text()).put("last_position", fill.position()).put("last_time", fill.time())).toList();
+    }
+
+    private static LastFill parseLastFill(JsonNode json) {
+        FillId id = new FillId(LocalDate.parse(json.required("trade_date").asString()), json.required("source").asInt(), json.required("last_fill_id").asString());
+        return new LastFill(id, json.required("last_position").asLong(), Instant.parse(json.required("last_time").asString()), json.required("fill_count").asLong());
     }
 }

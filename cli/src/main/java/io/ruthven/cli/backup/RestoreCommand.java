@@ -1,5 +1,8 @@
 package io.ruthven.cli.backup;
 
+import java.util.Objects;
+import java.nio.file.attribute.PosixFilePermissions;
+import io.ruthven.storage.log.LogReader;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.CommandFailedException;
@@ -34,7 +37,10 @@ import picocli.CommandLine.Parameters;
             "Pass --directory for a local cluster, or --config, --id and --data-directory on each machine."
         })
 public final class RestoreCommand extends BaseCommand {
-    @Parameters(paramLabel = "BACKUP", description = "The output directory of 'ruthven backup'.")
+    /** An empty directory that exists while a restore is incomplete, and lets the next one replace its files. */
+static final String MARKER_NAME = "restore.pending";
+
+@Parameters(paramLabel = "BACKUP", description = "The output directory of 'ruthven backup'.")
     private Path backupDirectory;
 
     @Option(names = "--directory", paramLabel = "DIR", description = "Create a cluster for 'ruthven local start'.")
@@ -67,17 +73,16 @@ public final class RestoreCommand extends BaseCommand {
         UUID clusterId = resolveClusterId(manifest);
         LocalClusterSettings localSettings = LocalClusterSettings.DEFAULT.withReplicaCount(replicaCount);
         Targets targets = resolveTargets();
-        for (Path directory : targets.directories.values()) {
-            requireEmpty(directory);
-        }
-        try (DataDirectory source = DiskDirectory.openReadOnly(backupDirectory)) {
-            Backup backup = new Backup(source, manifest.position(), this::printMessage);
-            if (!BackupManifest.computeChecksum(backup).equals(manifest.checksum())) {
-                throw new CommandFailedException("the files in " + backupDirectory + " do not match the checksum in "
-                        + BackupManifest.FILE_NAME);
-            }
-            backup.verifyContents();
-            targets.directories.forEach((id, directory) -> {
+        Path root = Objects.requireNonNull(localDirectory != null ? localDirectory : dataDirectory);
+Path marker = root.resolve(MARKER_NAME);
+if (!Files.exists(marker) || LocalCluster.existsIn(root) || targets.directories.values().stream().anyMatch(RestoreCommand::hasLogEntries)) { requireEmpty(root); }
+try (DataDirectory source = DiskDirectory.openReadOnly(backupDirectory)) {
+Backup backup = new Backup(source, manifest.summary().position(), this::printMessage);
+backup.verifyFiles();
+if (!BackupManifest.describeBackup(backup, manifest.formatVersion()).equals(manifest)) {
+throw new CommandFailedException("the files in " + backupDirectory + " do not match the checksum, cluster or sources in " + BackupManifest.FILE_NAME); }
+Files.createDirectories(marker, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+targets.directories.forEach((id, directory) -> {
                 try (DataDirectory target = DiskDirectory.open(directory)) {
                     backup.restoreReplica(target, id, targets.voterIds, clusterId);
                 }
@@ -86,10 +91,10 @@ public final class RestoreCommand extends BaseCommand {
         if (localDirectory != null) {
             LocalCluster.create(localDirectory, localSettings);
         }
-        printResult(new JsonObject()
+        Files.delete(marker); printResult(new JsonObject()
                 .put("cluster_id", clusterId)
-                .put("previous_cluster_id", manifest.clusterId())
-                .put("position", manifest.position())
+                .put("previous_cluster_id", manifest.summary().clusterId())
+                .put("position", manifest.summary().position())
                 .put("sources", manifest.describeSources()));
         return ExitStatus.SUCCESS;
     }
@@ -117,7 +122,7 @@ public final class RestoreCommand extends BaseCommand {
         if (localDirectory == null || configFile != null || replicaId != null || dataDirectory != null) {
             throw new UsageException("pass either --directory, or --config, --id and --data-directory");
         }
-        requireEmpty(localDirectory);
+        
         Map<Integer, Path> directories = new TreeMap<>();
         for (int id = 1; id <= replicaCount; id++) {
             directories.put(id, localDirectory.resolve("replica-" + id));
@@ -125,7 +130,11 @@ public final class RestoreCommand extends BaseCommand {
         return new Targets(List.copyOf(directories.keySet()), directories);
     }
 
-    private static void requireEmpty(Path directory) throws IOException {
+    /** Returns whether a replica has run on the result of an interrupted restore. */
+private static boolean hasLogEntries(Path dataDirectory) {
+try (DataDirectory directory = DiskDirectory.openReadOnly(dataDirectory)) { LogReader log = new LogReader(directory); return log.getLastIndex() > log.getBaseIndex(); } }
+
+private static void requireEmpty(Path directory) throws IOException {
         if (Files.exists(directory)) {
             try (Stream<Path> entries = Files.list(directory)) {
                 if (entries.anyMatch(entry -> !entry.endsWith("lost+found"))) {

@@ -120,12 +120,7 @@ final class Applier {
     private void applyEntry(LogEntry entry) {
         appliedTerm = entry.term();
         if (entry.type() == EntryType.COMMAND) {
-            getState().beginEntry(entry.term(), EntryPayload.readTimestampMicros(entry.payload()));
-            int rangesOffset = EntryPayload.findSequenceRanges(entry.payload());
-            getState()
-                    .getClients()
-                    .beginEntry(entry.payload(), rangesOffset, getState().getPosition() + 1);
-        }
+            EntryPayload.beginEntry(getState(), entry);}
         List<SubmittedBatch> ownBatches = proposals.decideEntry(entry);
         if (ownBatches.isEmpty()) {
             getPreparer().applyEntry(entry);

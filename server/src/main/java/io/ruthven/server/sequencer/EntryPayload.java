@@ -1,5 +1,7 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.consensus.LogEntry;
+import io.ruthven.state.StateMachine;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.Bytes;
@@ -32,7 +34,12 @@ public final class EntryPayload {
         return new ByteReader(payload).readLong();
     }
 
-    public static void readSections(byte[] payload, SectionHandler handler) {
+    /** Gives {@code state} the term, time and sequence ranges of a COMMAND entry, before its commands. */
+public static void beginEntry(StateMachine state, LogEntry entry) { byte[] payload = entry.payload();
+state.beginEntry(entry.term(), readTimestampMicros(payload));
+state.getClients().beginEntry(payload, findSequenceRanges(payload), state.getPosition() + 1); }
+
+public static void readSections(byte[] payload, SectionHandler handler) {
         ByteReader reader = new ByteReader(payload);
         reader.skip(Long.BYTES);
         while (hasSection(reader)) {
@@ -79,7 +86,7 @@ public final class EntryPayload {
     }
 
     /** Encodes commands of a replica. The timestamp of 0 leaves the log's time unchanged. */
-    static byte[] encodeInternal(Command... commands) {
+    public static byte[] encodeInternal(Command... commands) {
         EntryPayload payload = new EntryPayload();
         for (Command command : commands) {
             command.encode(payload.openSection(""));

@@ -1,0 +1,194 @@
+package io.ruthven.server.backup;
+
+import io.ruthven.server.store.StoreEnvironment;
+import io.ruthven.server.store.Backup;
+import io.ruthven.server.store.StoreSettings;
+import io.ruthven.server.store.LoadedState;
+import io.ruthven.server.store.StateStore;
+import io.ruthven.server.store.StoreHost;
+import io.ruthven.storage.sealed.Archive;
+import org.jspecify.annotations.Nullable;
+import io.ruthven.state.StateListener;
+import java.util.Set;
+import io.ruthven.storage.file.IoPacer;
+import io.ruthven.consensus.EntryType;
+import io.ruthven.storage.log.SegmentedLog;
+import java.util.concurrent.Executor;
+import java.util.Comparator;
+import io.ruthven.storage.file.MemoryDirectory;
+import io.ruthven.storage.log.LogReader;
+import io.ruthven.storage.log.LogExecutors;
+import io.ruthven.state.StateSnapshot;
+import java.util.List;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.consensus.CheckpointMetadata;
+import io.ruthven.server.sequencer.EntryPayload;
+import java.util.ArrayList;
+import io.ruthven.storage.log.LogSettings;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.consensus.LogEntry;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.storage.sealed.SealedFileNames;
+import java.util.concurrent.TimeUnit;
+import io.ruthven.storage.file.CorruptFileException;
+import java.util.concurrent.CompletableFuture;
+import io.ruthven.consensus.HardState;
+import io.ruthven.runtime.Platform;
+import io.ruthven.history.HistorySettings;
+import java.util.function.Consumer;
+import io.ruthven.state.position.PositionSettings;
+import io.ruthven.storage.file.DataDirectory;
+/**
+ * Makes a backup from the disk of one stopped replica: it copies the newest complete checkpoint, applies every later
+ * entry of the log, committed or not, and writes a checkpoint. It does not modify that disk. Runs on the sequencer of a
+ * platform of its own, which the caller closes afterwards.
+ */
+public final class OfflineBackup {
+    /** A stopped replica's disk, the log on that disk, and the archive of its cold files. */
+public record Source(DataDirectory disk, LogReader log, @Nullable Archive archive) {}
+
+/** Small, for the heap of a command-line tool. */
+private static final HistorySettings HISTORY_SETTINGS = new HistorySettings(16 << 20, 1 << 20, 1 << 20);
+
+private final Platform platform;
+    private final EventLoop loop;
+    private final DataDirectory target;
+    private final LogReader log;
+    private final CompletableFuture<Long> result = new CompletableFuture<>();
+
+    private OfflineBackup(Platform platform, LogReader log, DataDirectory target) {
+        this.platform = platform;
+        this.log = log;
+        this.target = target;
+        loop = platform.startEventLoop("sequencer", 0);
+    }
+
+    /**
+     * Blocks to copy the files, and returns the future position of the backup's checkpoint.
+     *
+     * @throws CorruptFileException if a file is damaged and the log cannot regenerate it
+     */
+    public static CompletableFuture<Long> startBackup(Platform platform, Source source, DataDirectory target,
+            Consumer<String> progressListener) {
+        LogReader log = source.log; HardState hardState = log.getHardState();
+        if (hardState == null) {
+            throw new RequestFailedException(ErrorCode.FAILED_PRECONDITION, "the data directory has no readable log/hard-state");
+        }
+        copyNewestCheckpoint(source, target, progressListener);
+        progressListener.accept("replaying the log up to index " + log.getLastIndex());
+        OfflineBackup backup = new OfflineBackup(platform, log, target);
+        backup.loop.execute(() -> backup.loadState( Math.min(2, hardState.voterIds().size())));
+        return backup.result;
+    }
+
+    private static void copyNewestCheckpoint(Source source, DataDirectory target, Consumer<String> progressListener) {
+        LogReader log = source.log; List<CorruptFileException> failures = new ArrayList<>();
+        List<Long> positions = source.disk.listFiles(SealedFileNames.CHECKPOINTS).stream().map(SealedFileNames::parseNumber)
+                .filter(position -> position > 0).sorted(Comparator.reverseOrder()).toList();
+        for (long position : positions) {
+            try {
+                Backup checkpoint = new Backup(source.disk, position, progressListener);
+                if (checkpoint.readMetadata().index() < log.getBaseIndex()) {
+                    break;
+                }
+                Backup.deleteFilesExcept(target, Set.of());
+                checkpoint.copyFiles(target, source.archive);
+                return;
+            } catch (CorruptFileException e) {
+                failures.add(e);
+            }
+        }
+        if (log.getBaseIndex() > 0 || (log.getLastIndex() == 0 && !failures.isEmpty())) {
+            throw failures.isEmpty() ? new CorruptFileException(SealedFileNames.CHECKPOINTS, "has no checkpoint at or above log index " + log.getBaseIndex()) : failures.get(0);
+        }
+        Backup.deleteFilesExcept(target, Set.of());
+    }
+
+    private void loadState(int requiredReportCount) {
+        Executor inline = Runnable::run;
+        // The store compacts its log, so it gets an empty one.
+        SegmentedLog emptyLog = SegmentedLog.open(new MemoryDirectory(0), LogSettings.TINY, new LogExecutors(inline, inline, inline, inline), IoPacer.UNPACED);
+        StoreEnvironment environment = new StoreEnvironment(platform, loop, Backup.createVerifiedView(target), StoreSettings.DEFAULT.withScrubIntervalNs(TimeUnit.DAYS.toNanos(365)),
+                HISTORY_SETTINGS, PositionSettings.createDefault(1), platform.startWorkerPool("shard", 1), requiredReportCount);
+        StateStore store = new StateStore(environment, emptyLog, List.of(), new Host());
+        store.load(0, state -> new Replay(store, state).applyEntries());
+    }
+
+    /** Applies the log to one loaded state. */
+    private final class Replay implements StateListener {
+        private static final long BACKLOG_POLL_INTERVAL_NS = 1_000_000;
+
+        private final StateStore store;
+        private final LoadedState state;
+        private final long lastIndex;
+        private CheckpointMetadata applied;
+        private long finalPosition;
+
+        Replay(StateStore store, LoadedState state) {
+            this.store = store;
+            this.state = state;
+            applied = state.metadata();
+            // Otherwise the replica stopped after it had installed a checkpoint and before it had reset its log.
+            lastIndex = log.continuesFrom(applied) ? log.getLastIndex() : applied.index();
+            state.stateMachine().setListener(this);
+        }
+
+        void applyEntries() {
+            if (state.history().isBacklogged()) {
+                loop.schedule(BACKLOG_POLL_INTERVAL_NS, this::applyEntries);
+            } else if (applied.index() < lastIndex) {
+                log.readEntries(applied.index() + 1).forEach(this::applyEntry);
+                loop.execute(this::applyEntries);
+            } else if (state.stateMachine().getClusterId() == null) {
+                result.completeExceptionally(new RequestFailedException(ErrorCode.FAILED_PRECONDITION, "the data directory holds no data of a cluster"));
+            } else {
+                finalPosition = state.stateMachine().getPosition() + 1;
+                applyEntry(new LogEntry(lastIndex + 1, applied.term(), EntryType.COMMAND, EntryPayload.encodeInternal(new Checkpoint())));
+            }
+        }
+
+        @Override
+        public void onUndecodableCommand(long position) {
+            throw new UnsupportedOperationException("the command at position " + position + " needs a newer release");
+        }
+
+        @Override
+        public void onCheckpoint(StateSnapshot snapshot) {
+            long position = snapshot.getPosition();
+            store.writeCheckpoint(snapshot, applied, checksum -> {
+                if (position == finalPosition) {
+                    result.complete(position);
+                }
+            });
+        }
+
+        private void applyEntry(LogEntry entry) {
+            applied = applied.advanceTo(entry);
+            if (entry.type() == EntryType.COMMAND) {
+                EntryPayload.beginEntry(state.stateMachine(), entry);
+                EntryPayload.readSections(entry.payload(), (buffer, offset, length, principal) ->
+                        state.stateMachine().apply(buffer, offset, length, principal, (status, position, reason) -> {}));
+            }
+        }
+    }
+
+    /** Nothing can repair the copy, so damage to it fails the backup. */
+    private final class Host implements StoreHost {
+        @Override
+        public void onFileDamaged(String name) { reloadState(); }
+
+        
+
+        @Override
+        public void reloadState() {
+            result.completeExceptionally(new RequestFailedException(ErrorCode.FAILED_PRECONDITION, "a file in the output directory fails its checksum"));
+        }
+
+        @Override
+        public void requestCheckpoint() {}
+
+        @Override
+        public boolean isLeader() { return false; }
+    }
+}

@@ -1,0 +1,43 @@
+package io.ruthven.storage.log;
+
+import io.ruthven.consensus.CheckpointMetadata;
+import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.HardState;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.List;
+import io.ruthven.storage.file.DataDirectory;
+/** Reads the log of a stopped replica without modifying a file. Every method may block. Not thread-safe. */
+public final class LogReader {
+    private final TermIndex termIndex = new TermIndex();
+    private final ExtentIndex extentIndex = new ExtentIndex(LogSettings.DEFAULT);
+    private final BlockBuffer buffer = new BlockBuffer();
+    private final @Nullable String corruption;
+    private final @Nullable HardState hardState;
+
+    public LogReader(DataDirectory directory) {
+        hardState = directory.hasFile(HardStateFile.NAME) ? new HardStateFile(directory).getHardState() : null;
+        corruption = new LogRecovery(directory, termIndex, extentIndex).getCorruption();
+    }
+
+    public @Nullable HardState getHardState() { return hardState; }
+
+    /** Returns why synced entries above {@link #getLastIndex} are lost, or null if there is no evidence of that. */
+    public @Nullable String getCorruption() { return corruption; }
+
+    public long getBaseIndex() { return extentIndex.getBaseIndex(); }
+
+    public long getLastIndex() { return termIndex.getLastIndex(); }
+
+    /** Returns whether the entries above {@code checkpoint} continue it. */
+    public boolean continuesFrom(CheckpointMetadata checkpoint) {
+        long index = checkpoint.index();
+        return index >= getBaseIndex() && index <= getLastIndex() && termIndex.getTermAt(index) == checkpoint.term();
+    }
+
+    /** Returns one or more entries from {@code firstIndex}, which the log must hold. */
+    public List<LogEntry> readEntries(long firstIndex) {
+        ExtentIndex.Extent extent = Objects.requireNonNull(extentIndex.findExtent(firstIndex));
+        return ColdReader.readExtent(extent, buffer).subList((int) (firstIndex - extent.previousIndex() - 1), (int) (extent.lastIndex() - extent.previousIndex()));
+    }
+}
