@@ -20,7 +20,6 @@ import io.ruthven.state.position.PositionStore;
 import io.ruthven.storage.file.AveragingPacer;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
-import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.log.LogExecutors;
 import io.ruthven.storage.log.LogSettings;
@@ -28,19 +27,14 @@ import io.ruthven.storage.log.SegmentedLog;
 import io.ruthven.storage.sealed.SealedFile;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileReceiver;
-import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * The checkpoint at {@code position} and the files that it refers to, in a directory of their own. Every method blocks.
@@ -110,7 +104,7 @@ try (SealedFile file = SealedFile.open(directory, info.name())) { file.verifyCon
 
 private void deleteCorruptFile(CorruptFileException cause) { progressListener.accept("discarding a copy: " + cause.getMessage()); directory.deleteFile(cause.getFileName()); }
 
-    private CheckpointFiles createCheckpointFiles() {
+private CheckpointFiles createCheckpointFiles() {
         return new CheckpointFiles(directory, 1);
     }
 

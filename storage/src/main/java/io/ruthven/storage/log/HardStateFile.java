@@ -1,5 +1,6 @@
 package io.ruthven.storage.log;
 
+import java.util.stream.IntStream;
 import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
 
 import io.ruthven.consensus.HardState;
@@ -66,7 +67,11 @@ final class HardStateFile {
         hardState = newHardState;
     }
 
-    private void readNewestCopy() {
+    /** Blocks, on any thread. A concurrent update can make it return false too. */
+boolean areAllCopiesIntact() { byte[] blocks = new byte[BLOCK_COUNT * BLOCK_BYTES]; file.readOrZero(0, blocks, 0, blocks.length);
+return IntStream.range(0, BLOCK_COUNT).allMatch(index -> Blocks.isValid(blocks, index * BLOCK_BYTES, Blocks.HARD_STATE, index, NAME)); }
+
+private void readNewestCopy() {
         file.readOrZero(0, buffer, 0, (int) Math.min(buffer.length, file.getSize()));
         for (int i = 0; i < BLOCK_COUNT; i++) {
             int offset = i * BLOCK_BYTES;

@@ -1,5 +1,6 @@
 package io.ruthven.storage.log;
 
+import java.util.concurrent.Executor;
 import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftLog;
@@ -22,7 +23,7 @@ public final class SegmentedLog implements RaftLog {
     private final TermIndex termIndex = new TermIndex();
     private final ExtentIndex extentIndex;
     private final SegmentAllocator allocator;
-    private final LogWriter writer;
+    private final Executor sequencer; private final HardStateFile hardStateFile; private final LogWriter writer;
     private final ColdReader coldReader;
     private TailCache tailCache;
     private @Nullable HardState hardState;
@@ -39,7 +40,7 @@ public final class SegmentedLog implements RaftLog {
         this.directory = directory;
         this.settings = settings;
         extentIndex = new ExtentIndex(settings);
-        HardStateFile hardStateFile = new HardStateFile(directory);
+        sequencer = executors.sequencer(); hardStateFile = new HardStateFile(directory);
         LogRecovery recovery = new LogRecovery(directory, termIndex, extentIndex);
         hardState = hardStateFile.getHardState();
         formatVersion = hardStateFile.getFormatVersion();
@@ -83,10 +84,7 @@ public final class SegmentedLog implements RaftLog {
     /** Makes every release that does not support {@code version} refuse this data directory. */
     public void raiseFormatVersion(int version) {
         if (version > formatVersion) {
-            formatVersion = version;
-            if (hardState != null) {
-                saveHardState(hardState);
-            }
+            formatVersion = version; rewriteHardState();
         }
     }
 
@@ -183,7 +181,9 @@ public final class SegmentedLog implements RaftLog {
      * Reads and verifies every durable entry; blocks, on any thread. Returns false if a segment is corrupt. The log
      * stops writing to that segment, and the compaction after the next checkpoint removes it.
      */
-    public boolean scrubEntries(IoPacer pacer) {
+    public boolean scrubEntries(IoPacer pacer) { if (!hardStateFile.areAllCopiesIntact()) {
+// Updates alternate between the slots, so two passes rewrite both.
+sequencer.execute(this::rewriteHardState); }
         BlockBuffer buffer = new BlockBuffer();
         for (ExtentIndex.Extent extent : extentIndex.listExtents()) {
             try {
@@ -220,7 +220,9 @@ public final class SegmentedLog implements RaftLog {
         }
     }
 
-    private void submitDiscard(long index, LogWriter.Operation operation) {
+    private void rewriteHardState() { if (hardState != null) { saveHardState(hardState); } }
+
+private void submitDiscard(long index, LogWriter.Operation operation) {
         durableIndexAtDiscard = Math.min(getDurableIndex(), index);
         lastDiscardOperation = submitOperation(operation);
         coldReader.invalidateRanges();
