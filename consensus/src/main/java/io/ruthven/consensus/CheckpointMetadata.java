@@ -1,10 +1,10 @@
 package io.ruthven.consensus;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The consensus state in a checkpoint. It depends on the log alone, so it is identical on all replicas.
@@ -18,12 +18,20 @@ public record CheckpointMetadata(long index, long term, List<Incarnation> joins)
     public static final CheckpointMetadata INITIAL = new CheckpointMetadata(0, 0, List.of());
 
     /** Returns the metadata of a checkpoint that also includes the next {@code entry}. */
-public CheckpointMetadata advanceTo(LogEntry entry) {
-if (entry.type() != EntryType.JOIN) { return new CheckpointMetadata(entry.index(), entry.term(), joins); }
-Incarnation join = Incarnation.decode(new ByteReader(entry.payload()));
-return new CheckpointMetadata(entry.index(), entry.term(), Stream.concat(joins.stream().filter(other -> other.nodeId() != join.nodeId()), Stream.of(join)).sorted(Comparator.comparingInt(Incarnation::nodeId)).toList()); }
+    public CheckpointMetadata advanceTo(LogEntry entry) {
+        if (entry.type() != EntryType.JOIN) {
+            return new CheckpointMetadata(entry.index(), entry.term(), joins);
+        }
+        Incarnation join = Incarnation.decode(new ByteReader(entry.payload()));
+        return new CheckpointMetadata(
+                entry.index(),
+                entry.term(),
+                Stream.concat(joins.stream().filter(other -> other.nodeId() != join.nodeId()), Stream.of(join))
+                        .sorted(Comparator.comparingInt(Incarnation::nodeId))
+                        .toList());
+    }
 
-public void encode(ByteWriter writer) {
+    public void encode(ByteWriter writer) {
         writer.writeLong(index).writeLong(term).writeList(joins, Incarnation::encode);
     }
 

@@ -1,10 +1,11 @@
 package io.ruthven.history;
 
-import io.ruthven.storage.sealed.SealedFile;
-import java.util.function.Consumer;
-import io.ruthven.storage.file.IoPacer;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.storage.file.DataFile;
+import io.ruthven.storage.file.IoPacer;
+import io.ruthven.storage.sealed.SealedFile;
+import java.util.function.Consumer;
+
 /** Reads a sealed history segment without an index, for tools that have no {@link DiskFillHistory}. */
 public final class SegmentScanner {
     private SegmentScanner() {}

@@ -1,60 +1,59 @@
 package io.ruthven.simulator;
 
-import java.nio.ByteBuffer;
-import io.ruthven.consensus.ResumeRecord;
-import io.ruthven.protocol.command.Reason;
-import io.ruthven.client.RuthvenClient;
-import io.ruthven.protocol.command.Status;
-import io.ruthven.client.transport.Dialer;
-import java.util.LinkedHashMap;
-import io.ruthven.protocol.wire.PositionRow;
-import io.ruthven.history.HistorySettings;
-import io.ruthven.simulator.platform.Scheduler;
-import io.ruthven.client.config.ClusterConfig;
-import io.ruthven.simulator.fault.FaultInjector;
-import io.ruthven.simulator.cluster.SimulatedReplica;
-import java.util.UUID;
-import io.ruthven.simulator.platform.SimulatedProcess;
-import io.ruthven.server.store.RemoteFileSource;
-import io.ruthven.storage.file.DataDirectory;
-import java.net.InetSocketAddress;
-import io.ruthven.consensus.RaftSettings;
-import java.util.List;
-import io.ruthven.protocol.command.Fill;
-import io.ruthven.simulator.cluster.SimulatedClient;
-import java.util.Map;
-import java.time.Duration;
-import io.ruthven.server.backup.OfflineBackup;
-import io.ruthven.server.settings.ReplicaSettings;
-import java.util.Optional;
-import java.util.stream.LongStream;
-import io.ruthven.server.security.PrincipalRegistry;
-import io.ruthven.server.Replica;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.ruthven.server.store.FileSource;
-import io.ruthven.storage.sealed.SealedFileNames;
-import io.ruthven.simulator.workload.Workload;
-import io.ruthven.storage.log.LogReader;
-import io.ruthven.protocol.handshake.Token;
-import io.ruthven.server.store.Backup;
-import io.ruthven.simulator.cluster.SimulatedCluster;
-import io.ruthven.server.sequencer.ReplicaListener;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.ruthven.client.ClientSettings;
-import io.ruthven.protocol.command.Checkpoint;
-import java.util.function.Consumer;
-import io.ruthven.server.store.BackupDownload;
-import io.ruthven.storage.file.MemoryDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.transport.Dialer;
+import io.ruthven.consensus.RaftSettings;
+import io.ruthven.consensus.ResumeRecord;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.server.security.Role;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.handshake.Token;
+import io.ruthven.protocol.wire.PositionRow;
+import io.ruthven.server.Replica;
+import io.ruthven.server.backup.OfflineBackup;
 import io.ruthven.server.security.Principal;
+import io.ruthven.server.security.PrincipalRegistry;
+import io.ruthven.server.security.Role;
+import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.settings.ReplicaSettings;
+import io.ruthven.server.store.Backup;
+import io.ruthven.server.store.BackupDownload;
+import io.ruthven.server.store.FileSource;
+import io.ruthven.server.store.RemoteFileSource;
+import io.ruthven.simulator.cluster.SimulatedClient;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedReplica;
+import io.ruthven.simulator.fault.FaultInjector;
 import io.ruthven.simulator.model.Row;
+import io.ruthven.simulator.platform.Scheduler;
+import io.ruthven.simulator.platform.SimulatedProcess;
+import io.ruthven.simulator.workload.Workload;
+import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.file.MemoryDirectory;
+import io.ruthven.storage.log.LogReader;
+import io.ruthven.storage.sealed.SealedFileNames;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** Backs up a cluster that has run a random workload under random faults, and starts a new cluster from the backup. */
 class BackupScenarioTest {
     private static final Token OPERATOR_TOKEN = new Token("operator");
-    private static final Consumer<String> NO_PROGRESS = text -> {};
     private static final int SEED_COUNT = 12;
 
     private final MemoryDirectory backupDisk = new MemoryDirectory(1);
@@ -63,22 +62,36 @@ class BackupScenarioTest {
     private SimulatedClient operator;
     private Workload workload;
 
-    static LongStream listSeeds() { return LongStream.range(0, SEED_COUNT); }
+    static LongStream listSeeds() {
+        return LongStream.range(0, SEED_COUNT);
+    }
 
     /** The workload continues, and a source loses power, during the download. */
     @ParameterizedTest
     @MethodSource("listSeeds")
     void onlineBackupCompletesUnderLoadAndRestarts(long seed) {
         runWorkload(seed);
-        long minPosition = cluster.awaitResult(operator.submitCommand(new Checkpoint())).position();
+        long minPosition =
+                cluster.awaitResult(operator.submitCommand(new Checkpoint())).position();
         workload.start(Duration.ofMillis(5));
         CompletableFuture<Optional<Long>> download = operator.callAsOperator(client -> {
             Dialer dialer = new Dialer(client.getPlatform(), client.getConfig());
             List<FileSource> sources = client.getConfig().getReplicaIds().stream()
-                    .<FileSource>map(id -> new RemoteFileSource(dialer, client.getLoop(), id, client::getClusterId)).toList();
-            return new BackupDownload(client.getPlatform(), client.getLoop(), backupDisk, sources, minPosition, Duration.ofSeconds(30), NO_PROGRESS).downloadFiles();
+                    .<FileSource>map(id -> new RemoteFileSource(dialer, client.getLoop(), id, client::getClusterId))
+                    .toList();
+            return new BackupDownload(
+                            client.getPlatform(),
+                            client.getLoop(),
+                            backupDisk,
+                            sources,
+                            minPosition,
+                            Duration.ofSeconds(30),
+                            progress -> {})
+                    .downloadFiles();
         });
-        cluster.runUntil("the first file", () -> !backupDisk.listFiles(SealedFileNames.HISTORY).isEmpty());
+        cluster.runUntil(
+                "the first file",
+                () -> !backupDisk.listFiles(SealedFileNames.HISTORY).isEmpty());
         SimulatedReplica source = cluster.getScheduler().drawElement(cluster.getReplicas());
         source.losePower();
         source.start();
@@ -93,8 +106,13 @@ class BackupScenarioTest {
         runWorkload(seed);
         cluster.runFor(Duration.ofSeconds(1));
         cluster.getReplicas().forEach(SimulatedReplica::losePower);
-        DataDirectory survivor = cluster.getScheduler().drawElement(cluster.getReplicas()).getDisk();
-        long position = cluster.awaitResult(OfflineBackup.startBackup(startProcess("backup"), new OfflineBackup.Source(survivor, new LogReader(survivor), null), backupDisk,  NO_PROGRESS));
+        DataDirectory survivor =
+                cluster.getScheduler().drawElement(cluster.getReplicas()).getDisk();
+        long position = cluster.awaitResult(OfflineBackup.startBackup(
+                startProcess("backup"),
+                new OfflineBackup.Source(survivor, new LogReader(survivor), null),
+                backupDisk,
+                progress -> {}));
         assertThat(position).isGreaterThan(cluster.getModel().getPosition());
         assertRestores(position);
     }
@@ -114,21 +132,26 @@ class BackupScenarioTest {
         for (int count = 0; count < 10; count++) {
             Fill fill = workload.getGenerator().createFill();
             Result result = cluster.awaitResult(operator.submitCommand(fill));
-            if (result.isSuccess()) { acknowledgedPositions.put(fill, result.position()); }
+            if (result.isSuccess()) {
+                acknowledgedPositions.put(fill, result.position());
+            }
         }
         cluster.runUntil("every repair", () -> cluster.getReplicas().stream().noneMatch(SimulatedReplica::hasBadDisk));
     }
 
     private void assertRestores(long position) {
-        Backup backup = new Backup(backupDisk, position, NO_PROGRESS);
+        Backup backup = new Backup(backupDisk, position, progress -> {});
         backup.deleteUnlistedFiles();
         backup.verifyFiles();
         assertThat(backup.readSummary().lastFills()).isNotEmpty();
         MemoryDirectory disk = new MemoryDirectory(2);
         backup.restoreReplica(disk, 1, List.of(1), new UUID(7, 7));
         RuthvenClient client = startRestoredCluster(disk);
-        for (Row row : cluster.getModel().getRowsAt(Math.min(position, cluster.getModel().getPosition()))) {
-            PositionRow actual = cluster.awaitResult(client.readPositions(row.accountId(), row.instrumentId(), 0)).value().get(0);
+        for (Row row : cluster.getModel()
+                .getRowsAt(Math.min(position, cluster.getModel().getPosition()))) {
+            PositionRow actual = cluster.awaitResult(client.readPositions(row.accountId(), row.instrumentId(), 0))
+                    .value()
+                    .get(0);
             assertThat(actual.quantity()).isEqualByComparingTo(row.quantity());
             assertThat(actual.cash()).isEqualByComparingTo(row.cash());
         }
@@ -142,14 +165,26 @@ class BackupScenarioTest {
     }
 
     private RuthvenClient startRestoredCluster(DataDirectory disk) {
-        ClusterConfig config = ClusterConfig.of(Map.of(1, InetSocketAddress.createUnresolved("restored", 1)), OPERATOR_TOKEN);
-        PrincipalRegistry principals = PrincipalRegistry.EMPTY.withToken(new Principal("operator", Role.ADMINISTRATOR), OPERATOR_TOKEN);
-        Replica unused = new Replica(1, config, ReplicaSettings.createSmall(RaftSettings.DEFAULT, 1, 40), startProcess("restored"), disk, ByteBuffer.allocate(ResumeRecord.SIZE_BYTES), () -> principals, ReplicaListener.NONE);
+        ClusterConfig config =
+                ClusterConfig.of(Map.of(1, InetSocketAddress.createUnresolved("restored", 1)), OPERATOR_TOKEN);
+        PrincipalRegistry principals =
+                PrincipalRegistry.EMPTY.withToken(new Principal("operator", Role.ADMINISTRATOR), OPERATOR_TOKEN);
+        Replica unused = new Replica(
+                1,
+                config,
+                ReplicaSettings.createSmall(RaftSettings.DEFAULT, 1, 40),
+                startProcess("restored"),
+                disk,
+                ByteBuffer.allocate(ResumeRecord.SIZE_BYTES),
+                () -> principals,
+                ReplicaListener.NONE);
         SimulatedProcess process = startProcess("restored-client");
         return new RuthvenClient(process, process.startEventLoop("client", 0), config, ClientSettings.DEFAULT);
     }
 
     private SimulatedProcess startProcess(String host) {
-        return new SimulatedProcess(cluster.getNetwork(), host, failure -> { throw new AssertionError(host + " crashed: " + failure, failure); });
+        return new SimulatedProcess(cluster.getNetwork(), host, failure -> {
+            throw new AssertionError(host + " crashed: " + failure, failure);
+        });
     }
 }

@@ -1,6 +1,5 @@
 package io.ruthven.state;
 
-import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Booking;
@@ -15,6 +14,7 @@ import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.ResultSink;
+import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.state.booking.BatchParser;
 import io.ruthven.state.booking.FillResolver;
@@ -214,9 +214,11 @@ public final class StateMachine {
         return catalogs.getPending().getAll();
     }
 
-    public List<SourceStatistics> getSourceStatistics() { return state.getLedger().getSourceStatistics(); }
+    public List<SourceStatistics> getSourceStatistics() {
+        return state.getLedger().getSourceStatistics();
+    }
 
-public LedgerSummary getSummary() {
+    public LedgerSummary getSummary() {
         return new LedgerSummary(
                 getPosition(),
                 LocalDate.ofEpochDay(catalogs.getClosedDates().firstOpenEpochDay()),

@@ -1,62 +1,85 @@
 package io.ruthven.cli.backup;
 
-import io.ruthven.storage.sealed.Archive;
-import io.ruthven.cli.framework.UsageException;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.ruthven.storage.sealed.SealedFileNames;
-import java.util.concurrent.CompletableFuture;
 import io.ruthven.cli.framework.BaseCommand;
-import io.ruthven.cli.framework.JsonObject;
-import io.ruthven.server.backup.OfflineBackup;
-import io.ruthven.runtime.nio.NioPlatform;
-import java.util.Optional;
-import io.ruthven.runtime.Platform;
-import io.ruthven.cli.framework.ExitStatus;
-import java.util.Set;
-import io.ruthven.client.RuthvenClient;
-import java.util.function.Function;
-import io.ruthven.server.store.FileSource;
-import io.ruthven.history.HistorySettings;
-import java.nio.file.Path;
-import io.ruthven.server.store.RemoteFileSource;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.storage.file.DiskDirectory;
-import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.ClientOptions;
+import io.ruthven.cli.framework.CommandFailedException;
+import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.UsageException;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.protocol.command.Checkpoint;
-import java.util.stream.Stream;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.runtime.Platform;
+import io.ruthven.runtime.nio.NioPlatform;
+import io.ruthven.server.backup.OfflineBackup;
 import io.ruthven.server.store.Backup;
-import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.server.store.BackupDownload;
+import io.ruthven.server.store.FileSource;
+import io.ruthven.server.store.RemoteFileSource;
+import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.file.DiskDirectory;
 import io.ruthven.storage.log.LogReader;
+import io.ruthven.storage.sealed.Archive;
+import io.ruthven.storage.sealed.SealedFileNames;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import io.ruthven.protocol.command.Result;
+
 /** {@code ruthven backup}. */
-@Command(name = "backup", description = "Copy a cluster's positions, fill history and retained cuts, and verify the copy.")
+@Command(
+        name = "backup",
+        description = "Copy a cluster's positions, fill history and retained cuts, and verify the copy.")
 public final class BackupCommand extends BaseCommand {
     private static final int MAX_DOWNLOAD_COUNT = 3;
 
     /** What an interrupted backup can leave. */
-    private static final Set<String> OWN_ENTRIES = Set.of(SealedFileNames.CATALOG, SealedFileNames.CHECKPOINTS, SealedFileNames.HISTORY, SealedFileNames.INDEX, SealedFileNames.SCRATCH,  "lock", "lost+found");
+    private static final Set<String> OWN_ENTRIES = Set.of(
+            SealedFileNames.CATALOG,
+            SealedFileNames.CHECKPOINTS,
+            SealedFileNames.HISTORY,
+            SealedFileNames.INDEX,
+            SealedFileNames.SCRATCH,
+            "lock",
+            "lost+found");
 
-    @Option(names = "--output-directory", required = true, paramLabel = "DIR", description = "A new directory, or that of an interrupted backup.")
+    @Option(
+            names = "--output-directory",
+            required = true,
+            paramLabel = "DIR",
+            description = "A new directory, or that of an interrupted backup.")
     private Path outputDirectory;
 
-    @Option(names = "--previous", paramLabel = "DIR", description = "An earlier backup on the same file system, whose files are hard-linked instead of downloaded.")
+    @Option(
+            names = "--previous",
+            paramLabel = "DIR",
+            description =
+                    "An earlier backup on the same file system, whose files are hard-linked instead of downloaded.")
     private @Nullable Path previousDirectory;
 
-    @Option(names = "--data-directory", paramLabel = "DIR", description = "Read the disk of one stopped replica, its log included, instead of a running cluster.")
+    @Option(
+            names = "--data-directory",
+            paramLabel = "DIR",
+            description = "Read the disk of one stopped replica, its log included, instead of a running cluster.")
     private @Nullable Path dataDirectory;
 
-    @Option(names = "--archive-directory", paramLabel = "DIR", description = "With --data-directory: the replica's server.archive_directory.")
-private @Nullable Path archiveDirectory;
+    @Option(
+            names = "--archive-directory",
+            paramLabel = "DIR",
+            description = "With --data-directory: the replica's server.archive_directory.")
+    private @Nullable Path archiveDirectory;
 
-@Mixin
+    @Mixin
     private ClientOptions clientOptions;
 
     @Override
@@ -71,42 +94,64 @@ private @Nullable Path archiveDirectory;
     private void checkOutputDirectory() throws IOException {
         if (Files.exists(outputDirectory)) {
             try (Stream<Path> entries = Files.list(outputDirectory)) {
-                Optional<String> foreignName = entries.map(entry -> entry.getFileName().toString())
-                        .filter(name -> !OWN_ENTRIES.contains(name) && !name.startsWith(".")).sorted().findFirst();
+                Optional<String> foreignName = entries.map(
+                                entry -> entry.getFileName().toString())
+                        .filter(name -> !OWN_ENTRIES.contains(name) && !name.startsWith("."))
+                        .sorted()
+                        .findFirst();
                 if (foreignName.isPresent()) {
-                    throw new UsageException("--output-directory " + outputDirectory + " already holds " + foreignName.get() + "; a backup never replaces data");
+                    throw new UsageException("--output-directory " + outputDirectory + " already holds "
+                            + foreignName.get() + "; a backup never replaces data");
                 }
             }
         }
     }
 
     private BackupManifest copyCluster() throws IOException {
-        if (archiveDirectory != null) { throw new UsageException("--archive-directory needs --data-directory"); } PreviousBackup previous = null;
+        if (archiveDirectory != null) {
+            throw new UsageException("--archive-directory needs --data-directory");
+        }
+        PreviousBackup previous = null;
         if (previousDirectory != null) {
             BackupManifest.readFrom(previousDirectory);
             previous = new PreviousBackup(previousDirectory);
         }
-        try (RuthvenClient client = clientOptions.openClient(); DataDirectory directory = DiskDirectory.open(outputDirectory)) {
+        try (RuthvenClient client = clientOptions.openClient();
+                DataDirectory directory = DiskDirectory.open(outputDirectory)) {
             Result checkpoint = client.submit(new Checkpoint()).join();
             if (!checkpoint.isSuccess()) {
-                throw new CommandFailedException("cannot log a checkpoint: " + checkpoint.reason().getDescription());
+                throw new CommandFailedException(
+                        "cannot log a checkpoint: " + checkpoint.reason().getDescription());
             }
-            if (previous != null) { previous.linkFiles(outputDirectory); }
+            if (previous != null) {
+                previous.linkFiles(outputDirectory);
+            }
             for (int count = 0; count < MAX_DOWNLOAD_COUNT; count++) {
                 Backup backup = downloadBackup(client, directory, checkpoint.position());
-                if (backup.deleteCorruptFiles(previous == null ? file -> true : previous.selectFilesToVerify(outputDirectory))) {
+                if (backup.deleteCorruptFiles(
+                        previous == null ? file -> true : previous.selectFilesToVerify(outputDirectory))) {
                     return completeBackup(backup);
                 }
             }
         }
-        throw new CommandFailedException("files in " + outputDirectory + " fail their checksums after " + MAX_DOWNLOAD_COUNT + " downloads");
+        throw new CommandFailedException(
+                "files in " + outputDirectory + " fail their checksums after " + MAX_DOWNLOAD_COUNT + " downloads");
     }
 
     private Backup downloadBackup(RuthvenClient client, DataDirectory directory, long minPosition) {
         Dialer dialer = new Dialer(client.getPlatform(), client.getConfig());
         List<FileSource> replicas = client.getConfig().getReplicaIds().stream()
-                .<FileSource>map(replicaId -> new RemoteFileSource(dialer, client.getLoop(), replicaId, client::getClusterId)).toList();
-        BackupDownload download = new BackupDownload(client.getPlatform(), client.getLoop(), directory, replicas, minPosition, clientOptions.getTimeout(), this::printMessage);
+                .<FileSource>map(
+                        replicaId -> new RemoteFileSource(dialer, client.getLoop(), replicaId, client::getClusterId))
+                .toList();
+        BackupDownload download = new BackupDownload(
+                client.getPlatform(),
+                client.getLoop(),
+                directory,
+                replicas,
+                minPosition,
+                clientOptions.getTimeout(),
+                this::printMessage);
         return new Backup(directory, download.downloadFiles().join(), this::printMessage);
     }
 
@@ -118,12 +163,17 @@ private @Nullable Path archiveDirectory;
             throw new UsageException("--data-directory " + disk + " is not a replica's: it has no directory log");
         }
         CompletableFuture<Long> fatalError = new CompletableFuture<>();
-        try (DataDirectory source = DiskDirectory.open(disk); DataDirectory target = DiskDirectory.open(outputDirectory)) {
+        try (DataDirectory source = DiskDirectory.open(disk);
+                DataDirectory target = DiskDirectory.open(outputDirectory)) {
             LogReader log = new LogReader(source);
-            Archive archive = archiveDirectory == null ? null : new Archive(DiskDirectory.openReadOnly(archiveDirectory)); long position;
+            Archive archive =
+                    archiveDirectory == null ? null : new Archive(DiskDirectory.openReadOnly(archiveDirectory));
+            long position;
             try (Platform platform = new NioPlatform(null, fatalError::completeExceptionally)) {
-                position = OfflineBackup.startBackup(platform, new OfflineBackup.Source(source, log, archive), target,  this::printMessage)
-                        .applyToEither(fatalError, Function.identity()).join();
+                position = OfflineBackup.startBackup(
+                                platform, new OfflineBackup.Source(source, log, archive), target, this::printMessage)
+                        .applyToEither(fatalError, Function.identity())
+                        .join();
             }
             Backup backup = new Backup(target, position, this::printMessage);
             backup.verifyFiles();

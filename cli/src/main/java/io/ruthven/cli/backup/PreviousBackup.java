@@ -1,22 +1,23 @@
 package io.ruthven.cli.backup;
 
-import java.util.HashSet;
 import io.ruthven.cli.framework.UsageException;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.ruthven.storage.sealed.SealedFileNames;
-import java.util.Collections;
-import java.util.Set;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
-import io.ruthven.storage.file.DiskDirectory;
-import java.util.ArrayList;
-import io.ruthven.storage.sealed.SealedFileInfo;
-import java.util.stream.Stream;
 import io.ruthven.storage.file.DataDirectory;
-import java.util.function.Predicate;
-import java.util.List;
+import io.ruthven.storage.file.DiskDirectory;
+import io.ruthven.storage.sealed.SealedFileInfo;
+import io.ruthven.storage.sealed.SealedFileNames;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
 /** An earlier backup whose files a new one shares through hard links. */
 record PreviousBackup(Path directory) {
     /** How much of the shared files each backup reads back, so that its time does not grow with the history. */
@@ -24,7 +25,8 @@ record PreviousBackup(Path directory) {
 
     /** Links every file that {@code outputDirectory} lacks. The download replaces any that the cluster does not have. */
     void linkFiles(Path outputDirectory) throws IOException {
-        for (String subdirectory : List.of(SealedFileNames.CATALOG, SealedFileNames.CHECKPOINTS, SealedFileNames.HISTORY)) {
+        for (String subdirectory :
+                List.of(SealedFileNames.CATALOG, SealedFileNames.CHECKPOINTS, SealedFileNames.HISTORY)) {
             try (DataDirectory files = DiskDirectory.openReadOnly(directory)) {
                 Path linkDirectory = Files.createDirectories(outputDirectory.resolve(subdirectory));
                 for (String name : files.listFiles(subdirectory)) {
@@ -49,7 +51,11 @@ record PreviousBackup(Path directory) {
         for (Path file : files) {
             String name = outputDirectory.relativize(file).toString();
             if (Files.exists(directory.resolve(name)) && Files.isSameFile(file, directory.resolve(name))) {
-                if (sampledBytes < SAMPLE_BYTES) { sampledBytes += Files.size(file); } else { skippedNames.add(name); }
+                if (sampledBytes < SAMPLE_BYTES) {
+                    sampledBytes += Files.size(file);
+                } else {
+                    skippedNames.add(name);
+                }
             }
         }
         return file -> !skippedNames.contains(file.name());
@@ -57,9 +63,12 @@ record PreviousBackup(Path directory) {
 
     private void linkFile(Path link, Path existing) throws IOException {
         try {
-            if (!Files.exists(link)) { Files.createLink(link, existing); }
+            if (!Files.exists(link)) {
+                Files.createLink(link, existing);
+            }
         } catch (FileSystemException e) {
-            throw new UsageException("--previous " + directory + " must allow hard links from --output-directory: " + e.getMessage());
+            throw new UsageException(
+                    "--previous " + directory + " must allow hard links from --output-directory: " + e.getMessage());
         }
     }
 }

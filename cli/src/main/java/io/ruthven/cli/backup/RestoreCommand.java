@@ -1,8 +1,5 @@
 package io.ruthven.cli.backup;
 
-import java.util.Objects;
-import java.nio.file.attribute.PosixFilePermissions;
-import io.ruthven.storage.log.LogReader;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.CommandFailedException;
@@ -15,12 +12,15 @@ import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.server.store.Backup;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DiskDirectory;
+import io.ruthven.storage.log.LogReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -38,9 +38,9 @@ import picocli.CommandLine.Parameters;
         })
 public final class RestoreCommand extends BaseCommand {
     /** An empty directory that exists while a restore is incomplete, and lets the next one replace its files. */
-static final String MARKER_NAME = "restore.pending";
+    static final String MARKER_NAME = "restore.pending";
 
-@Parameters(paramLabel = "BACKUP", description = "The output directory of 'ruthven backup'.")
+    @Parameters(paramLabel = "BACKUP", description = "The output directory of 'ruthven backup'.")
     private Path backupDirectory;
 
     @Option(names = "--directory", paramLabel = "DIR", description = "Create a cluster for 'ruthven local start'.")
@@ -74,15 +74,22 @@ static final String MARKER_NAME = "restore.pending";
         LocalClusterSettings localSettings = LocalClusterSettings.DEFAULT.withReplicaCount(replicaCount);
         Targets targets = resolveTargets();
         Path root = Objects.requireNonNull(localDirectory != null ? localDirectory : dataDirectory);
-Path marker = root.resolve(MARKER_NAME);
-if (!Files.exists(marker) || LocalCluster.existsIn(root) || targets.directories.values().stream().anyMatch(RestoreCommand::hasLogEntries)) { requireEmpty(root); }
-try (DataDirectory source = DiskDirectory.openReadOnly(backupDirectory)) {
-Backup backup = new Backup(source, manifest.summary().position(), this::printMessage);
-backup.verifyFiles();
-if (!BackupManifest.describeBackup(backup, manifest.formatVersion()).equals(manifest)) {
-throw new CommandFailedException("the files in " + backupDirectory + " do not match the checksum, cluster or sources in " + BackupManifest.FILE_NAME); }
-Files.createDirectories(marker, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-targets.directories.forEach((id, directory) -> {
+        Path marker = root.resolve(MARKER_NAME);
+        if (!Files.exists(marker)
+                || LocalCluster.existsIn(root)
+                || targets.directories.values().stream().anyMatch(RestoreCommand::hasLogEntries)) {
+            requireEmpty(root);
+        }
+        try (DataDirectory source = DiskDirectory.openReadOnly(backupDirectory)) {
+            Backup backup = new Backup(source, manifest.summary().position(), this::printMessage);
+            backup.verifyFiles();
+            if (!BackupManifest.describeBackup(backup, manifest.formatVersion()).equals(manifest)) {
+                throw new CommandFailedException("the files in " + backupDirectory
+                        + " do not match the checksum, cluster or sources in " + BackupManifest.FILE_NAME);
+            }
+            Files.createDirectories(
+                    marker, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            targets.directories.forEach((id, directory) -> {
                 try (DataDirectory target = DiskDirectory.open(directory)) {
                     backup.restoreReplica(target, id, targets.voterIds, clusterId);
                 }
@@ -91,7 +98,8 @@ targets.directories.forEach((id, directory) -> {
         if (localDirectory != null) {
             LocalCluster.create(localDirectory, localSettings);
         }
-        Files.delete(marker); printResult(new JsonObject()
+        Files.delete(marker);
+        printResult(new JsonObject()
                 .put("cluster_id", clusterId)
                 .put("previous_cluster_id", manifest.summary().clusterId())
                 .put("position", manifest.summary().position())
@@ -122,7 +130,7 @@ targets.directories.forEach((id, directory) -> {
         if (localDirectory == null || configFile != null || replicaId != null || dataDirectory != null) {
             throw new UsageException("pass either --directory, or --config, --id and --data-directory");
         }
-        
+
         Map<Integer, Path> directories = new TreeMap<>();
         for (int id = 1; id <= replicaCount; id++) {
             directories.put(id, localDirectory.resolve("replica-" + id));
@@ -131,10 +139,14 @@ targets.directories.forEach((id, directory) -> {
     }
 
     /** Returns whether a replica has run on the result of an interrupted restore. */
-private static boolean hasLogEntries(Path dataDirectory) {
-try (DataDirectory directory = DiskDirectory.openReadOnly(dataDirectory)) { LogReader log = new LogReader(directory); return log.getLastIndex() > log.getBaseIndex(); } }
+    private static boolean hasLogEntries(Path dataDirectory) {
+        try (DataDirectory directory = DiskDirectory.openReadOnly(dataDirectory)) {
+            LogReader log = new LogReader(directory);
+            return log.getLastIndex() > log.getBaseIndex();
+        }
+    }
 
-private static void requireEmpty(Path directory) throws IOException {
+    private static void requireEmpty(Path directory) throws IOException {
         if (Files.exists(directory)) {
             try (Stream<Path> entries = Files.list(directory)) {
                 if (entries.anyMatch(entry -> !entry.endsWith("lost+found"))) {

@@ -1,9 +1,5 @@
 package io.ruthven.cli.backup;
 
-import io.ruthven.storage.file.DiskDirectory;
-import java.util.ArrayList;
-import io.ruthven.storage.file.DataDirectory;
-import java.util.List;
 import static io.ruthven.cli.testing.CommandResult.runJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,10 +7,14 @@ import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.file.DiskDirectory;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -32,7 +32,8 @@ class BackupRestoreTest {
     static Path original;
 
     private static Path backup;
-    private static long cutPosition; private static List<String> sharedFiles;
+    private static long cutPosition;
+    private static List<String> sharedFiles;
 
     @TempDir
     Path directory;
@@ -51,7 +52,8 @@ class BackupRestoreTest {
                     .asLong();
             fixture.loadCsv("fills", HEADER + FILL_AFTER_CUT).assertExitStatus(0);
             fixture.getCluster().getReplica(2).kill();
-            fixture.runJson("backup", "--output-directory", backup, "--previous", original.resolve("earlier")); sharedFiles = listSharedFiles(original.resolve("earlier"));
+            fixture.runJson("backup", "--output-directory", backup, "--previous", original.resolve("earlier"));
+            sharedFiles = listSharedFiles(original.resolve("earlier"));
             fixture.loadCsv("fills", HEADER + FILL_AFTER_BACKUP).assertExitStatus(0);
             fixture.runCommand("backup", "--output-directory", backup).assertExitStatus(2);
         }
@@ -120,10 +122,12 @@ class BackupRestoreTest {
     void refusesCorruptBackupAndWritesNothing() throws IOException {
         Path earlier = original.resolve("earlier");
         String name = SealedFileNames.formatName(
-                SealedFileNames.HISTORY, BackupManifest.readFrom(earlier).summary().position());
+                SealedFileNames.HISTORY,
+                BackupManifest.readFrom(earlier).summary().position());
         byte[] bytes = Files.readAllBytes(earlier.resolve(name));
         bytes[10] ^= 1;
-        Files.delete(earlier.resolve(name)); Files.write(earlier.resolve(name), bytes);
+        Files.delete(earlier.resolve(name));
+        Files.write(earlier.resolve(name), bytes);
         assertThat(CommandResult.runCommand("restore", earlier, "--directory", directory)
                         .assertExitStatus(1)
                         .err())
@@ -131,36 +135,73 @@ class BackupRestoreTest {
         assertThat(directory).isEmptyDirectory();
     }
 
-    @Test void incrementalBackupSharesTheEarlierHistory() { assertThat(sharedFiles).hasSize(1); }
+    @Test
+    void incrementalBackupSharesTheEarlierHistory() {
+        assertThat(sharedFiles).hasSize(1);
+    }
 
-@Test void offlineBackupIncludesTheLogAfterTheLastCheckpoint() throws IOException {
-Path offline = directory.resolve("offline");
-JsonNode manifest = runJson("backup", "--data-directory", original.resolve("cluster/replica-1"), "--output-directory", offline, "--json");
-assertThat(manifest.get("sources").findValuesAsString("last_fill_id")).containsExactly("a3", "b1");
-runJson("restore", offline, "--directory", directory.resolve("cluster"), "--replicas", 1, "--json");
-try (LocalCluster cluster = LocalCluster.open(directory.resolve("cluster"))) { assertRestored(cluster, 4); }
+    @Test
+    void offlineBackupIncludesTheLogAfterTheLastCheckpoint() throws IOException {
+        Path offline = directory.resolve("offline");
+        JsonNode manifest = runJson(
+                "backup",
+                "--data-directory",
+                original.resolve("cluster/replica-1"),
+                "--output-directory",
+                offline,
+                "--json");
+        assertThat(manifest.get("sources").findValuesAsString("last_fill_id")).containsExactly("a3", "b1");
+        runJson("restore", offline, "--directory", directory.resolve("cluster"), "--replicas", 1, "--json");
+        try (LocalCluster cluster = LocalCluster.open(directory.resolve("cluster"))) {
+            assertRestored(cluster, 4);
+        }
 
-Path file = offline.resolve(BackupManifest.FILE_NAME);
-Files.writeString(file, Files.readString(file).replace("\"a3\"", "\"a9\""));
-assertThat(CommandResult.runCommand("restore", offline, "--directory", directory.resolve("other")).assertExitStatus(1).err()).contains(BackupManifest.FILE_NAME); }
+        Path file = offline.resolve(BackupManifest.FILE_NAME);
+        Files.writeString(file, Files.readString(file).replace("\"a3\"", "\"a9\""));
+        assertThat(CommandResult.runCommand("restore", offline, "--directory", directory.resolve("other"))
+                        .assertExitStatus(1)
+                        .err())
+                .contains(BackupManifest.FILE_NAME);
+    }
 
-@Test void replacesAnInterruptedRestoreUnlessAReplicaHasUsedIt() throws IOException {
-Files.createDirectories(directory.resolve(RestoreCommand.MARKER_NAME));
-Path leftover = Files.createFile(Files.createDirectories(directory.resolve("replica-1/checkpoints")).resolve("000000000000999999"));
-runJson("restore", backup, "--directory", directory, "--replicas", 1, "--json");
-assertThat(leftover).doesNotExist();
-assertThat(directory.resolve(RestoreCommand.MARKER_NAME)).doesNotExist();
+    @Test
+    void replacesAnInterruptedRestoreUnlessAReplicaHasUsedIt() throws IOException {
+        Files.createDirectories(directory.resolve(RestoreCommand.MARKER_NAME));
+        Path leftover = Files.createFile(Files.createDirectories(directory.resolve("replica-1/checkpoints"))
+                .resolve("000000000000999999"));
+        runJson("restore", backup, "--directory", directory, "--replicas", 1, "--json");
+        assertThat(leftover).doesNotExist();
+        assertThat(directory.resolve(RestoreCommand.MARKER_NAME)).doesNotExist();
 
-Path used = original.resolve("cluster/replica-3");
-Files.createDirectories(used.resolve(RestoreCommand.MARKER_NAME));
-assertThat(CommandResult.runCommand("restore", backup, "--config", original.resolve("cluster/cluster.properties"), "--id", 3, "--data-directory", used).assertExitStatus(2).err()).contains("is not empty"); }
+        Path used = original.resolve("cluster/replica-3");
+        Files.createDirectories(used.resolve(RestoreCommand.MARKER_NAME));
+        assertThat(CommandResult.runCommand(
+                                "restore",
+                                backup,
+                                "--config",
+                                original.resolve("cluster/cluster.properties"),
+                                "--id",
+                                3,
+                                "--data-directory",
+                                used)
+                        .assertExitStatus(2)
+                        .err())
+                .contains("is not empty");
+    }
 
-private static List<String> listSharedFiles(Path earlier) throws IOException { List<String> names = new ArrayList<>();
-try (DataDirectory files = DiskDirectory.openReadOnly(earlier)) { for (String name : files.listFiles(SealedFileNames.HISTORY)) {
-if (Files.isSameFile(earlier.resolve(name), backup.resolve(name))) { names.add(name); } } }
-return names; }
+    private static List<String> listSharedFiles(Path earlier) throws IOException {
+        List<String> names = new ArrayList<>();
+        try (DataDirectory files = DiskDirectory.openReadOnly(earlier)) {
+            for (String name : files.listFiles(SealedFileNames.HISTORY)) {
+                if (Files.isSameFile(earlier.resolve(name), backup.resolve(name))) {
+                    names.add(name);
+                }
+            }
+        }
+        return names;
+    }
 
-private void assertRestored(LocalCluster cluster, int expectedFillCount) throws IOException {
+    private void assertRestored(LocalCluster cluster, int expectedFillCount) throws IOException {
         cluster.start();
         Path config = cluster.getConfigFile();
         Path cut = directory.resolve("restored.cut");

@@ -1,44 +1,45 @@
 package io.ruthven.server.backup;
 
-import io.ruthven.server.store.StoreEnvironment;
+import io.ruthven.consensus.CheckpointMetadata;
+import io.ruthven.consensus.EntryType;
+import io.ruthven.consensus.HardState;
+import io.ruthven.consensus.LogEntry;
+import io.ruthven.history.HistorySettings;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
+import io.ruthven.server.sequencer.EntryPayload;
 import io.ruthven.server.store.Backup;
-import io.ruthven.server.store.StoreSettings;
 import io.ruthven.server.store.LoadedState;
 import io.ruthven.server.store.StateStore;
+import io.ruthven.server.store.StoreEnvironment;
 import io.ruthven.server.store.StoreHost;
-import io.ruthven.storage.sealed.Archive;
-import org.jspecify.annotations.Nullable;
+import io.ruthven.server.store.StoreSettings;
 import io.ruthven.state.StateListener;
-import java.util.Set;
-import io.ruthven.storage.file.IoPacer;
-import io.ruthven.consensus.EntryType;
-import io.ruthven.storage.log.SegmentedLog;
-import java.util.concurrent.Executor;
-import java.util.Comparator;
-import io.ruthven.storage.file.MemoryDirectory;
-import io.ruthven.storage.log.LogReader;
-import io.ruthven.storage.log.LogExecutors;
 import io.ruthven.state.StateSnapshot;
-import java.util.List;
-import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.consensus.CheckpointMetadata;
-import io.ruthven.server.sequencer.EntryPayload;
-import java.util.ArrayList;
-import io.ruthven.storage.log.LogSettings;
-import io.ruthven.protocol.command.Checkpoint;
-import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.consensus.LogEntry;
-import io.ruthven.runtime.EventLoop;
-import io.ruthven.storage.sealed.SealedFileNames;
-import java.util.concurrent.TimeUnit;
-import io.ruthven.storage.file.CorruptFileException;
-import java.util.concurrent.CompletableFuture;
-import io.ruthven.consensus.HardState;
-import io.ruthven.runtime.Platform;
-import io.ruthven.history.HistorySettings;
-import java.util.function.Consumer;
 import io.ruthven.state.position.PositionSettings;
+import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.file.IoPacer;
+import io.ruthven.storage.file.MemoryDirectory;
+import io.ruthven.storage.log.LogExecutors;
+import io.ruthven.storage.log.LogReader;
+import io.ruthven.storage.log.LogSettings;
+import io.ruthven.storage.log.SegmentedLog;
+import io.ruthven.storage.sealed.Archive;
+import io.ruthven.storage.sealed.SealedFileNames;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Makes a backup from the disk of one stopped replica: it copies the newest complete checkpoint, applies every later
  * entry of the log, committed or not, and writes a checkpoint. It does not modify that disk. Runs on the sequencer of a
@@ -46,12 +47,13 @@ import io.ruthven.storage.file.DataDirectory;
  */
 public final class OfflineBackup {
     /** A stopped replica's disk, the log on that disk, and the archive of its cold files. */
-public record Source(DataDirectory disk, LogReader log, @Nullable Archive archive) {}
+    public record Source(
+            DataDirectory disk, LogReader log, @Nullable Archive archive) {}
 
-/** Small, for the heap of a command-line tool. */
-private static final HistorySettings HISTORY_SETTINGS = new HistorySettings(16 << 20, 1 << 20, 1 << 20);
+    /** Small, for the heap of a command-line tool. */
+    private static final HistorySettings HISTORY_SETTINGS = new HistorySettings(16 << 20, 1 << 20, 1 << 20);
 
-private final Platform platform;
+    private final Platform platform;
     private final EventLoop loop;
     private final DataDirectory target;
     private final LogReader log;
@@ -69,23 +71,30 @@ private final Platform platform;
      *
      * @throws CorruptFileException if a file is damaged and the log cannot regenerate it
      */
-    public static CompletableFuture<Long> startBackup(Platform platform, Source source, DataDirectory target,
-            Consumer<String> progressListener) {
-        LogReader log = source.log; HardState hardState = log.getHardState();
+    public static CompletableFuture<Long> startBackup(
+            Platform platform, Source source, DataDirectory target, Consumer<String> progressListener) {
+        LogReader log = source.log;
+        HardState hardState = log.getHardState();
         if (hardState == null) {
-            throw new RequestFailedException(ErrorCode.FAILED_PRECONDITION, "the data directory has no readable log/hard-state");
+            throw new RequestFailedException(
+                    ErrorCode.FAILED_PRECONDITION, "the data directory has no readable log/hard-state");
         }
         copyNewestCheckpoint(source, target, progressListener);
         progressListener.accept("replaying the log up to index " + log.getLastIndex());
         OfflineBackup backup = new OfflineBackup(platform, log, target);
-        backup.loop.execute(() -> backup.loadState( Math.min(2, hardState.voterIds().size())));
+        backup.loop.execute(
+                () -> backup.loadState(Math.min(2, hardState.voterIds().size())));
         return backup.result;
     }
 
     private static void copyNewestCheckpoint(Source source, DataDirectory target, Consumer<String> progressListener) {
-        LogReader log = source.log; List<CorruptFileException> failures = new ArrayList<>();
-        List<Long> positions = source.disk.listFiles(SealedFileNames.CHECKPOINTS).stream().map(SealedFileNames::parseNumber)
-                .filter(position -> position > 0).sorted(Comparator.reverseOrder()).toList();
+        LogReader log = source.log;
+        List<CorruptFileException> failures = new ArrayList<>();
+        List<Long> positions = source.disk.listFiles(SealedFileNames.CHECKPOINTS).stream()
+                .map(SealedFileNames::parseNumber)
+                .filter(position -> position > 0)
+                .sorted(Comparator.reverseOrder())
+                .toList();
         for (long position : positions) {
             try {
                 Backup checkpoint = new Backup(source.disk, position, progressListener);
@@ -100,7 +109,11 @@ private final Platform platform;
             }
         }
         if (log.getBaseIndex() > 0 || (log.getLastIndex() == 0 && !failures.isEmpty())) {
-            throw failures.isEmpty() ? new CorruptFileException(SealedFileNames.CHECKPOINTS, "has no checkpoint at or above log index " + log.getBaseIndex()) : failures.get(0);
+            throw failures.isEmpty()
+                    ? new CorruptFileException(
+                            SealedFileNames.CHECKPOINTS,
+                            "has no checkpoint at or above log index " + log.getBaseIndex())
+                    : failures.get(0);
         }
         Backup.deleteFilesExcept(target, Set.of());
     }
@@ -108,9 +121,20 @@ private final Platform platform;
     private void loadState(int requiredReportCount) {
         Executor inline = Runnable::run;
         // The store compacts its log, so it gets an empty one.
-        SegmentedLog emptyLog = SegmentedLog.open(new MemoryDirectory(0), LogSettings.TINY, new LogExecutors(inline, inline, inline, inline), IoPacer.UNPACED);
-        StoreEnvironment environment = new StoreEnvironment(platform, loop, Backup.createVerifiedView(target), StoreSettings.DEFAULT.withScrubIntervalNs(TimeUnit.DAYS.toNanos(365)),
-                HISTORY_SETTINGS, PositionSettings.createDefault(1), platform.startWorkerPool("shard", 1), requiredReportCount);
+        SegmentedLog emptyLog = SegmentedLog.open(
+                new MemoryDirectory(0),
+                LogSettings.TINY,
+                new LogExecutors(inline, inline, inline, inline),
+                IoPacer.UNPACED);
+        StoreEnvironment environment = new StoreEnvironment(
+                platform,
+                loop,
+                Backup.createVerifiedView(target),
+                StoreSettings.DEFAULT.withScrubIntervalNs(TimeUnit.DAYS.toNanos(365)),
+                HISTORY_SETTINGS,
+                PositionSettings.createDefault(1),
+                platform.startWorkerPool("shard", 1),
+                requiredReportCount);
         StateStore store = new StateStore(environment, emptyLog, List.of(), new Host());
         store.load(0, state -> new Replay(store, state).applyEntries());
     }
@@ -141,10 +165,15 @@ private final Platform platform;
                 log.readEntries(applied.index() + 1).forEach(this::applyEntry);
                 loop.execute(this::applyEntries);
             } else if (state.stateMachine().getClusterId() == null) {
-                result.completeExceptionally(new RequestFailedException(ErrorCode.FAILED_PRECONDITION, "the data directory holds no data of a cluster"));
+                result.completeExceptionally(new RequestFailedException(
+                        ErrorCode.FAILED_PRECONDITION, "the data directory holds no data of a cluster"));
             } else {
                 finalPosition = state.stateMachine().getPosition() + 1;
-                applyEntry(new LogEntry(lastIndex + 1, applied.term(), EntryType.COMMAND, EntryPayload.encodeInternal(new Checkpoint())));
+                applyEntry(new LogEntry(
+                        lastIndex + 1,
+                        applied.term(),
+                        EntryType.COMMAND,
+                        EntryPayload.encodeInternal(new Checkpoint())));
             }
         }
 
@@ -167,8 +196,10 @@ private final Platform platform;
             applied = applied.advanceTo(entry);
             if (entry.type() == EntryType.COMMAND) {
                 EntryPayload.beginEntry(state.stateMachine(), entry);
-                EntryPayload.readSections(entry.payload(), (buffer, offset, length, principal) ->
-                        state.stateMachine().apply(buffer, offset, length, principal, (status, position, reason) -> {}));
+                EntryPayload.readSections(
+                        entry.payload(),
+                        (buffer, offset, length, principal) -> state.stateMachine()
+                                .apply(buffer, offset, length, principal, (status, position, reason) -> {}));
             }
         }
     }
@@ -176,19 +207,22 @@ private final Platform platform;
     /** Nothing can repair the copy, so damage to it fails the backup. */
     private final class Host implements StoreHost {
         @Override
-        public void onFileDamaged(String name) { reloadState(); }
-
-        
+        public void onFileDamaged(String name) {
+            reloadState();
+        }
 
         @Override
         public void reloadState() {
-            result.completeExceptionally(new RequestFailedException(ErrorCode.FAILED_PRECONDITION, "a file in the output directory fails its checksum"));
+            result.completeExceptionally(new RequestFailedException(
+                    ErrorCode.FAILED_PRECONDITION, "a file in the output directory fails its checksum"));
         }
 
         @Override
         public void requestCheckpoint() {}
 
         @Override
-        public boolean isLeader() { return false; }
+        public boolean isLeader() {
+            return false;
+        }
     }
 }

@@ -120,7 +120,8 @@ final class Applier {
     private void applyEntry(LogEntry entry) {
         appliedTerm = entry.term();
         if (entry.type() == EntryType.COMMAND) {
-            EntryPayload.beginEntry(getState(), entry);}
+            EntryPayload.beginEntry(getState(), entry);
+        }
         List<SubmittedBatch> ownBatches = proposals.decideEntry(entry);
         if (ownBatches.isEmpty()) {
             getPreparer().applyEntry(entry);

@@ -1,7 +1,6 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.LogEntry;
-import io.ruthven.state.StateMachine;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.Bytes;
@@ -9,6 +8,7 @@ import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.state.StateMachine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +35,13 @@ public final class EntryPayload {
     }
 
     /** Gives {@code state} the term, time and sequence ranges of a COMMAND entry, before its commands. */
-public static void beginEntry(StateMachine state, LogEntry entry) { byte[] payload = entry.payload();
-state.beginEntry(entry.term(), readTimestampMicros(payload));
-state.getClients().beginEntry(payload, findSequenceRanges(payload), state.getPosition() + 1); }
+    public static void beginEntry(StateMachine state, LogEntry entry) {
+        byte[] payload = entry.payload();
+        state.beginEntry(entry.term(), readTimestampMicros(payload));
+        state.getClients().beginEntry(payload, findSequenceRanges(payload), state.getPosition() + 1);
+    }
 
-public static void readSections(byte[] payload, SectionHandler handler) {
+    public static void readSections(byte[] payload, SectionHandler handler) {
         ByteReader reader = new ByteReader(payload);
         reader.skip(Long.BYTES);
         while (hasSection(reader)) {

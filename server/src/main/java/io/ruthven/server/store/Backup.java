@@ -1,40 +1,31 @@
 package io.ruthven.server.store;
 
-import io.ruthven.storage.sealed.Archive;
-import io.ruthven.storage.sealed.VerifiedDirectory;
-import io.ruthven.storage.file.DataFile;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.storage.sealed.SealedFileNames;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.HardState;
-import io.ruthven.protocol.command.LedgerSummary;
-import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.runtime.Clock;
 import io.ruthven.state.history.InMemoryFillHistory;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
-import io.ruthven.storage.file.AveragingPacer;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.log.LogExecutors;
 import io.ruthven.storage.log.LogSettings;
 import io.ruthven.storage.log.SegmentedLog;
+import io.ruthven.storage.sealed.Archive;
 import io.ruthven.storage.sealed.SealedFile;
 import io.ruthven.storage.sealed.SealedFileInfo;
+import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.SealedFileReceiver;
-import java.time.Duration;
-import java.util.ArrayList;
+import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoint at {@code position} and the files that it refers to, in a directory of their own. Every method blocks.
@@ -42,70 +33,119 @@ import java.util.function.Consumer;
  * @param progressListener receives a description of each step
  */
 public record Backup(DataDirectory directory, long position, Consumer<String> progressListener) {
-    
 
-/** Lists the files that a restore needs; the checkpoint is the last. */
-public List<SealedFileInfo> listFiles() { CheckpointHeader header = readHeader(); VerifiedDirectory files = createVerifiedView(directory); header.expectFiles(files);
-return header.listRequiredNames().stream().map(files::resolveExpectedFile).toList(); }
+    /** Lists the files that a restore needs; the checkpoint is the last. */
+    public List<SealedFileInfo> listFiles() {
+        CheckpointHeader header = readHeader();
+        VerifiedDirectory files = createVerifiedView(directory);
+        header.expectFiles(files);
+        return header.listRequiredNames().stream()
+                .map(files::resolveExpectedFile)
+                .toList();
+    }
 
-/** Reads the selected files back, and deletes those that are corrupt. Returns whether all were intact. */
-public boolean deleteCorruptFiles(Predicate<SealedFileInfo> selection) {
-boolean areAllIntact = true;
-try {
-for (SealedFileInfo file : listFiles().stream().filter(selection).toList()) {
-try { verifyFile(file); } catch (CorruptFileException e) { deleteCorruptFile(e); areAllIntact = false; } }
-} catch (CorruptFileException e) { deleteCorruptFile(e); return false; }
-return areAllIntact; }
+    /** Reads the selected files back, and deletes those that are corrupt. Returns whether all were intact. */
+    public boolean deleteCorruptFiles(Predicate<SealedFileInfo> selection) {
+        boolean areAllIntact = true;
+        try {
+            for (SealedFileInfo file : listFiles().stream().filter(selection).toList()) {
+                try {
+                    verifyFile(file);
+                } catch (CorruptFileException e) {
+                    deleteCorruptFile(e);
+                    areAllIntact = false;
+                }
+            }
+        } catch (CorruptFileException e) {
+            deleteCorruptFile(e);
+            return false;
+        }
+        return areAllIntact;
+    }
 
-/** Deletes what an earlier backup or an interrupted run has left. */
-public void deleteUnlistedFiles() { deleteFilesExcept(directory, Set.copyOf(readHeader().listRequiredNames())); }
+    /** Deletes what an earlier backup or an interrupted run has left. */
+    public void deleteUnlistedFiles() {
+        deleteFilesExcept(directory, Set.copyOf(readHeader().listRequiredNames()));
+    }
 
-/** Reads every byte back. */
-public void verifyFiles() { listFiles().forEach(this::verifyFile); }
+    /** Reads every byte back. */
+    public void verifyFiles() {
+        listFiles().forEach(this::verifyFile);
+    }
 
-/** Loads the checkpoint. */
-public BackupSummary readSummary() {
-PositionStore positions = new PositionStore(PositionSettings.createDefault(1), Runnable::run);
-return BackupSummary.readSummary(directory, readHeader(), createCheckpointFiles().readState(position, new InMemoryFillHistory(), positions, () -> {})); }
+    /** Loads the checkpoint. */
+    public BackupSummary readSummary() {
+        PositionStore positions = new PositionStore(PositionSettings.createDefault(1), Runnable::run);
+        return BackupSummary.readSummary(
+                directory,
+                readHeader(),
+                createCheckpointFiles().readState(position, new InMemoryFillHistory(), positions, () -> {}));
+    }
 
-/**
- * Makes {@code target} an undamaged voter of the new cluster {@code clusterId}, in place of any interrupted restore.
- * The hard state is written last, so until then it counts as a damaged disk.
- */
-public void restoreReplica(DataDirectory target, int replicaId, List<Integer> voterIds, UUID clusterId) {
-target.listFiles("log").forEach(target::deleteFile);
-deleteFilesExcept(target, Set.of());
-copyFiles(target, null);
-CheckpointMetadata metadata = readMetadata();
-Executor inline = Runnable::run;
-SegmentedLog log = SegmentedLog.open(target, LogSettings.DEFAULT, new LogExecutors(inline, inline, inline, inline), IoPacer.UNPACED);
-log.reset(metadata.index(), metadata.term());
-log.saveHardState(new HardState(replicaId, voterIds, clusterId, metadata.term(), null, false)); }
+    /**
+     * Makes {@code target} an undamaged voter of the new cluster {@code clusterId}, in place of any interrupted restore.
+     * The hard state is written last, so until then it counts as a damaged disk.
+     */
+    public void restoreReplica(DataDirectory target, int replicaId, List<Integer> voterIds, UUID clusterId) {
+        target.listFiles("log").forEach(target::deleteFile);
+        deleteFilesExcept(target, Set.of());
+        copyFiles(target, null);
+        CheckpointMetadata metadata = readMetadata();
+        Executor inline = Runnable::run;
+        SegmentedLog log = SegmentedLog.open(
+                target, LogSettings.DEFAULT, new LogExecutors(inline, inline, inline, inline), IoPacer.UNPACED);
+        log.reset(metadata.index(), metadata.term());
+        log.saveHardState(new HardState(replicaId, voterIds, clusterId, metadata.term(), null, false));
+    }
 
-public CheckpointMetadata readMetadata() { return readHeader().metadata(); }
+    public CheckpointMetadata readMetadata() {
+        return readHeader().metadata();
+    }
 
-private CheckpointHeader readHeader() { return createCheckpointFiles().readHeader(position); }
+    private CheckpointHeader readHeader() {
+        return createCheckpointFiles().readHeader(position);
+    }
 
-/** Takes a file that the directory lacks from {@code archive}. */
-public void copyFiles(DataDirectory target, @Nullable Archive archive) { for (SealedFileInfo file : listFiles()) { progressListener.accept("copying " + file.name());
-try (DataFile input = archive == null || directory.hasFile(file.name()) ? directory.openFile(file.name()) : archive.openFile(file);
-SealedFileReceiver receiver = new SealedFileReceiver(target, file, IoPacer.UNPACED)) { receiver.copyFrom(input); } } }
+    /** Takes a file that the directory lacks from {@code archive}. */
+    public void copyFiles(DataDirectory target, @Nullable Archive archive) {
+        for (SealedFileInfo file : listFiles()) {
+            progressListener.accept("copying " + file.name());
+            try (DataFile input = archive == null || directory.hasFile(file.name())
+                            ? directory.openFile(file.name())
+                            : archive.openFile(file);
+                    SealedFileReceiver receiver = new SealedFileReceiver(target, file, IoPacer.UNPACED)) {
+                receiver.copyFrom(input);
+            }
+        }
+    }
 
-/** Returns a view that adds no checksum tables to the backup. */
-public static VerifiedDirectory createVerifiedView(DataDirectory directory) { return new VerifiedDirectory(directory, null, Long.MAX_VALUE); }
+    /** Returns a view that adds no checksum tables to the backup. */
+    public static VerifiedDirectory createVerifiedView(DataDirectory directory) {
+        return new VerifiedDirectory(directory, null, Long.MAX_VALUE);
+    }
 
-/** Deletes the scratch files, and the sealed files outside {@code retainedNames}. */
-public static void deleteFilesExcept(DataDirectory directory, Set<String> retainedNames) {
-Stream.concat(SealedFileNames.SUBDIRECTORIES.stream(), Stream.of(SealedFileNames.SCRATCH))
-.flatMap(subdirectory -> directory.listFiles(subdirectory).stream()).filter(name -> name.startsWith(SealedFileNames.SCRATCH) || (SealedFileNames.parseNumber(name) >= 0 && !retainedNames.contains(name))).forEach(directory::deleteFile); }
+    /** Deletes the scratch files, and the sealed files outside {@code retainedNames}. */
+    public static void deleteFilesExcept(DataDirectory directory, Set<String> retainedNames) {
+        Stream.concat(SealedFileNames.SUBDIRECTORIES.stream(), Stream.of(SealedFileNames.SCRATCH))
+                .flatMap(subdirectory -> directory.listFiles(subdirectory).stream())
+                .filter(name -> name.startsWith(SealedFileNames.SCRATCH)
+                        || (SealedFileNames.parseNumber(name) >= 0 && !retainedNames.contains(name)))
+                .forEach(directory::deleteFile);
+    }
 
-private void verifyFile(SealedFileInfo info) { progressListener.accept("verifying " + info.name());
-try (SealedFile file = SealedFile.open(directory, info.name())) { file.verifyContents(info, IoPacer.UNPACED); } }
+    private void verifyFile(SealedFileInfo info) {
+        progressListener.accept("verifying " + info.name());
+        try (SealedFile file = SealedFile.open(directory, info.name())) {
+            file.verifyContents(info, IoPacer.UNPACED);
+        }
+    }
 
-private void deleteCorruptFile(CorruptFileException cause) { progressListener.accept("discarding a copy: " + cause.getMessage()); directory.deleteFile(cause.getFileName()); }
+    private void deleteCorruptFile(CorruptFileException cause) {
+        progressListener.accept("discarding a copy: " + cause.getMessage());
+        directory.deleteFile(cause.getFileName());
+    }
 
-private CheckpointFiles createCheckpointFiles() {
+    private CheckpointFiles createCheckpointFiles() {
         return new CheckpointFiles(directory, 1);
     }
-
-    }
+}

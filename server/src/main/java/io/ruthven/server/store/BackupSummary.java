@@ -1,26 +1,27 @@
 package io.ruthven.server.store;
 
-import io.ruthven.state.StateMachine;
-import java.util.Objects;
-import io.ruthven.state.history.HistorySegment;
-import io.ruthven.protocol.command.FillId;
+import io.ruthven.history.SegmentScanner;
 import io.ruthven.protocol.EpochMicros;
-import java.util.Map;
-import java.util.List;
 import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.state.StateMachine;
+import io.ruthven.state.booking.HistoryRecorder;
+import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.HistorySegment;
+import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.sealed.SealedFile;
+import io.ruthven.storage.sealed.SealedFileNames;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
-import io.ruthven.protocol.command.SourceStatistics;
-import java.util.ArrayList;
-import io.ruthven.storage.sealed.SealedFile;
-import java.util.NavigableMap;
-import io.ruthven.storage.sealed.SealedFileNames;
-import io.ruthven.state.history.HistoryRecord;
-import io.ruthven.history.SegmentScanner;
-import java.time.Instant;
-import io.ruthven.state.booking.HistoryRecorder;
-import io.ruthven.protocol.history.HistoryEntry;
-import io.ruthven.storage.file.DataDirectory;
+
 /** What a backup holds, as read from its own checkpoint and history. */
 public record BackupSummary(UUID clusterId, long position, List<LastFill> lastFills) {
     /** The last booking of one source on one open trade date. */
@@ -31,8 +32,11 @@ public record BackupSummary(UUID clusterId, long position, List<LastFill> lastFi
         NavigableMap<Long, List<FillId>> idsByPosition = new TreeMap<>();
         sources.forEach(source -> idsByPosition.put(source.lastPosition(), new ArrayList<>()));
         for (HistorySegment segment : header.segments()) {
-            if (!idsByPosition.subMap(segment.startPosition(), false, segment.endPosition(), true).isEmpty()) {
-                try (SealedFile file = SealedFile.open(directory, SealedFileNames.formatName(SealedFileNames.HISTORY, segment.endPosition()))) {
+            if (!idsByPosition
+                    .subMap(segment.startPosition(), false, segment.endPosition(), true)
+                    .isEmpty()) {
+                try (SealedFile file = SealedFile.open(
+                        directory, SealedFileNames.formatName(SealedFileNames.HISTORY, segment.endPosition()))) {
                     SegmentScanner.scanRecords(file, record -> collectId(record, idsByPosition));
                 }
             }
@@ -40,9 +44,14 @@ public record BackupSummary(UUID clusterId, long position, List<LastFill> lastFi
         List<LastFill> lastFills = new ArrayList<>();
         for (SourceStatistics source : sources) {
             idsByPosition.getOrDefault(source.lastPosition(), List.of()).stream()
-                    .filter(id -> id.source() == source.source() && id.tradeDate().equals(source.tradeDate()))
+                    .filter(id ->
+                            id.source() == source.source() && id.tradeDate().equals(source.tradeDate()))
                     .reduce((earlier, later) -> later)
-                    .ifPresent(id -> lastFills.add(new LastFill(id, source.lastPosition(), EpochMicros.toInstant(source.lastTimestampMicros()), source.fillCount())));
+                    .ifPresent(id -> lastFills.add(new LastFill(
+                            id,
+                            source.lastPosition(),
+                            EpochMicros.toInstant(source.lastTimestampMicros()),
+                            source.fillCount())));
         }
         return new BackupSummary(Objects.requireNonNull(state.getClusterId()), header.position(), lastFills);
     }

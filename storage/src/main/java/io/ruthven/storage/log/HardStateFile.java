@@ -1,6 +1,5 @@
 package io.ruthven.storage.log;
 
-import java.util.stream.IntStream;
 import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
 
 import io.ruthven.consensus.HardState;
@@ -10,6 +9,7 @@ import io.ruthven.protocol.Bytes;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.sealed.Blocks;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,10 +68,14 @@ final class HardStateFile {
     }
 
     /** Blocks, on any thread. A concurrent update can make it return false too. */
-boolean areAllCopiesIntact() { byte[] blocks = new byte[BLOCK_COUNT * BLOCK_BYTES]; file.readOrZero(0, blocks, 0, blocks.length);
-return IntStream.range(0, BLOCK_COUNT).allMatch(index -> Blocks.isValid(blocks, index * BLOCK_BYTES, Blocks.HARD_STATE, index, NAME)); }
+    boolean areAllCopiesIntact() {
+        byte[] blocks = new byte[BLOCK_COUNT * BLOCK_BYTES];
+        file.readOrZero(0, blocks, 0, blocks.length);
+        return IntStream.range(0, BLOCK_COUNT)
+                .allMatch(index -> Blocks.isValid(blocks, index * BLOCK_BYTES, Blocks.HARD_STATE, index, NAME));
+    }
 
-private void readNewestCopy() {
+    private void readNewestCopy() {
         file.readOrZero(0, buffer, 0, (int) Math.min(buffer.length, file.getSize()));
         for (int i = 0; i < BLOCK_COUNT; i++) {
             int offset = i * BLOCK_BYTES;

@@ -1,12 +1,13 @@
 package io.ruthven.storage.log;
 
 import io.ruthven.consensus.CheckpointMetadata;
-import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.HardState;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.List;
+import io.ruthven.consensus.LogEntry;
 import io.ruthven.storage.file.DataDirectory;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Reads the log of a stopped replica without modifying a file. Every method may block. Not thread-safe. */
 public final class LogReader {
     private final TermIndex termIndex = new TermIndex();
@@ -20,14 +21,22 @@ public final class LogReader {
         corruption = new LogRecovery(directory, termIndex, extentIndex).getCorruption();
     }
 
-    public @Nullable HardState getHardState() { return hardState; }
+    public @Nullable HardState getHardState() {
+        return hardState;
+    }
 
     /** Returns why synced entries above {@link #getLastIndex} are lost, or null if there is no evidence of that. */
-    public @Nullable String getCorruption() { return corruption; }
+    public @Nullable String getCorruption() {
+        return corruption;
+    }
 
-    public long getBaseIndex() { return extentIndex.getBaseIndex(); }
+    public long getBaseIndex() {
+        return extentIndex.getBaseIndex();
+    }
 
-    public long getLastIndex() { return termIndex.getLastIndex(); }
+    public long getLastIndex() {
+        return termIndex.getLastIndex();
+    }
 
     /** Returns whether the entries above {@code checkpoint} continue it. */
     public boolean continuesFrom(CheckpointMetadata checkpoint) {
@@ -38,6 +47,7 @@ public final class LogReader {
     /** Returns one or more entries from {@code firstIndex}, which the log must hold. */
     public List<LogEntry> readEntries(long firstIndex) {
         ExtentIndex.Extent extent = Objects.requireNonNull(extentIndex.findExtent(firstIndex));
-        return ColdReader.readExtent(extent, buffer).subList((int) (firstIndex - extent.previousIndex() - 1), (int) (extent.lastIndex() - extent.previousIndex()));
+        return ColdReader.readExtent(extent, buffer).subList((int) (firstIndex - extent.previousIndex() - 1), (int)
+                (extent.lastIndex() - extent.previousIndex()));
     }
 }

@@ -1,6 +1,5 @@
 package io.ruthven.storage.log;
 
-import java.util.concurrent.Executor;
 import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftLog;
@@ -10,6 +9,7 @@ import io.ruthven.storage.file.IoPacer;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +23,9 @@ public final class SegmentedLog implements RaftLog {
     private final TermIndex termIndex = new TermIndex();
     private final ExtentIndex extentIndex;
     private final SegmentAllocator allocator;
-    private final Executor sequencer; private final HardStateFile hardStateFile; private final LogWriter writer;
+    private final Executor sequencer;
+    private final HardStateFile hardStateFile;
+    private final LogWriter writer;
     private final ColdReader coldReader;
     private TailCache tailCache;
     private @Nullable HardState hardState;
@@ -40,7 +42,8 @@ public final class SegmentedLog implements RaftLog {
         this.directory = directory;
         this.settings = settings;
         extentIndex = new ExtentIndex(settings);
-        sequencer = executors.sequencer(); hardStateFile = new HardStateFile(directory);
+        sequencer = executors.sequencer();
+        hardStateFile = new HardStateFile(directory);
         LogRecovery recovery = new LogRecovery(directory, termIndex, extentIndex);
         hardState = hardStateFile.getHardState();
         formatVersion = hardStateFile.getFormatVersion();
@@ -84,7 +87,8 @@ public final class SegmentedLog implements RaftLog {
     /** Makes every release that does not support {@code version} refuse this data directory. */
     public void raiseFormatVersion(int version) {
         if (version > formatVersion) {
-            formatVersion = version; rewriteHardState();
+            formatVersion = version;
+            rewriteHardState();
         }
     }
 
@@ -181,9 +185,11 @@ public final class SegmentedLog implements RaftLog {
      * Reads and verifies every durable entry; blocks, on any thread. Returns false if a segment is corrupt. The log
      * stops writing to that segment, and the compaction after the next checkpoint removes it.
      */
-    public boolean scrubEntries(IoPacer pacer) { if (!hardStateFile.areAllCopiesIntact()) {
-// Updates alternate between the slots, so two passes rewrite both.
-sequencer.execute(this::rewriteHardState); }
+    public boolean scrubEntries(IoPacer pacer) {
+        if (!hardStateFile.areAllCopiesIntact()) {
+            // Updates alternate between the slots, so two passes rewrite both.
+            sequencer.execute(this::rewriteHardState);
+        }
         BlockBuffer buffer = new BlockBuffer();
         for (ExtentIndex.Extent extent : extentIndex.listExtents()) {
             try {
@@ -220,9 +226,13 @@ sequencer.execute(this::rewriteHardState); }
         }
     }
 
-    private void rewriteHardState() { if (hardState != null) { saveHardState(hardState); } }
+    private void rewriteHardState() {
+        if (hardState != null) {
+            saveHardState(hardState);
+        }
+    }
 
-private void submitDiscard(long index, LogWriter.Operation operation) {
+    private void submitDiscard(long index, LogWriter.Operation operation) {
         durableIndexAtDiscard = Math.min(getDurableIndex(), index);
         lastDiscardOperation = submitOperation(operation);
         coldReader.invalidateRanges();
