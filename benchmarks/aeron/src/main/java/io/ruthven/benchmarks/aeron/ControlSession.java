@@ -14,6 +14,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Requests cuts, and repeats a request until the leader confirms it. */
 final class ControlSession implements EgressListener {
 
+    private static final long RESEND_INTERVAL_NS = 50_000_000;
+
     private final UnsafeBuffer request = new UnsafeBuffer(new byte[Request.LENGTH]);
     private final Supervisor supervisor;
     private final AeronCluster client;
@@ -42,8 +44,11 @@ final class ControlSession implements EgressListener {
         request.putInt(Request.SOURCE, Request.CUT_SOURCE);
         request.putLong(Request.NUMBER, cutNumber);
         supervisor.waitUntil("cut " + cutNumber, () -> {
-            client.pollEgress();
             client.offer(request, 0, Request.LENGTH);
+            long deadlineNs = System.nanoTime() + RESEND_INTERVAL_NS;
+            while (confirmedNumber != cutNumber && System.nanoTime() < deadlineNs) {
+                client.pollEgress();
+            }
             return confirmedNumber == cutNumber;
         });
     }
