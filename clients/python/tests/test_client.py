@@ -119,6 +119,16 @@ def test_download_identifies_and_checks_the_history(cluster: LocalCluster) -> No
             client.get_cut(cut.position)
 
 
+def test_takes_past_cuts(cluster: LocalCluster) -> None:
+    with Client(cluster.config_file) as client:
+        cut = client.create_cut()
+        assert client.create_cut(at_position=cut.position).checksum == cut.checksum
+        assert client.create_cut(at_position=cut.position - 1).position == cut.position - 1
+        assert client.create_cut(at_time=cut.time).time == cut.time
+        with pytest.raises(RequestError, match="offset"):
+            client.create_cut(at_time=cut.time.replace(tzinfo=None))
+
+
 def test_reports_unknown_cut_and_wrong_cluster(cluster: LocalCluster) -> None:
     with Client(cluster.config_file) as client, pytest.raises(RequestError, match="cut_not_found"):
         client.get_cut(1)

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+from datetime import datetime
 from decimal import Decimal
 from threading import RLock
 from typing import Any, NamedTuple, Self
@@ -66,14 +67,17 @@ class Client:
                 return None
             return f"{self._cluster_id}:{self._watermark['min_position']}:{self._watermark['min_term']}"
 
-    def read_positions(self, account_id: int | str, instrument_id: int | str | None = None) -> Positions:
-        """Reads an account, or one row, at a position that includes every fill acknowledged before the call.
+    def read_positions(
+        self, account_id: int | str | None = None, instrument_id: int | str | None = None, *, desk: str | None = None
+    ) -> Positions:
+        """Reads the matching rows at one position that includes every fill acknowledged before the call.
 
         A ``str`` is an account's name or a symbol. An undefined account or instrument is an error, not an empty result.
         """
         parameters: dict[str, object] = {
             "account_name" if isinstance(account_id, str) else "account_id": account_id,
             "symbol" if isinstance(instrument_id, str) else "instrument_id": instrument_id,
+            "desk": desk,
         }
         answer = self._request_json("/v1/positions", parameters)
         rows = [
@@ -82,9 +86,23 @@ class Client:
         ]
         return Positions(answer["position"], rows)
 
-    def create_cut(self, *, request_id: str | None = None, marks_version: str | None = None) -> Cut:
-        """Takes, downloads and verifies a cut. A repeated ``request_id`` returns the same cut."""
+    def create_cut(
+        self,
+        *,
+        request_id: str | None = None,
+        marks_version: str | None = None,
+        at_position: int | None = None,
+        at_time: datetime | None = None,
+    ) -> Cut:
+        """Takes, downloads and verifies a cut. A repeated ``request_id`` returns the same cut.
+
+        ``at_position``, or an ``at_time`` with a time zone, selects a past state with the marks that were live then.
+        """
         body = {"request_id": request_id or str(uuid4()), "marks_version": marks_version or ""}
+        if at_position is not None:
+            body["at_position"] = str(at_position)
+        if at_time is not None:
+            body["at_time"] = at_time.isoformat()
         with self._lock:
             created = self._request_json("/v1/cuts", {}, body)
             return self.get_cut(created["position"], checksum=created["checksum"])

@@ -1,5 +1,7 @@
 package io.ruthven.cli;
 
+import io.ruthven.protocol.EpochMicros;
+import java.time.OffsetDateTime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ruthven.cli.framework.Durations;
@@ -86,7 +88,7 @@ public final class Main {
         CommandLine commandLine = new CommandLine(root);
         CommandRegistry.addCommands(commandLine, arguments);
         return commandLine
-                .registerConverter(Duration.class, new Converter<>(Durations::parseDuration))
+                .registerConverter(OffsetDateTime.class, new Converter<>(EpochMicros::parseTime)).registerConverter(Duration.class, new Converter<>(Durations::parseDuration))
                 .registerConverter(LocalDate.class, new Converter<>(Main::parseDate))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

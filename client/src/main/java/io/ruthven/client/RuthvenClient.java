@@ -220,7 +220,10 @@ public final class RuthvenClient implements AutoCloseable {
     }
 
     /** Lists the retained cuts. */
-    public CompletableFuture<Versioned<List<CutInfo>>> listCuts() {
+    /** Reads the rows of a desk, of an instrument or of both, at {@code minPosition} or later. Needs the reader role. */
+public CompletableFuture<Versioned<List<PositionRow>>> readPositions(Query.Rows filter, long minPosition) { return runQuery(filter, minPosition, PositionRow::decodeAll); }
+
+public CompletableFuture<Versioned<List<CutInfo>>> listCuts() {
         return readTable(Query.Table.CUTS, CutInfo::decode);
     }
 

@@ -66,9 +66,10 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/positions:
     get:
-      summary: An account's rows at one log position, which includes every earlier acknowledgement
+      summary: The matching rows at one log position, which includes every earlier acknowledgement
       parameters:
-        - {name: account_name, in: query, description: Exactly one of this and account_id is required., schema: {type: string}}
+        - {name: account_name, in: query, description: Replaces account_id., schema: {type: string}}
+        - {name: desk, in: query, description: Replaces the account. A read without an account needs the reader role., schema: {type: string}}
         - {name: symbol, in: query, description: Replaces instrument_id., schema: {type: string}}
         - {name: account_id, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: instrument_id, in: query, schema: {$ref: "#/components/schemas/Id"}}
@@ -77,7 +78,7 @@ paths:
         - $ref: "#/components/parameters/MinTerm"
       responses:
         "200":
-          description: The rows, in instrument order. An undefined account or instrument gets 404 instead.
+          description: The rows, in key order. An undefined account, desk or instrument gets 404 instead.
           content: {application/json: {schema: {$ref: "#/components/schemas/Positions"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/fills:
@@ -108,7 +109,8 @@ paths:
     get:
       summary: The retained cuts, newest first
       parameters:
-        - {name: limit, in: query, schema: {type: integer, minimum: 1}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: max_position, in: query, description: Omits later cuts., schema: {type: integer, minimum: 0}}
         - $ref: "#/components/parameters/ClusterId"
       responses:
         "200":
@@ -131,6 +133,8 @@ paths:
               properties:
                 request_id: {type: string, description: A repeated ID returns the same cut. Random by default.}
                 marks_version: {type: string, description: The latest by default.}
+                at_position: {type: integer, description: Takes a past cut. Excludes marks_version and at_time.}
+                at_time: {type: string, format: date-time, description: Takes a past cut at this time.}
       responses:
         "200":
           description: The confirmed cut
@@ -285,6 +289,8 @@ components:
             properties:
               account_id: {$ref: "#/components/schemas/Id"}
               instrument_id: {$ref: "#/components/schemas/Id"}
+              account_name: {type: string, description: Only in a read without an account.}
+              symbol: {type: string, description: Only in a read without an account.}
               quantity: {$ref: "#/components/schemas/Decimal"}
               cash: {$ref: "#/components/schemas/Decimal"}
     Fill:

@@ -1,5 +1,8 @@
 package io.ruthven.state;
 
+import java.util.Map;
+import io.ruthven.protocol.command.CreatePastCut;
+import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
@@ -40,6 +43,9 @@ final class AdminCommandHandler {
     private final EndOfDayRules endOfDayRules;
     private final int requiredReportCount;
 
+/** The cut that the current log entry has taken, if any, by the marks version that was requested; null outside an entry. */
+private @Nullable Map<String, Long> sharedCuts;
+
     AdminCommandHandler(ReplicatedState state, int requiredReportCount) {
         this.state = state;
         this.catalogs = state.getCatalogs();
@@ -60,9 +66,8 @@ final class AdminCommandHandler {
             case COMMIT_MARKS, COMMIT_DATED_MARKS ->
                 applyUnlessDecided(command, marks.checkCommit(toDatedCommit(command), getOldestPosition()));
             case RESTORE_MARKS -> applyUnlessDecided(command, marks.checkFragment((RestoreMarks) command));
-            case CREATE_CUT -> applyUnlessDecided(command, checkCut((CreateCut) command));
-            case RELEASE_CUT ->
-                selectResult(catalogs.releaseCut(((ReleaseCut) command).position()), Reason.CUT_NOT_FOUND);
+            case CREATE_CUT -> createCut((CreateCut) command);
+            case CREATE_PAST_CUT -> createPastCut((CreatePastCut) command); case DESCRIBE_CUT -> describeCut((DescribeCut) command); case ADVANCE_LOG_TIME -> Result.ofApplied(log.getPosition()); case RELEASE_CUT -> selectResult(catalogs.releaseCut(((ReleaseCut) command).position()), Reason.CUT_NOT_FOUND);
             case SET_RETENTION -> applyAction(() -> setRetention((SetRetention) command));
             case DELETE_HISTORY -> deleteHistory((DeleteHistory) command);
             case PIN_END_OF_DAY -> endOfDayRules.pinEndOfDay((PinEndOfDay) command);
@@ -89,7 +94,7 @@ final class AdminCommandHandler {
             case PIN_END_OF_DAY -> endOfDayRules.createPinnedCut((PinEndOfDay) command);
             case FREEZE_DATES -> endOfDayRules.applyFreeze((FreezeDates) command);
             case CLOSE_DATES -> endOfDayRules.applyClosing((CloseDates) command);
-            case RELEASE_CUT, SET_RETENTION, DELETE_HISTORY, CHECKPOINT, CHECKSUM_REPORT -> {}
+            case RELEASE_CUT, SET_RETENTION, DELETE_HISTORY, CHECKPOINT, CHECKSUM_REPORT, DESCRIBE_CUT -> {}
             default -> applyCommand(command);
         }
     }
@@ -119,7 +124,21 @@ final class AdminCommandHandler {
                 : (CommitDatedMarks) command;
     }
 
-    /** Returns the result of {@code request} if it must not be applied, or null. */
+    void beginSharedCuts() { sharedCuts = log.getVersion() > 1 ? Map.of() : null; }
+
+private Result createCut(CreateCut request) {
+Result decided = checkCut(request);
+if (decided != null || sharedCuts == null) { return applyUnlessDecided(request, decided); }
+Long sharedPosition = sharedCuts.get(request.marksVersion());
+if (sharedPosition != null) {
+cuts.addAlias(request.requestId(), sharedPosition);
+return Result.ofDuplicate(sharedPosition);
+}
+sharedCuts = Map.of(request.marksVersion(), log.getPosition());
+return applyAction(() -> addCut(request, null));
+}
+
+/** Returns the result of {@code request} if it must not be applied, or null. */
     private @Nullable Result checkCut(CreateCut request) {
         String marksVersion = request.marksVersion();
         CutInfo existing = cuts.findCutByRequestId(request.requestId());
@@ -140,17 +159,32 @@ final class AdminCommandHandler {
         String marksVersion = marks.resolveName(request.marksVersion());
         marks.recordUse(marksVersion);
         cuts.releaseExpiredCuts(log.getTimestampMicros());
-        cuts.putCut(new CutInfo(
-                log.getPosition(),
+        cuts.putCut(describeRequest(log.getPosition(), request, marksVersion, endOfDay)); }
+
+private CutInfo describeRequest(long position, CreateCut request, String marksVersion, @Nullable EndOfDay endOfDay) { return new CutInfo(position,
                 Objects.requireNonNull(log.getGenesis()).clusterId(),
                 request.requestId(),
                 log.getTimestampMicros(),
                 request.formatVersion(),
                 marksVersion,
                 endOfDay,
-                0,
-                ""));
-    }
+                0, ""); }
+
+/** The cut has the time of its request and no marks until a {@link DescribeCut} corrects them. */
+private Result createPastCut(CreatePastCut request) {
+long position = request.position();
+CutInfo existing = cuts.findCutByRequestId(request.requestId());
+if (existing != null) { return existing.position() == position ? Result.ofDuplicate(position) : Result.ofConflict(existing.position()); }
+if (position >= log.getPosition()) { return Result.ofRejected(Reason.POSITION_IN_FUTURE); }
+if (position < getOldestPosition() && cuts.findCut(position) == null) { return Result.ofRejected(Reason.HISTORY_DELETED); }
+return cuts.addPastCut(describeRequest(position, new CreateCut(request.requestId(), ""), "", null)) ? Result.ofDuplicate(position) : Result.ofRejected(Reason.CUT_EXPIRED);
+}
+
+private Result describeCut(DescribeCut description) {
+CutInfo cut = cuts.isRecentPastCut(description.position()) ? cuts.findCut(description.position()) : null;
+if (cut == null || cut.isConfirmed()) { return Result.ofDuplicate(description.position()); }
+return applyAction(() -> cuts.putCut(new CutInfo(cut.position(), description.clusterId(), cut.requestId(), description.timestampMicros(), cut.formatVersion(), description.marksVersion(), null, 0, "")));
+}
 
     /** Creates the cut and a checkpoint at its position, so that it is never rebuilt by replay. */
     private Result createEndOfDayCut(CreateCut request, EndOfDay endOfDay) {

@@ -1,5 +1,7 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.state.catalog.LogState;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Status;
@@ -16,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * what a cut contains, so the state cannot apply commands afterwards.
  */
 final class HistoryReplay {
-    private final ReplicatedState state;
+    /** A past cut is what this command would have taken. A cut file does not contain its request ID. */
+private static final CreateCut PAST_CUT = new CreateCut("past", "");
+
+private final ReplicatedState state;
     private final AdminCommandHandler adminCommands;
     private final BookingReplay bookings;
 
@@ -39,20 +44,21 @@ final class HistoryReplay {
     }
 
     CutSource finishAtCut(long cutPosition) {
-        long position = state.getCatalogs().getLog().getPosition();
-        if (position != cutPosition) {
-            throw new IllegalStateException("replay ended at position " + position + ", expected " + cutPosition);
-        }
         bookings.finishBooking();
+// A command that was refused before its rules ran has no record. It counts as having the preceding time.
+LogState log = state.getCatalogs().getLog();
+log.seekCommand(cutPosition, log.getTimestampMicros());
+if (state.getCatalogs().getCuts().findCut(cutPosition) == null) { adminCommands.replayCommand(PAST_CUT); }
         return state.createCutSource();
     }
 
     private void replayEntry(@Nullable HistoryEntry entry) {
-        if (entry == null || entry.result().status() != Status.APPLIED) {
+        if (entry == null) {
             return;
         }
         state.getCatalogs().getLog().seekCommand(entry.position(), entry.timestampMicros());
-        if (entry.command() instanceof Booking booking) {
+        if (entry.result().status() != Status.APPLIED) { return; }
+if (entry.command() instanceof Booking booking) {
             bookings.replayEntry(booking, entry);
         } else if (entry.command() instanceof PutInstrument put) {
             bookings.replayInstrument(put.instrument());

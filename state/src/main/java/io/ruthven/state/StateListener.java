@@ -19,7 +19,10 @@ public interface StateListener {
         cut.discard();
     }
 
-    /** The receiver must seal the fill history at the snapshot's position during the call, and close the snapshot. */
+    /** An unconfirmed cut may have been added that only a rebuild can render. */
+default void onPastCutRequested() {}
+
+/** The receiver must seal the fill history at the snapshot's position during the call, and close the snapshot. */
     default void onCheckpoint(StateSnapshot snapshot) {
         snapshot.close();
     }

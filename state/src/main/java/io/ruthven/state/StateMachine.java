@@ -1,5 +1,6 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Booking;
@@ -263,7 +264,12 @@ public final class StateMachine {
         return catalogs.getCheckpoints().getOldestPosition();
     }
 
-    public boolean isCheckpointDue() {
+    /** Declares that all cut requests until the next call were pending together, so those with the same marks share a cut. */
+public void beginSharedCuts() { adminCommands.beginSharedCuts(); }
+
+public List<LogState.TimeReset> getTimeResets() { return log.getTimeResets(); }
+
+public boolean isCheckpointDue() {
         return catalogs.isCheckpointDue();
     }
 
@@ -287,8 +293,7 @@ public final class StateMachine {
                 // A checkpoint, which the listener takes, includes the result of its own command.
                 catalogs.getClients().recordResult(log.getPosition(), command, result);
                 if (result.status() == Status.APPLIED) {
-                    notifyListener(command);
-                }
+                    notifyListener(command); } else if (command instanceof CreatePastCut) { listener.onPastCutRequested(); }
             }
             // The first genesis replaces the hash seed, and a retirement frees the index of its instrument.
             resolver.resolveBatch(batch);

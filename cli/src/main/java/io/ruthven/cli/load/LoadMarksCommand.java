@@ -47,7 +47,7 @@ final class LoadMarksCommand extends ClientCommand {
             names = "--as-of",
             paramLabel = "TIME",
             description = "When the marks were observed, such as 2026-03-02T16:00:00-05:00 (default: now).")
-    private @Nullable String asOfText;
+    private @Nullable OffsetDateTime asOf;
 
     @Option(
             names = "--base",
@@ -60,7 +60,6 @@ final class LoadMarksCommand extends ClientCommand {
 
     @Override
     protected ExitStatus runWithClient(RuthvenClient client) {
-        OffsetDateTime asOf = parseAsOf();
         CsvOptions options = formatOptions.toCsvOptions();
         MarksVersion version = MarksVersion.of(
                 versionName,
@@ -85,15 +84,6 @@ final class LoadMarksCommand extends ClientCommand {
             details.put("live_marks_version", names.get(names.size() - 1));
         }
         return printCommandResult(details, result);
-    }
-
-    private @Nullable OffsetDateTime parseAsOf() {
-        try {
-            return asOfText == null ? null : OffsetDateTime.parse(asOfText);
-        } catch (DateTimeParseException e) {
-            throw new UsageException("--as-of '" + asOfText
-                    + "' is not an ISO 8601 time with an offset, such as 2026-03-02T16:00:00-05:00");
-        }
     }
 
     private static IntPredicate readRetiredIds(RuthvenClient client) {

@@ -1,5 +1,13 @@
 package io.ruthven.cli.query;
 
+import io.ruthven.protocol.wire.RowNames;
+import io.ruthven.protocol.command.Account;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import io.ruthven.protocol.command.Instrument;
+import java.util.Map;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
@@ -15,12 +23,15 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code ruthven positions}. */
-@Command(name = "positions", description = "Read an account's rows at one log position.")
+@Command(name = "positions", description = "Read the rows of an account, a desk or an instrument at one log position.")
 public final class PositionsCommand extends ClientCommand {
     private static final int ALL_INSTRUMENTS = 0;
 
-    @Option(names = "--account", required = true, paramLabel = "A", description = "An account ID or name.")
-    private String account;
+    @Option(names = "--account",  paramLabel = "A", description = "An account ID or name.")
+    private @Nullable String account;
+
+@Option(names = "--desk", paramLabel = "D", description = "All accounts of this desk.")
+private String desk = "";
 
     @Option(names = "--instrument", paramLabel = "I", description = "An instrument ID or symbol (default: all).")
     private @Nullable String instrument;
@@ -33,12 +44,14 @@ public final class PositionsCommand extends ClientCommand {
         if (minPosition < 0) {
             throw new UsageException("--min-position must not be negative, but is " + minPosition);
         }
-        int accountId = ClusterReferences.resolveOption("--account", account, ClusterReferences.indexAccounts(client));
+        if (account == null ? desk.isEmpty() && instrument == null : !desk.isEmpty()) { throw new UsageException("expected --account, --desk or --instrument; only --instrument combines with another"); }
         int instrumentId = instrument == null
                 ? ALL_INSTRUMENTS
                 : ClusterReferences.resolveOption(
                         "--instrument", instrument, ClusterReferences.indexInstruments(client));
-        Versioned<List<PositionRow>> answer = client.readPositions(accountId, instrumentId, minPosition)
+        CompletableFuture<Versioned<List<PositionRow>>> read = account == null ? client.readPositions(new Query.Rows(desk, instrumentId), minPosition)
+: client.readPositions(ClusterReferences.resolveOption("--account", account, ClusterReferences.indexAccounts(client)), instrumentId, minPosition);
+Versioned<List<PositionRow>> answer = read
                 .exceptionally(PositionsCommand::rethrowFailure)
                 .join();
         printResult(new JsonObject()
@@ -46,7 +59,7 @@ public final class PositionsCommand extends ClientCommand {
                 .put(
                         "rows",
                         answer.value().stream()
-                                .map(PositionsCommand::describeRow)
+                                .map(account == null ? createNamingDescriber(client) : PositionsCommand::describeRow)
                                 .toList()));
         return ExitStatus.SUCCESS;
     }
@@ -57,7 +70,12 @@ public final class PositionsCommand extends ClientCommand {
         throw cause.getCode() == ErrorCode.NOT_FOUND ? new UsageException(String.valueOf(cause.getMessage())) : cause;
     }
 
-    private static JsonObject describeRow(PositionRow row) {
+    private static Function<PositionRow, JsonObject> createNamingDescriber(RuthvenClient client) {
+RowNames names = RowNames.of(client.listAccounts().join().value(), client.listInstruments().join().value());
+return row -> describeRow(row).put("account_name", names.accountNames().get(row.accountId())).put("symbol", names.symbols().get(row.instrumentId()));
+}
+
+private static JsonObject describeRow(PositionRow row) {
         return new JsonObject()
                 .put("account_id", row.accountId())
                 .put("instrument_id", row.instrumentId())

@@ -13,7 +13,7 @@ public sealed interface Command
                 CommitMarks,
                 CommitDatedMarks,
                 RestoreMarks,
-                DeleteHistory,
+                DeleteHistory, CreatePastCut, DescribeCut, AdvanceLogTime,
                 CreateCut,
                 ReleaseCut,
                 SetRetention,

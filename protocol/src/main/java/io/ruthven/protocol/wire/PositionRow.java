@@ -1,5 +1,6 @@
 package io.ruthven.protocol.wire;
 
+import java.util.function.ToIntFunction;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.number.Decimals;
@@ -25,11 +26,16 @@ public record PositionRow(int accountId, int instrumentId, BigDecimal quantity, 
                 .writeByte(cashScale);
     }
 
-    public static List<PositionRow> decodeAll(int accountId, byte[] answer) {
+    public static List<PositionRow> decodeAll(int accountId, byte[] answer) { return decodeRows(answer, reader -> accountId); }
+
+/** Decodes the answer to {@link Query.Rows}, in which a varint account ID precedes each row. */
+public static List<PositionRow> decodeAll(byte[] answer) { return decodeRows(answer, reader -> reader.readVarInt(Integer.MAX_VALUE)); }
+
+private static List<PositionRow> decodeRows(byte[] answer, ToIntFunction<ByteReader> accountDecoder) {
         ByteReader reader = new ByteReader(answer);
         List<PositionRow> rows = new ArrayList<>();
         while (reader.hasRemaining()) {
-            int instrumentId = reader.readVarInt(Integer.MAX_VALUE);
+            int accountId = accountDecoder.applyAsInt(reader); int instrumentId = reader.readVarInt(Integer.MAX_VALUE);
             BigDecimal quantity = BigDecimal.valueOf(reader.readSignedVarLong(), reader.readUnsignedByte());
             rows.add(new PositionRow(accountId, instrumentId, Decimals.normalize(quantity), readCash(reader)));
         }

@@ -153,7 +153,25 @@ public sealed interface Query {
         }
     }
 
-    static Query decode(ByteReader reader) {
+    /** The highest position whose log time is not after {@code timeMicros}, as a varint. */
+record PositionAt(long timeMicros) implements Query {
+private static final int TYPE = 6;
+
+@Override
+public void encode(ByteWriter writer) { writer.writeByte(TYPE).writeLong(timeMicros); }
+}
+
+/** The rows of the accounts of {@code desk}, unless it is empty, in {@code instrumentId}, unless it is 0. */
+record Rows(String desk, int instrumentId) implements Query {
+public static final int MAX_ROW_COUNT = 500_000;
+
+private static final int TYPE = 7;
+
+@Override
+public void encode(ByteWriter writer) { writer.writeByte(TYPE).writeString(desk).writeVarLong(instrumentId); }
+}
+
+static Query decode(ByteReader reader) {
         int type = reader.readUnsignedByte();
         return switch (type) {
             case Positions.TYPE -> new Positions(readId(reader), readId(reader));
@@ -172,7 +190,7 @@ public sealed interface Query {
                         2);
             case History.VERSION_1_TYPE ->
                 new History(reader.readVarLong(), reader.readVarLong(), HistoryFilter.decode(reader), 0, 1);
-            case Cuts.TYPE ->
+            case PositionAt.TYPE -> new PositionAt(reader.readLong()); case Rows.TYPE -> new Rows(reader.readString(), readId(reader)); case Cuts.TYPE ->
                 new Cuts(reader.readVarLong(), reader.readVarInt(CutPage.MAX_CUT_COUNT), reader.readBoolean());
             default -> throw new MalformedDataException("unknown query type " + type);
         };

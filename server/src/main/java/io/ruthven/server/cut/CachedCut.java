@@ -16,7 +16,7 @@ final class CachedCut {
     final CompletableFuture<CutManifest> confirmedManifest = new CompletableFuture<>();
 
     volatile long lastUsedNs;
-    boolean renderStarted;
+    boolean renderStarted; boolean isRebuilt;
     long renderEndMicros;
     private long commandMicros;
     private long renderStartMicros;

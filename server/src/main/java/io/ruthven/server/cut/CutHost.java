@@ -1,5 +1,6 @@
 package io.ruthven.server.cut;
 
+import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -24,5 +25,5 @@ public interface CutHost {
     Collection<CutInfo> listUnconfirmedCuts();
 
     /** Proposes {@code report} until a checksum is confirmed, and stops the replica if that checksum differs. */
-    void reportChecksum(ChecksumReport report);
+    void reportChecksum(ChecksumReport report, CutHeader header);
 }

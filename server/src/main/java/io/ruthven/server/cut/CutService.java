@@ -72,7 +72,7 @@ public final class CutService {
 
     /** Starts to render a cut whose command has just applied. Sequencer only. */
     public void onCut(CutSource source) {
-        if (cache.listCutsInProgress().size() >= settings.maxRenderBacklog()) {
+        if (countNewCuts() >= settings.maxRenderBacklog()) {
             // A replica that replays its log meets cuts faster than it renders. They are rebuilt if they are needed.
             source.discard();
             return;
@@ -106,7 +106,7 @@ public final class CutService {
 
     /** Returns whether the leader must refuse new cut commands as overloaded. Sequencer only. */
     public boolean isSaturated() {
-        return cache.listCutsInProgress().size() >= settings.maxCutsInProgress();
+        return countNewCuts() >= settings.maxCutsInProgress();
     }
 
     /** Answers as soon as the part is rendered. The cut is retained only while the part is copied. Any thread. */
@@ -170,7 +170,7 @@ public final class CutService {
             // The rebuild has checked the free heap. Waiting could deadlock: another replica may need this report
             // first.
             if (tryClaimRender(cut, rebuilt)) {
-                startRender(cut, rebuilt);
+                cut.isRebuilt = true; startRender(cut, rebuilt);
             }
         });
     }
@@ -193,11 +193,13 @@ public final class CutService {
     }
 
     private int countUnconfirmedRenders() {
-        return cache.listCutsInProgress().size() - deferredRenders.size();
-    }
+        return countNewCuts() - deferredRenders.size(); }
+
+/** A rebuilt cut may wait long for another replica's rebuild, which must not delay new cuts. */
+private int countNewCuts() { return (int) cache.listCutsInProgress().stream().filter(cut -> !cut.isRebuilt).count(); }
 
     private void startRender(CachedCut cut, CutSource source) {
-        cache.evictCuts(countUnconfirmedRenders() * expectedCutBytes);
+        cache.evictCuts((cache.listCutsInProgress().size() - deferredRenders.size()) * expectedCutBytes);
         // Two followers suffice to confirm and send a cut. The leader renders it only to check its own state.
         CompletionStage<RenderedCut> render =
                 host.isLeader() ? renderer.renderCutInBackground(source) : renderer.renderCut(source);
@@ -219,7 +221,7 @@ public final class CutService {
         }
         cut.renderEndMicros = clock.getEpochMicros();
         host.reportChecksum(new ChecksumReport(
-                ChecksumReport.Subject.CUT, cut.position, replicaId, manifest.getRowCount(), manifest.getChecksum()));
+                ChecksumReport.Subject.CUT, cut.position, replicaId, manifest.getRowCount(), manifest.getChecksum()), cut.rendered.join().getHeader());
         checkConfirmation(cut);
     }
 
@@ -232,12 +234,14 @@ public final class CutService {
         });
     }
 
-    /** Rebuilds unconfirmed cuts that this replica skipped or found in a checkpoint, so that they get two reports. */
-    private void sweepUnconfirmedCuts() {
+    /** Rebuilds past cuts, and those skipped or found in a checkpoint, so that they get two reports. Sequencer only. */
+public void rebuildUnconfirmedCuts() {
         host.listUnconfirmedCuts().stream()
                 .limit(settings.maxCutsInProgress())
                 .forEach(info -> requestCut(info.position()));
-        for (CachedCut cut : cache.listCutsInProgress()) {
+        }
+
+private void sweepUnconfirmedCuts() { rebuildUnconfirmedCuts(); for (CachedCut cut : cache.listCutsInProgress()) {
             checkConfirmation(cut);
         }
         startDeferredRenders();

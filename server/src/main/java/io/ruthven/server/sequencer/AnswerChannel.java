@@ -1,5 +1,7 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.state.history.HistoryDeletedException;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
@@ -9,12 +11,12 @@ import java.util.concurrent.Executor;
 
 /** The way from the query workers to the client that awaits the answer at {@code watermark}. */
 record AnswerChannel(Watermark watermark, Responder responder, Executor workers) {
-    /** A catalog file may be damaged, or superseded and deleted during a long answer. The client then asks again. */
+    /** A file may be damaged, or deleted during a long answer. The client then asks again. */
     void runOnWorker(Runnable task) {
         workers.execute(() -> {
             try {
                 task.run();
-            } catch (CorruptFileException e) {
+            } catch (RequestFailedException e) { responder.respond(e.toFailure()); } catch (CorruptFileException | HistoryDeletedException e) {
                 responder.fail(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()));
             }
         });

@@ -1,5 +1,7 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.protocol.command.DescribeCut;
+import org.jspecify.annotations.Nullable;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.runtime.EventLoop;
@@ -23,9 +25,10 @@ final class ChecksumAudit {
         this.loop = loop;
     }
 
-    void reportChecksum(ChecksumReport own) {
+    /** {@code description} is logged with the report of a past cut. */
+void reportChecksum(ChecksumReport own, @Nullable DescribeCut description) {
         if (unconfirmed.add(own)) {
-            proposeUntilConfirmed(own, FIRST_RETRY_DELAY_NS);
+            proposeUntilConfirmed(own, description, FIRST_RETRY_DELAY_NS);
         }
     }
 
@@ -34,15 +37,15 @@ final class ChecksumAudit {
     }
 
     /** A leader change can lose a forwarded proposal. */
-    private void proposeUntilConfirmed(ChecksumReport own, long retryDelayNs) {
+    private void proposeUntilConfirmed(ChecksumReport own, @Nullable DescribeCut description, long retryDelayNs) {
         compareWithLog(own);
         if (!unconfirmed.contains(own)) {
             return;
         }
         if (raft.isServing()) {
-            raft.forwardProposal(EntryPayload.encodeInternal(own));
+            raft.forwardProposal(description != null && applier.getState().getCuts().isRecentPastCut(own.position()) ? EntryPayload.encodeInternal(description, own) : EntryPayload.encodeInternal(own));
         }
-        loop.schedule(retryDelayNs, () -> proposeUntilConfirmed(own, Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS)));
+        loop.schedule(retryDelayNs, () -> proposeUntilConfirmed(own, description, Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS)));
     }
 
     private void compareWithLog(ChecksumReport own) {

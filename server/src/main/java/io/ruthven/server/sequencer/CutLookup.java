@@ -1,5 +1,7 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
@@ -20,7 +22,7 @@ import java.util.concurrent.Executor;
 
 /** Gives the cut service its view of the log. */
 record CutLookup(
-        RaftNode raft, Applier applier, ReadBarriers barriers, StateStore store, ChecksumAudit audit, Executor workers)
+        RaftNode raft, Applier applier, ReadBarriers barriers, StateStore store, ChecksumAudit audit, Executor sequencer, Executor workers)
         implements CutHost {
     @Override
     public boolean isLeader() {
@@ -29,9 +31,14 @@ record CutLookup(
 
     @Override
     public CompletionStage<CutInfo> findCut(long position) {
+// A later command, which this replica may not have applied yet, can retain the position as a past cut.
+return findCut(position, false).exceptionallyComposeAsync(failure -> RequestFailedException.fromCause(failure).getCode().isRetryable() ? CompletableFuture.failedFuture(failure) : findCut(position, true), sequencer);
+}
+
+private CompletionStage<CutInfo> findCut(long position, boolean needsReadIndex) {
         CompletableFuture<CutInfo> cut = new CompletableFuture<>();
         barriers.runAfter(
-                new ReadBarrier(new Watermark(position, 0), false),
+                new ReadBarrier(new Watermark(position, 0), needsReadIndex),
                 ErrorCode.CUT_NOT_FOUND,
                 () -> completeFromCatalog(position, cut),
                 failure -> cut.completeExceptionally(new RequestFailedException(failure.code(), failure.message())));
@@ -49,8 +56,8 @@ record CutLookup(
     }
 
     @Override
-    public void reportChecksum(ChecksumReport report) {
-        audit.reportChecksum(report);
+    public void reportChecksum(ChecksumReport report, CutHeader header) {
+audit.reportChecksum(report, new DescribeCut(header.position(), header.clusterId(), header.timestampMicros(), header.marksVersion()));
     }
 
     private void completeFromCatalog(long position, CompletableFuture<CutInfo> result) {

@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import org.jspecify.annotations.Nullable;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.ByteWriter;
@@ -40,7 +41,7 @@ final class Proposals {
     private long openEntryNumber;
     private long outstandingBytes;
     private int undecidedActionCount;
-    private boolean hasUndecidedCut;
+    private boolean hasUndecidedCut; private boolean isCutSharingEnabled;
 
     Proposals(
             RaftNode raft, Clock clock, LongSupplier logTimeMicros, ReplicaListener listener, long pipelineIntervalNs) {
@@ -60,12 +61,19 @@ final class Proposals {
         return !outstanding.isEmpty();
     }
 
-    /** A cut waits until the previous one has applied, because only then does that count as being in progress. */
+    /** A cut waits until the previous one has applied, because only then does that count as being in progress, unless it shares that one. */
     boolean hasCapacityFor(SubmittedBatch batch) {
         return outstandingBytes < MAX_OUTSTANDING_BYTES
                 && !(batch.startsEntry() && undecidedActionCount >= MAX_UNDECIDED_ACTION_COUNT)
-                && !(batch.hasCut() && hasUndecidedCut);
-    }
+                && (!batch.hasCut() || !hasUndecidedCut || canShareOpenCut(batch)); }
+
+void setCutSharingEnabled(boolean isEnabled) { isCutSharingEnabled = isEnabled; }
+
+/** A cut must follow the earlier commands of its connection, so none of those may be in the open entry. */
+private boolean canShareOpenCut(SubmittedBatch batch) {
+return isCutSharingEnabled && open.cutMarksVersion != null && open.cutMarksVersion.equals(batch.findCutMarksVersion())
+&& batch.commands.getCommandCount() == 1 && batch.submission.queue.getUsedBytes(openEntryNumber) == 0;
+}
 
     /** Returns the number of the entry that {@link #addBatch} would add {@code batch} to. */
     long getEntryNumberFor(SubmittedBatch batch) {
@@ -83,7 +91,7 @@ final class Proposals {
         open.commandCount += batch.encodeSequenceRanges(payload.getSequenceRanges(), open.commandCount);
         open.batches.add(batch);
         undecidedActionCount += batch.startsEntry() ? 1 : 0;
-        hasUndecidedCut |= batch.hasCut();
+        if (batch.hasCut()) { hasUndecidedCut = true; open.cutMarksVersion = batch.findCutMarksVersion(); }
         open.byteCount += entry.getLength() - start;
         if (batch.endsEntry() || open.byteCount >= FULL_ENTRY_BYTES) {
             proposeOpenEntry();
@@ -170,5 +178,7 @@ final class Proposals {
         int byteCount;
         int commandCount;
         boolean isDecided;
+
+@Nullable String cutMarksVersion;
     }
 }

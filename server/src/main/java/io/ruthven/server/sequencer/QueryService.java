@@ -1,5 +1,8 @@
 package io.ruthven.server.sequencer;
 
+import java.util.concurrent.CompletableFuture;
+import io.ruthven.server.cut.TimeSearch;
+import java.util.concurrent.Semaphore;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BookedAction;
@@ -45,7 +48,10 @@ final class QueryService {
 
     private static final int TYPICAL_ROW_BYTES = 32;
 
-    private final Applier applier;
+    /** A waiting scan of rows pins a snapshot. */
+private static final int MAX_PENDING_SCANS = 8;
+
+private final Semaphore scanPermits = new Semaphore(MAX_PENDING_SCANS); private final Applier applier;
     private final ReadBarriers barriers;
     private final Executor workers;
     private final HistoryService history;
@@ -92,7 +98,12 @@ final class QueryService {
             onAnswer.accept(writer.toByteArray());
         } else if (query instanceof Query.Table table) {
             captureTable(table).accept(channel);
-        } else if (query instanceof Query.Cuts page) {
+        } else if (query instanceof Query.Rows rows) {
+startScan(channel, () -> RowScanner.captureRows(rows, applier.getState()));
+} else if (query instanceof Query.PositionAt time) {
+TimeSearch search = new TimeSearch(applier.getState(), applier.getHistory());
+startScan(channel, () -> CompletableFuture.completedFuture(() -> new ByteWriter().writeVarLong(search.findPosition(time.timeMicros())).toByteArray()));
+} else if (query instanceof Query.Cuts page) {
             CutCatalog cuts = applier.getState().getCuts();
             long oldestPosition = applier.getState().getOldestPosition();
             channel.runOnWorker(() -> onAnswer.accept(
@@ -110,7 +121,17 @@ final class QueryService {
         }
     }
 
-    private void readPositions(Query.Positions query, Consumer<byte[]> onAnswer) {
+    private void startScan(AnswerChannel channel, Supplier<CompletableFuture<Supplier<byte[]>>> capture) {
+if (!scanPermits.tryAcquire()) {
+channel.responder().fail(ErrorCode.OVERLOADED, "the limit of " + MAX_PENDING_SCANS + " scans is reached");
+return;
+}
+var unused = capture.get().thenAccept(encoder -> channel.runOnWorker(() -> {
+try { channel.sendLastFragment(encoder.get()); } finally { scanPermits.release(); }
+}));
+}
+
+private void readPositions(Query.Positions query, Consumer<byte[]> onAnswer) {
         StateMachine state = applier.getState();
         ReferenceCatalog reference = state.getReferenceData();
         int lastInstrumentId = query.instrumentId() == 0 ? Integer.MAX_VALUE : query.instrumentId();
@@ -135,15 +156,7 @@ final class QueryService {
     private byte[] encodeRows(RowBatch rows, ReferenceCatalog reference) {
         ByteWriter writer = new ByteWriter(rows.getRowCount() * TYPICAL_ROW_BYTES);
         for (int row = 0; row < rows.getRowCount(); row++) {
-            RowScales scales = reference.getRowScales(rows.getInstrumentId(row));
-            PositionRow.encode(
-                    writer,
-                    rows.getInstrumentId(row),
-                    rows.getQuantity(row),
-                    scales.quantityScale(),
-                    rows.getCashHigh(row),
-                    rows.getCashLow(row),
-                    scales.cashScale());
+            RowScanner.encodeRow(rows, row, reference, writer);
         }
         return writer.toByteArray();
     }

@@ -129,7 +129,7 @@ public final class Sequencer {
                 settings.cuts(),
                 platform,
                 environment.loop,
-                new CutLookup(raft, applier, barriers, store, audit, queryWorkers));
+                new CutLookup(raft, applier, barriers, store, audit, environment.loop, queryWorkers));
         queries = new QueryService(applier, barriers, queryWorkers, new HistoryService(platform, environment.loop));
 
         control = new ControlService(raft, applier, internalCommands, store, peers);
@@ -296,12 +296,16 @@ public final class Sequencer {
                     ErrorCode.OVERLOADED,
                     environment.settings.cuts().maxCutsInProgress() + " cuts are in progress, which is the limit");
         }
-        Failure refusal = batch.addsData() ? health.findRefusal() : null;
+        int maxPastCutCount = environment.settings.cuts().maxCutsInProgress() / 2;
+if (batch.hasPastCut() && applier.isLoaded() && applier.getState().getCuts().getUnconfirmedCuts().size() >= maxPastCutCount) {
+return new Failure(ErrorCode.OVERLOADED, maxPastCutCount + " cuts are unconfirmed, which is the limit for a past cut");
+}
+Failure refusal = batch.addsData() ? health.findRefusal() : null;
         return refusal != null ? refusal : marksRestorer.findRefusal(batch.commands);
     }
 
     private void reportCheckpoint(long position, String checksum) {
-        audit.reportChecksum(new ChecksumReport(Subject.CHECKPOINT, position, environment.replicaId, 0, checksum));
+        audit.reportChecksum(new ChecksumReport(Subject.CHECKPOINT, position, environment.replicaId, 0, checksum), null);
     }
 
     /** Routes the events of Raft, the store and the state machine to each other. */
@@ -337,7 +341,7 @@ public final class Sequencer {
         private void onStateLoaded(LoadedState state) {
             state.stateMachine().setListener(this);
             environment.log.raiseFormatVersion(state.stateMachine().getVersion());
-            applier.installState(state);
+            applier.installState(state); proposals.setCutSharingEnabled(state.stateMachine().getVersion() > 1);
             internalCommands.recordCheckpoint();
             if (!state.checksum().isEmpty()) {
                 reportCheckpoint(state.stateMachine().getPosition(), state.checksum());
@@ -372,7 +376,7 @@ public final class Sequencer {
         }
 
         @Override
-        public void onVersionActivated(int version) {
+        public void onVersionActivated(int version) { proposals.setCutSharingEnabled(version > 1);
             LOG.info("State machine version {} is active", version);
             environment.log.raiseFormatVersion(version);
         }
@@ -385,8 +389,10 @@ public final class Sequencer {
 
         @Override
         public void onCut(CutSource cut) {
-            cuts.onCut(cut);
-        }
+            cuts.onCut(cut); }
+
+@Override
+public void onPastCutRequested() { cuts.rebuildUnconfirmedCuts(); }
 
         @Override
         public void onCheckpoint(StateSnapshot snapshot) {

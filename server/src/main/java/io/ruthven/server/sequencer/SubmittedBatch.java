@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Booking;
@@ -35,7 +36,7 @@ final class SubmittedBatch {
 
     private boolean isSequenceLogged;
     private boolean addsData;
-    private boolean hasCut;
+    private boolean hasCut; private boolean hasPastCut;
     private boolean needsPrincipal;
     private boolean startsEntry;
     private boolean endsEntry;
@@ -71,7 +72,7 @@ final class SubmittedBatch {
 
     private void recordType(CommandType type) {
         addsData |= type.addsData();
-        hasCut |= type == CommandType.CREATE_CUT;
+        hasPastCut |= type == CommandType.CREATE_PAST_CUT; hasCut |= type == CommandType.CREATE_CUT || hasPastCut;
         needsPrincipal |= type != CommandType.FILL;
         startsEntry |= type.mayChangeManyRows();
         endsEntry = type.takesCheckpoint();
@@ -81,7 +82,12 @@ final class SubmittedBatch {
         return addsData;
     }
 
-    boolean hasCut() {
+    boolean hasPastCut() { return hasPastCut; }
+
+/** Returns the marks version that the batch's request for a new cut names, or null if it has no such request. */
+@Nullable String findCutMarksVersion() { return hasCut && commands.getCommand(commands.getCommandCount() - 1) instanceof CreateCut cut ? cut.marksVersion() : null; }
+
+boolean hasCut() {
         return hasCut;
     }
 

@@ -1,5 +1,6 @@
 package io.ruthven.server.cut;
 
+import io.ruthven.protocol.cut.CutHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.command.ChecksumReport;
@@ -209,7 +210,7 @@ class CutServiceTest {
         }
 
         @Override
-        public void reportChecksum(ChecksumReport report) {
+        public void reportChecksum(ChecksumReport report, CutHeader header) {
             reports.add(report);
         }
     }

@@ -1,6 +1,7 @@
 package io.ruthven.simulator.cluster;
 
 import io.ruthven.client.Awaiter;
+import java.time.Instant;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.client.RuthvenClient;
@@ -144,9 +145,13 @@ public final class SimulatedClient {
         });
     }
 
-    public CompletableFuture<Optional<Cut>> createCut(String requestId) {
-        return trackCall(
-                getCutClient().createCut(requestId, ""),
+    public CompletableFuture<Optional<Cut>> createCut(String requestId) { return trackCut(requestId, getCutClient().createCut(requestId, "")); }
+
+public CompletableFuture<Optional<Cut>> createCutAt(String requestId, long position) { return trackCut(requestId, getCutClient().createCutAt(requestId, position)); }
+
+public CompletableFuture<Optional<Cut>> createCutAt(String requestId, Instant time) { return trackCut(requestId, getCutClient().createCutAt(requestId, time)); }
+
+private CompletableFuture<Optional<Cut>> trackCut(String requestId, CompletableFuture<Cut> call) { return trackCall(call,
                 failure -> checker.checkCutFailure(cluster.getModel().findCutPosition(requestId), failure),
                 cut -> checker.checkCut(cluster.getModel().findCutPosition(requestId), cut));
     }

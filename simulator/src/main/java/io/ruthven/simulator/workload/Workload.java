@@ -170,13 +170,13 @@ public final class Workload {
     }
 
     private void startAdministration(SimulatedClient client) {
-        switch (random.nextInt(11)) {
+        switch (random.nextInt(13)) {
             case 0, 1 -> generator.createMarks().forEach(client::submitCommand);
             case 2 -> client.submitCommand(random.nextInt(5) == 0 ? new SetRetention(1) : new Checkpoint());
             case 3, 4 -> drawCutPosition().ifPresent(position -> client.submitCommand(new ReleaseCut(position)));
             case 5 -> loadDatedMarksAcrossCheckpoint(client);
             case 6 -> drawCutPosition().ifPresent(position -> client.submitCommand(new DeleteHistory(position)));
-            case 7 -> client.listCuts();
+            case 7 -> client.listCuts(); case 8, 9 -> client.createCutAt(generator.createName("past"), random.nextLong(cluster.getModel().getPosition()) + 1);
             default -> runEndOfDay(client);
         }
     }

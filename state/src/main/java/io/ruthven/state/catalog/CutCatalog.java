@@ -32,40 +32,25 @@ public final class CutCatalog {
 
     private static final int RECENT_CLOSED_DATE_COUNT = 16;
 
-    private record Entry(CutInfo cut, boolean isReleased) {
-        long getPosition() {
-            return cut.position();
-        }
-
-        void encode(ByteWriter writer) {
-            cut.encode(writer);
-            writer.writeBoolean(isReleased);
-        }
-
-        static Entry decode(ByteReader reader) {
-            return new Entry(CutInfo.decode(reader), reader.readBoolean());
-        }
-
-        CatalogEntry toCatalogEntry() {
-            ByteWriter value = new ByteWriter();
-            encode(value);
-            return new CatalogEntry(KeySpace.CUT.createKey(getPosition()), value.toByteArray());
-        }
-    }
-
-    private PersistentMap<Long, Entry> recentEntries = new PersistentMap<>();
+    private PersistentMap<Long, CutEntry> recentEntries = new PersistentMap<>();
     private PersistentMap<Long, CutInfo> retainedCuts = new PersistentMap<>();
     private PersistentMap<Long, CutInfo> unconfirmedCuts = new PersistentMap<>();
     private PersistentMap<String, CutInfo> cutsByRequestId = new PersistentMap<>();
     private PersistentMap<LocalDate, CutInfo> latestRevisions = new PersistentMap<>();
 
-    /** Stored cuts that have been released since; these entries override the stored ones. */
-    private PersistentMap<Long, Entry> overrides = new PersistentMap<>();
+    /** The stored entries of cuts that have been released since. A recent entry retains such a cut again. */
+    private PersistentMap<Long, CutEntry> overrides = new PersistentMap<>();
 
-    private StoredCatalog stored = new StoredCatalog();
+    /** The recent requests that were answered with the cut of another request. */
+private PersistentMap<String, CutRequest> aliases = new PersistentMap<>();
 
-    /** Every unpinned cut before this position is released, whatever its stored entry says. */
-    private long releasedEndPosition;
+private StoredCatalog stored = new StoredCatalog();
+
+    /** Every unpinned cut before this position is released, whatever its stored entry says, except past cuts. */
+private long releasedEndPosition;
+
+/** The same for past cuts. */
+private long deletedEndPosition;
 
     private long retentionSeconds;
 
@@ -73,12 +58,12 @@ public final class CutCatalog {
     public @Nullable CutInfo findCut(long position) {
         return findEntry(position)
                 .filter(entry -> !entry.isReleased())
-                .map(Entry::cut)
+                .map(CutEntry::cut)
                 .orElse(null);
     }
 
     public boolean isReleased(long position) {
-        return findEntry(position).filter(Entry::isReleased).isPresent();
+        return findEntry(position).filter(CutEntry::isReleased).isPresent();
     }
 
     /** Returns whether a lookup of {@code position} needs no disk read. */
@@ -91,20 +76,18 @@ public final class CutCatalog {
         return StreamSupport.stream(
                         Spliterators.spliteratorUnknownSize(scanEntries(firstPosition), Spliterator.ORDERED), false)
                 .filter(entry -> !entry.isReleased())
-                .map(Entry::cut);
+                .map(CutEntry::cut);
     }
 
     /** Scans the stored cuts only if they, or the range of released ones, have changed since the last call. */
     public long countRetainedCuts() {
         long storedCount = stored.getRetainedCutCount(
-                releasedEndPosition,
-                () -> streamStoredEntries(0)
+                releasedEndPosition + deletedEndPosition, () -> streamStoredEntries(0)
                         .filter(entry -> !entry.isReleased())
                         .count());
         return storedCount
                 + retainedCuts.size()
-                - overrides.values().stream()
-                        .filter(entry -> !isInReleasedRange(entry.cut()))
+                - overrides.values().stream().filter(entry -> !isInReleasedRange(entry))
                         .count();
     }
 
@@ -114,7 +97,7 @@ public final class CutCatalog {
     }
 
     public @Nullable CutInfo findCutByRequestId(String requestId) {
-        CutInfo recent = cutsByRequestId.get(requestId);
+        CutRequest alias = aliases.get(requestId); CutInfo recent = alias == null ? cutsByRequestId.get(requestId) : findEntry(alias.position()).map(CutEntry::cut).orElse(null);
         return recent != null ? recent : findStoredCut(KeySpace.REQUEST.createKey(requestId));
     }
 
@@ -145,19 +128,45 @@ public final class CutCatalog {
 
     /** Adds a retained cut, or replaces the recent one at the same position. */
     public void putCut(CutInfo cut) {
-        putEntry(new Entry(cut, false));
-    }
+        CutEntry replaced = recentEntries.get(cut.position());
+putEntry(new CutEntry(cut, replaced == null ? CutEntry.Retention.RETAINED : replaced.retention())); }
+
+/** Makes the unused {@code requestId} name the cut at {@code position}. */
+public void addAlias(String requestId, long position) { aliases = aliases.put(requestId, new CutRequest(requestId, position)); }
+
+/**
+ * Retains the position of {@code cut} under its request ID. Any earlier cut at that position is used instead, so that
+ * a position never has two files. Returns false for a released end-of-day cut.
+ */
+public boolean addPastCut(CutInfo cut) {
+CutEntry existing = findEntry(cut.position()).orElse(null);
+if (existing == null) {
+putEntry(new CutEntry(cut, CutEntry.Retention.PAST));
+return true;
+}
+if (existing.isReleased()) {
+if (existing.cut().endOfDay() != null) { return false; }
+putEntry(new CutEntry(existing.cut(), CutEntry.Retention.PAST));
+}
+addAlias(cut.requestId(), cut.position());
+return true;
+}
+
+public boolean isRecentPastCut(long position) {
+CutEntry entry = recentEntries.get(position);
+return entry != null && entry.isPast();
+}
 
     /** Releases a cut, which may already be released. Returns false if no cut was taken at {@code position}. */
     boolean releaseCut(long position) {
-        Entry entry = findEntry(position).orElse(null);
+        CutEntry entry = findEntry(position).orElse(null);
         if (entry == null) {
             return false;
         }
         if (recentEntries.get(position) != null) {
-            putEntry(new Entry(entry.cut(), true));
+            putEntry(entry.toReleased());
         } else if (!entry.isReleased()) {
-            overrides = overrides.put(position, new Entry(entry.cut(), true));
+            overrides = overrides.put(position, entry);
         }
         return true;
     }
@@ -166,7 +175,7 @@ public final class CutCatalog {
     public void releaseExpiredCuts(long nowMicros) {
         // After a reset of log time, cuts with future times precede cuts that can expire.
         releaseUnpinnedCuts(retainedCuts.values().stream()
-                .filter(cut -> cut.timestampMicros() <= nowMicros)
+                .filter(cut -> cut.timestampMicros() <= nowMicros && !isRecentPastCut(cut.position()))
                 .takeWhile(cut -> isExpired(cut.timestampMicros(), nowMicros)));
     }
 
@@ -175,19 +184,24 @@ public final class CutCatalog {
         long highPosition = stored.getPosition();
         while (retentionSeconds > 0 && releasedEndPosition <= highPosition) {
             long middlePosition = (releasedEndPosition + highPosition) >>> 1;
-            Entry entry = streamStoredEntries(middlePosition).findFirst().orElse(null);
+            CutEntry entry = streamStoredEntries(middlePosition).findFirst().orElse(null);
             if (entry != null && isExpired(entry.cut().timestampMicros(), nowMicros)) {
-                releaseCutsBefore(entry.getPosition() + 1);
+                releaseRange(entry.getPosition() + 1);
             } else {
                 highPosition = middlePosition - 1;
             }
         }
     }
 
-    /** Releases the unpinned cuts before {@code position}. */
-    void releaseCutsBefore(long position) {
+    /** Releases the unpinned cuts before {@code position}, past ones included. */
+void releaseCutsBefore(long position) {
+deletedEndPosition = Math.max(deletedEndPosition, position);
+releaseRange(position);
+}
+
+private void releaseRange(long position) {
         releasedEndPosition = Math.max(releasedEndPosition, position);
-        releaseUnpinnedCuts(retainedCuts.values().stream().takeWhile(cut -> cut.position() < position));
+        releaseUnpinnedCuts(recentEntries.values().stream().filter(entry -> !entry.isReleased() && isInReleasedRange(entry)).map(CutEntry::cut));
     }
 
     boolean isExpired(long timestampMicros, long nowMicros) {
@@ -201,12 +215,12 @@ public final class CutCatalog {
     }
 
     long getNewestPosition() {
-        Entry newest = recentEntries.getFloor(Long.MAX_VALUE);
+        CutEntry newest = recentEntries.getFloor(Long.MAX_VALUE);
         return newest == null ? 0 : newest.getPosition();
     }
 
     int getRecentCount() {
-        return recentEntries.size() + overrides.size();
+        return recentEntries.size() + overrides.size() + aliases.size();
     }
 
     /** Returns about how many records {@link #evictEntries} would remove. */
@@ -224,7 +238,7 @@ public final class CutCatalog {
                 .filter(entry -> isRecent.test(entry.cut()))
                 .forEach(this::putEntry);
         return Stream.concat(
-                previous.overrides.values().stream().map(Entry::toCatalogEntry),
+                Stream.concat(previous.aliases.values().stream().map(CutRequest::toCatalogEntry), previous.streamOverrides(isRecent.negate()).map(CutEntry::toCatalogEntry)),
                 previous.recentEntries.values().stream()
                         .filter(entry -> !isRecent.test(entry.cut()))
                         .mapMulti(previous::emitCatalogEntries));
@@ -237,26 +251,26 @@ public final class CutCatalog {
     public CutCatalog copy() {
         CutCatalog copy = new CutCatalog();
         copy.assignMaps(this);
-        copy.stored = stored;
+        copy.stored = stored; copy.deletedEndPosition = deletedEndPosition;
         copy.releasedEndPosition = releasedEndPosition;
         copy.retentionSeconds = retentionSeconds;
         return copy;
     }
 
     void encode(ByteWriter writer, int version) {
-        writer.writeVarLong(retentionSeconds).writeList(recentEntries.values(), Entry::encode);
+        writer.writeVarLong(retentionSeconds).writeList(recentEntries.values(), CutEntry::encode);
         if (version > 1) {
-            writer.writeVarLong(releasedEndPosition).writeList(overrides.values(), Entry::encode);
+            writer.writeList(aliases.values(), CutRequest::encode).writeVarLong(deletedEndPosition); writer.writeVarLong(releasedEndPosition).writeList(overrides.values(), CutEntry::encode);
         }
     }
 
     static CutCatalog decode(ByteReader reader, int version) {
         CutCatalog catalog = new CutCatalog();
         catalog.retentionSeconds = reader.readVarLong();
-        reader.readList(Entry::decode).forEach(catalog::putEntry);
+        reader.readList(CutEntry::decode).forEach(catalog::putEntry);
         if (version > 1) {
-            catalog.releasedEndPosition = reader.readVarLong();
-            for (Entry entry : reader.readList(Entry::decode)) {
+            reader.readList(CutRequest::decode).forEach(alias -> catalog.addAlias(alias.requestId(), alias.position())); catalog.deletedEndPosition = reader.readVarLong(); catalog.releasedEndPosition = reader.readVarLong();
+            for (CutEntry entry : reader.readList(CutEntry::decode)) {
                 catalog.overrides = catalog.overrides.put(entry.getPosition(), entry);
             }
         }
@@ -269,10 +283,10 @@ public final class CutCatalog {
         unconfirmedCuts = source.unconfirmedCuts;
         cutsByRequestId = source.cutsByRequestId;
         latestRevisions = source.latestRevisions;
-        overrides = source.overrides;
+        overrides = source.overrides; aliases = source.aliases;
     }
 
-    private void putEntry(Entry entry) {
+    private void putEntry(CutEntry entry) {
         CutInfo cut = entry.cut();
         long position = cut.position();
         recentEntries = recentEntries.put(position, entry);
@@ -293,49 +307,53 @@ public final class CutCatalog {
     }
 
     private void releaseUnpinnedCuts(Stream<CutInfo> cuts) {
-        cuts.filter(cut -> cut.endOfDay() == null).forEach(cut -> putEntry(new Entry(cut, true)));
+        cuts.filter(cut -> cut.endOfDay() == null).forEach(cut -> putEntry(new CutEntry(cut, CutEntry.Retention.RELEASED)));
     }
 
-    private Optional<Entry> findEntry(long position) {
+    private Optional<CutEntry> findEntry(long position) {
         if (isInMemory(position)) {
             return Optional.ofNullable(recentEntries.get(position));
         }
-        return Optional.ofNullable(overrides.get(position))
+        return Optional.ofNullable(overrides.get(position)).map(CutEntry::toReleased)
                 .or(() -> stored.findValue(KeySpace.CUT.createKey(position)).map(this::decodeStoredEntry));
     }
 
     private @Nullable CutInfo findStoredCut(byte[] indexKey) {
         return stored.findValue(indexKey)
                 .flatMap(value -> findEntry(value.readVarLong()))
-                .map(Entry::cut)
+                .map(CutEntry::cut)
                 .orElse(null);
     }
 
-    private Iterator<Entry> scanEntries(long firstPosition) {
-        Comparator<Entry> order = Comparator.comparingLong(Entry::getPosition);
-        Stream<Entry> inMemory = Stream.concat(overrides.values().stream(), recentEntries.values().stream())
+    private Iterator<CutEntry> scanEntries(long firstPosition) {
+        Comparator<CutEntry> order = Comparator.comparingLong(CutEntry::getPosition);
+        Stream<CutEntry> inMemory = Stream.concat(streamOverrides(cut -> true), recentEntries.values().stream())
                 .filter(entry -> entry.getPosition() >= firstPosition)
                 .sorted(order);
         return new MergingIterator<>(
                 inMemory.iterator(), streamStoredEntries(firstPosition).iterator(), order);
     }
 
-    private Stream<Entry> streamStoredEntries(long firstPosition) {
+    /** Omits the overrides of recent cuts that meet {@code isSuperseded}. */
+private Stream<CutEntry> streamOverrides(Predicate<CutInfo> isSuperseded) {
+return overrides.values().stream().filter(entry -> recentEntries.get(entry.getPosition()) == null || !isSuperseded.test(entry.cut())).map(CutEntry::toReleased);
+}
+
+private Stream<CutEntry> streamStoredEntries(long firstPosition) {
         return stored.streamValues(KeySpace.CUT.createKey(firstPosition)).map(this::decodeStoredEntry);
     }
 
-    private Entry decodeStoredEntry(ByteReader value) {
-        Entry entry = Entry.decode(value);
-        return isInReleasedRange(entry.cut()) ? new Entry(entry.cut(), true) : entry;
+    private CutEntry decodeStoredEntry(ByteReader value) {
+        CutEntry entry = CutEntry.decode(value);
+        return isInReleasedRange(entry) ? entry.toReleased() : entry;
     }
 
-    private boolean isInReleasedRange(CutInfo cut) {
-        return cut.position() < releasedEndPosition && cut.endOfDay() == null;
+    private boolean isInReleasedRange(CutEntry entry) { return entry.getPosition() < (entry.isPast() ? deletedEndPosition : releasedEndPosition) && entry.cut().endOfDay() == null;
     }
 
     /** Selects the newest and the unconfirmed cuts, and all revisions from one date on, so no date is partly stored. */
     private Predicate<CutInfo> selectRecentCuts(ClosedDates closedDates) {
-        List<CutInfo> cuts = recentEntries.values().stream().map(Entry::cut).toList();
+        List<CutInfo> cuts = recentEntries.values().stream().map(CutEntry::cut).toList();
         long firstPosition = cuts.size() < MIN_RECENT_CUT_COUNT
                 ? 0
                 : cuts.get(cuts.size() - MIN_RECENT_CUT_COUNT).position();
@@ -357,7 +375,7 @@ public final class CutCatalog {
         return cuts.map(CutInfo::endOfDay).filter(Objects::nonNull).map(EndOfDay::tradeDate);
     }
 
-    private void emitCatalogEntries(Entry entry, Consumer<CatalogEntry> sink) {
+    private void emitCatalogEntries(CutEntry entry, Consumer<CatalogEntry> sink) {
         byte[] position = new ByteWriter().writeVarLong(entry.getPosition()).toByteArray();
         sink.accept(entry.toCatalogEntry());
         sink.accept(new CatalogEntry(KeySpace.REQUEST.createKey(entry.cut().requestId()), position));

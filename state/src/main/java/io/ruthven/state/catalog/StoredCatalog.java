@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoredCatalog implements CatalogTable {
     private static final CatalogTable NO_ENTRIES = firstKey -> Collections.emptyIterator();
 
-    private record CutCount(long releasedEndPosition, long count) {}
+    private record CutCount(long releaseVersion, long count) {}
 
     private final long position;
     private final long recordCount;
@@ -59,11 +59,11 @@ public final class StoredCatalog implements CatalogTable {
         return recordCount;
     }
 
-    /** Returns the result of {@code counter}, which is cached for the latest {@code releasedEndPosition}. */
-    long getRetainedCutCount(long releasedEndPosition, LongSupplier counter) {
+    /** Returns the result of {@code counter}, which is cached until {@code releaseVersion} changes. */
+    long getRetainedCutCount(long releaseVersion, LongSupplier counter) {
         CutCount result = cachedCutCount;
-        if (result.releasedEndPosition() != releasedEndPosition) {
-            result = new CutCount(releasedEndPosition, counter.getAsLong());
+        if (result.releaseVersion() != releaseVersion) {
+            result = new CutCount(releaseVersion, counter.getAsLong());
             cachedCutCount = result;
         }
         return result.count();

@@ -42,7 +42,9 @@ public final class RenderedCut {
         }
     }
 
-    public int getPartCount() {
+    public CutHeader getHeader() { return header; }
+
+public int getPartCount() {
         return parts.size();
     }
 
