@@ -10,10 +10,11 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Lists the retained cuts page by page, so that memory does not grow with their number. Every method blocks. */
-public record CutLister(RuthvenClient client) {
+public record CutLister(RuthvenClient client, Awaiter awaiter) { public CutLister(RuthvenClient client) { this(client, Awaiter.BLOCKING); }
+
+
     public CutPage readPage(long fromPosition, int maxCount, boolean isDescending) {
-        return CutPage.decode(new ByteReader(client.query(new Query.Cuts(fromPosition, maxCount, isDescending))
-                .join()
+        return CutPage.decode(new ByteReader(awaiter.await(client.query(new Query.Cuts(fromPosition, maxCount, isDescending)))
                 .value()));
     }
 

@@ -26,7 +26,7 @@ public final class DateLocator {
         if (!firstDate.isBefore(summary.firstOpenDate())) {
             return findFirstPosition(summary.sources(), summary.position(), firstDate);
         }
-        Optional<CutInfo> earlierCut = findCutAtOrBefore(context.client(), summary, firstDate);
+        Optional<CutInfo> earlierCut = findCutAtOrBefore(context, summary, firstDate);
         if (earlierCut.isEmpty()) {
             return 1;
         }
@@ -47,13 +47,13 @@ public final class DateLocator {
     }
 
     /** The summary has the recent dates, so only an old date needs the list of all cuts. */
-    private static Optional<CutInfo> findCutAtOrBefore(RuthvenClient client, LedgerSummary summary, LocalDate date) {
+    private static Optional<CutInfo> findCutAtOrBefore(JobContext context, LedgerSummary summary, LocalDate date) {
         Predicate<CutInfo> isEarlier =
                 cut -> cut.endOfDay() != null && !cut.endOfDay().tradeDate().isAfter(date);
         return summary.endOfDayCuts().stream()
                 .filter(isEarlier)
                 .reduce((earlier, later) -> later)
-                .or(() -> new CutLister(client)
+                .or(() -> new CutLister(context.client(), context.awaiter())
                         .streamCuts(Long.MAX_VALUE, true)
                         .filter(isEarlier)
                         .findFirst());
