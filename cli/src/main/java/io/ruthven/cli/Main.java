@@ -1,13 +1,12 @@
 package io.ruthven.cli;
 
-import io.ruthven.protocol.EpochMicros;
-import java.time.OffsetDateTime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ruthven.cli.framework.Durations;
 import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.Sha256;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -16,6 +15,7 @@ import java.io.Writer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -88,7 +88,8 @@ public final class Main {
         CommandLine commandLine = new CommandLine(root);
         CommandRegistry.addCommands(commandLine, arguments);
         return commandLine
-                .registerConverter(OffsetDateTime.class, new Converter<>(EpochMicros::parseTime)).registerConverter(Duration.class, new Converter<>(Durations::parseDuration))
+                .registerConverter(OffsetDateTime.class, new Converter<>(EpochMicros::parseTime))
+                .registerConverter(Duration.class, new Converter<>(Durations::parseDuration))
                 .registerConverter(LocalDate.class, new Converter<>(Main::parseDate))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

@@ -3,19 +3,55 @@ package io.ruthven.client;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.CutPage;
+import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.RequestFailedException;
 import java.time.LocalDate;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
 /** Lists the retained cuts page by page, so that memory does not grow with their number. Every method blocks. */
-public record CutLister(RuthvenClient client, Awaiter awaiter) { public CutLister(RuthvenClient client) { this(client, Awaiter.BLOCKING); }
+public record CutLister(RuthvenClient client, Awaiter awaiter) {
+    public CutLister(RuthvenClient client) {
+        this(client, Awaiter.BLOCKING);
+    }
 
+    /** Returns a page without cuts, for its totals. */
+    public CutPage readTotals() {
+        return queryPage(0, 0, false);
+    }
 
     public CutPage readPage(long fromPosition, int maxCount, boolean isDescending) {
-        return CutPage.decode(new ByteReader(awaiter.await(client.query(new Query.Cuts(fromPosition, maxCount, isDescending)))
-                .value()));
+        try {
+            return queryPage(fromPosition, maxCount, isDescending);
+        } catch (CompletionException e) {
+            if (RequestFailedException.fromCause(e).getCode() != ErrorCode.MALFORMED_REQUEST) {
+                throw e;
+            }
+            return selectFromTable(fromPosition, maxCount, isDescending ? -1 : 1);
+        }
+    }
+
+    /** A replica of release 0.1.0 has no pages. */
+    private CutPage selectFromTable(long fromPosition, int maxCount, int direction) {
+        List<CutInfo> cuts = awaiter.await(client.listCuts()).value();
+        return new CutPage(
+                cuts.stream()
+                        .filter(cut -> direction * Long.compare(cut.position(), fromPosition) >= 0)
+                        .sorted(Comparator.comparingLong(cut -> direction * cut.position()))
+                        .limit(maxCount)
+                        .toList(),
+                cuts.size(),
+                0);
+    }
+
+    private CutPage queryPage(long fromPosition, int maxCount, boolean isDescending) {
+        return CutPage.decode(
+                new ByteReader(awaiter.await(client.query(new Query.Cuts(fromPosition, maxCount, isDescending)))
+                        .value()));
     }
 
     /** Returns the cuts from {@code fromPosition} upwards, or downwards, and reads each page when the stream reaches it. */

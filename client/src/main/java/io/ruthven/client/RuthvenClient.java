@@ -221,9 +221,11 @@ public final class RuthvenClient implements AutoCloseable {
 
     /** Lists the retained cuts. */
     /** Reads the rows of a desk, of an instrument or of both, at {@code minPosition} or later. Needs the reader role. */
-public CompletableFuture<Versioned<List<PositionRow>>> readPositions(Query.Rows filter, long minPosition) { return runQuery(filter, minPosition, PositionRow::decodeAll); }
+    public CompletableFuture<Versioned<List<PositionRow>>> readPositions(Query.Rows filter, long minPosition) {
+        return runQuery(filter, minPosition, PositionRow::decodeAll);
+    }
 
-public CompletableFuture<Versioned<List<CutInfo>>> listCuts() {
+    public CompletableFuture<Versioned<List<CutInfo>>> listCuts() {
         return readTable(Query.Table.CUTS, CutInfo::decode);
     }
 

@@ -1,7 +1,6 @@
 package io.ruthven.eod;
 
 import io.ruthven.client.CutLister;
-import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.SourceStatistics;

@@ -1,15 +1,13 @@
 package io.ruthven.http;
 
-import io.ruthven.protocol.command.AdvanceLogTime;
-import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.CreatePastCut;
-import java.util.Optional;
-import java.util.stream.Stream;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.EpochMicros;
+import io.ruthven.protocol.command.AdvanceLogTime;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.Result;
@@ -24,9 +22,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 
 /** Cut creation, listing and download. */
 final class CutEndpoints {
@@ -62,15 +62,17 @@ final class CutEndpoints {
 
     static void createCut(ApiCall call) throws IOException {
         call.requireCategory(CommandType.Category.CUT);
-        JsonFields body = call.readBody(Set.of("request_id", "marks_version", "at_position", "at_time"), MAX_BODY_BYTES);
-String requestId = body.findText("request_id").orElseGet(() -> UUID.randomUUID().toString()); Command command = createCommand(call, body, requestId);
+        JsonFields body =
+                call.readBody(Set.of("request_id", "marks_version", "at_position", "at_time"), MAX_BODY_BYTES);
+        String requestId =
+                body.findText("request_id").orElseGet(() -> UUID.randomUUID().toString());
+        Command command = createCommand(call, body, requestId);
         Result result = Result.decode(
                 new ByteReader(call.submitCommands(command.toBytes()).results()));
         if (!result.isSuccess()) {
             throw new ApiException(
                     ErrorCode.FAILED_PRECONDITION,
-                    "cut request " + requestId + ": "
-                            + result.reason().getDescription());
+                    "cut request " + requestId + ": " + result.reason().getDescription());
         }
         CutManifest manifest = fetchManifest(call, result.position());
         call.setHeader("Ruthven-Leader-Id", Integer.toString(call.getStatus().leaderId()));
@@ -84,26 +86,36 @@ String requestId = body.findText("request_id").orElseGet(() -> UUID.randomUUID()
     }
 
     private static Command createCommand(ApiCall call, JsonFields body, String requestId) {
-Optional<String> marksVersion = body.findText("marks_version").filter(name -> !name.isEmpty());
-Optional<String> position = body.findText("at_position");
-Optional<String> time = body.findText("at_time");
-if (Stream.of(marksVersion, position, time).filter(Optional::isPresent).count() > 1) { throw body.createError("at_position, at_time and marks_version exclude each other"); }
-try {
-if (time.isPresent()) { return new CreatePastCut(requestId, findPosition(call, EpochMicros.parseTime(time.get()).toInstant())); }
-return position.isPresent() ? new CreatePastCut(requestId, Long.parseLong(position.get())) : new CreateCut(requestId, marksVersion.orElse(""));
-} catch (NumberFormatException e) {
-throw body.createError("at_position '" + position.orElse("") + "' is not an integer");
-} catch (IllegalArgumentException e) {
-throw body.createError(String.valueOf(e.getMessage()));
-}
-}
+        Optional<String> marksVersion = body.findText("marks_version").filter(name -> !name.isEmpty());
+        Optional<String> position = body.findText("at_position");
+        Optional<String> time = body.findText("at_time");
+        if (Stream.of(marksVersion, position, time).filter(Optional::isPresent).count() > 1) {
+            throw body.createError("at_position, at_time and marks_version exclude each other");
+        }
+        try {
+            if (time.isPresent()) {
+                return new CreatePastCut(
+                        requestId,
+                        findPosition(call, EpochMicros.parseTime(time.get()).toInstant()));
+            }
+            return position.isPresent()
+                    ? new CreatePastCut(requestId, Long.parseLong(position.get()))
+                    : new CreateCut(requestId, marksVersion.orElse(""));
+        } catch (NumberFormatException e) {
+            throw body.createError("at_position '" + position.orElse("") + "' is not an integer");
+        } catch (IllegalArgumentException e) {
+            throw body.createError(String.valueOf(e.getMessage()));
+        }
+    }
 
-private static long findPosition(ApiCall call, Instant time) {
-call.submitCommands(new AdvanceLogTime().toBytes());
-return new ByteReader(call.runQuery(new Query.PositionAt(EpochMicros.fromInstant(time))).fragment()).readVarLong();
-}
+    private static long findPosition(ApiCall call, Instant time) {
+        call.submitCommands(new AdvanceLogTime().toBytes());
+        return new ByteReader(call.runQuery(new Query.PositionAt(EpochMicros.fromInstant(time)))
+                        .fragment())
+                .readVarLong();
+    }
 
-static void listCuts(ApiCall call) throws IOException {
+    static void listCuts(ApiCall call) throws IOException {
         long limit = call.findParameter("limit", 1, CutPage.MAX_CUT_COUNT).orElse((long) CutPage.MAX_CUT_COUNT);
         long maxPosition = call.findParameter("max_position", 0, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
         Response.Answer answer = call.runQuery(new Query.Cuts(maxPosition, (int) limit, true));

@@ -49,7 +49,8 @@ public final class HttpService implements AutoCloseable {
                         "account_id",
                         "account_name",
                         "instrument_id",
-                        "symbol", "desk",
+                        "symbol",
+                        "desk",
                         "min_position",
                         "min_term")
                 .addRoute("POST", "/v1/fills", FillEndpoint::submitFills, "min_position", "min_term")

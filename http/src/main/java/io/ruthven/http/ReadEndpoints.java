@@ -1,29 +1,35 @@
 package io.ruthven.http;
 
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Instrument;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.protocol.wire.RowNames;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.EpochMicros;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.RowNames;
 import io.ruthven.protocol.wire.Watermark;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Positions and source statistics. */
 final class ReadEndpoints {
     record PositionsBody(UUID clusterId, long position, long term, Iterable<?> rows) {}
 
-record NamedRowBody(int accountId, int instrumentId, String quantity, String cash, @Nullable String accountName, @Nullable String symbol) {}
+    record NamedRowBody(
+            int accountId,
+            int instrumentId,
+            String quantity,
+            String cash,
+            @Nullable String accountName,
+            @Nullable String symbol) {}
 
     record RowBody(int accountId, int instrumentId, String quantity, String cash) {
         RowBody(PositionRow row) {
@@ -53,25 +59,47 @@ record NamedRowBody(int accountId, int instrumentId, String quantity, String cas
     static void getPositions(ApiCall call) throws IOException {
         int accountId = ReferenceLookup.resolveParameter(
                         call, "account_id", "account_name", ReferenceLookup::indexAccounts)
-                .orElse(0); String desk = call.findParameter("desk").orElse("");
+                .orElse(0);
+        String desk = call.findParameter("desk").orElse("");
         int instrumentId = ReferenceLookup.resolveParameter(
                         call, "instrument_id", "symbol", ReferenceLookup::indexInstruments)
                 .orElse(0);
-        if (accountId == 0 ? desk.isEmpty() && instrumentId == 0 : !desk.isEmpty()) { throw ApiException.ofBadRequest("expected account_id, account_name or desk, or instrument_id or symbol, or one of each"); }
-sendPositions(call, accountId, desk, instrumentId); }
+        if (accountId == 0 ? desk.isEmpty() && instrumentId == 0 : !desk.isEmpty()) {
+            throw ApiException.ofBadRequest(
+                    "expected account_id, account_name or desk, or instrument_id or symbol, or one of each");
+        }
+        sendPositions(call, accountId, desk, instrumentId);
+    }
 
-private static void sendPositions(ApiCall call, int accountId, String desk, int instrumentId) throws IOException { Response.Answer answer = call.runQuery(accountId == 0 ? new Query.Rows(desk, instrumentId) : new Query.Positions(accountId, instrumentId));
-Iterable<?> rows = accountId == 0 ? describeNamedRows(call, PositionRow.decodeAll(answer.fragment())) : PositionRow.decodeAll(accountId, answer.fragment()).stream().map(RowBody::new).toList();
-Watermark watermark = answer.watermark();
+    private static void sendPositions(ApiCall call, int accountId, String desk, int instrumentId) throws IOException {
+        Response.Answer answer = call.runQuery(
+                accountId == 0 ? new Query.Rows(desk, instrumentId) : new Query.Positions(accountId, instrumentId));
+        Iterable<?> rows = accountId == 0
+                ? describeNamedRows(call, PositionRow.decodeAll(answer.fragment()))
+                : PositionRow.decodeAll(accountId, answer.fragment()).stream()
+                        .map(RowBody::new)
+                        .toList();
+        Watermark watermark = answer.watermark();
         call.sendJson(new PositionsBody(call.getClusterId(), watermark.position(), watermark.term(), rows));
     }
 
     private static Iterable<NamedRowBody> describeNamedRows(ApiCall call, List<PositionRow> rows) {
-RowNames names = RowNames.of(new ByteReader(call.runQuery(Query.Table.ACCOUNTS).fragment()).readList(Account::decode), new ByteReader(call.runQuery(Query.Table.INSTRUMENTS).fragment()).readList(Instrument::decode));
-return () -> rows.stream().map(RowBody::new).map(row -> new NamedRowBody(row.accountId, row.instrumentId, row.quantity, row.cash, names.accountNames().get(row.accountId), names.symbols().get(row.instrumentId))).iterator();
-}
+        RowNames names = RowNames.of(
+                new ByteReader(call.runQuery(Query.Table.ACCOUNTS).fragment()).readList(Account::decode),
+                new ByteReader(call.runQuery(Query.Table.INSTRUMENTS).fragment()).readList(Instrument::decode));
+        return () -> rows.stream()
+                .map(RowBody::new)
+                .map(row -> new NamedRowBody(
+                        row.accountId,
+                        row.instrumentId,
+                        row.quantity,
+                        row.cash,
+                        names.accountNames().get(row.accountId),
+                        names.symbols().get(row.instrumentId)))
+                .iterator();
+    }
 
-static void getSources(ApiCall call) throws IOException {
+    static void getSources(ApiCall call) throws IOException {
         LedgerSummary summary = LedgerSummary.decode(
                 new ByteReader(call.runQuery(Query.Table.SUMMARY).fragment()));
         List<SourceBody> sources =

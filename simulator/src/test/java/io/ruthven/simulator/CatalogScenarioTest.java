@@ -1,32 +1,32 @@
 package io.ruthven.simulator;
 
-import io.ruthven.client.ClientSettings;
-import java.util.concurrent.CompletableFuture;
-import io.ruthven.protocol.command.CreatePastCut;
-import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.EpochMicros;
-import java.time.Instant;
-import java.util.Set;
-import io.ruthven.simulator.cluster.SimulatedClient;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.client.ClientSettings;
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Retention, the catalog file and the restoration of marks under faults. A leads at first. */
@@ -80,7 +80,9 @@ class CatalogScenarioTest extends ThreeReplicaFixture {
         cluster.runFor(Duration.ofSeconds(1));
         assertThat(cluster.getReplicas()).allMatch(replica -> replica.getDisk().hasFile(segmentName));
 
-        cluster.isolateReplicas(List.of(c)); CompletableFuture<?> exactOrRefusedCut = scenario.client.createCutAt("racing", intradayCut - 1); assertThat(scenario.submitCommand(new DeleteHistory(firstPin)).isSuccess())
+        cluster.isolateReplicas(List.of(c));
+        CompletableFuture<?> exactOrRefusedCut = scenario.client.createCutAt("racing", intradayCut - 1);
+        assertThat(scenario.submitCommand(new DeleteHistory(firstPin)).isSuccess())
                 .isTrue();
         b.losePower();
         b.start();
@@ -90,46 +92,71 @@ class CatalogScenarioTest extends ThreeReplicaFixture {
                 "the deletion",
                 () -> cluster.getReplicas().stream()
                         .noneMatch(replica -> replica.getDisk().hasFile(segmentName)));
-        cluster.awaitResult(exactOrRefusedCut); assertThat(scenario.submitCommand(new CreatePastCut("late", intradayCut))).isEqualTo(Result.ofRejected(Reason.HISTORY_DELETED)); assertThat(cluster.awaitResult(scenario.client.fetchCut(intradayCut))).isEmpty();
+        cluster.awaitResult(exactOrRefusedCut);
+        assertThat(scenario.submitCommand(new CreatePastCut("late", intradayCut)))
+                .isEqualTo(Result.ofRejected(Reason.HISTORY_DELETED));
+        assertThat(cluster.awaitResult(scenario.client.fetchCut(intradayCut))).isEmpty();
         assertThat(cluster.awaitResult(scenario.client.fetchCut(firstPin))).isPresent();
     }
 
     /** F45. */
-@Test
-void pastTimeGivesOneCutThroughAFailoverAndOnALaggingReplica() {
-cluster.isolateReplicas(List.of(c));
-scenario.commitFills(5);
-long position = cluster.getModel().getPosition();
-cluster.runFor(Duration.ofSeconds(1));
-scenario.commitFills(150);
-Instant time = EpochMicros.toInstant(cluster.awaitResult(scenario.client.createCutAt("position", position)).orElseThrow().getHeader().timestampMicros());
-a.kill();
-cluster.getNetwork().healPartition();
+    @Test
+    void pastTimeGivesOneCutThroughAFailoverAndOnALaggingReplica() {
+        cluster.isolateReplicas(List.of(c));
+        scenario.commitFills(5);
+        long position = cluster.getModel().getPosition();
+        cluster.runFor(Duration.ofSeconds(1));
+        scenario.commitFills(150);
+        Instant time = EpochMicros.toInstant(cluster.awaitResult(scenario.client.createCutAt("position", position))
+                .orElseThrow()
+                .getHeader()
+                .timestampMicros());
+        a.kill();
+        cluster.getNetwork().healPartition();
 
-assertThat(cluster.awaitResult(cluster.startClient(ClientSettings.DEFAULT.withReplica(c.getId())).fetchCut(position))).isPresent();
-assertThat(cluster.awaitResult(scenario.client.createCutAt("time", time)).map(Cut::getPosition)).contains(position);
-assertThat(cluster.awaitResult(scenario.client.createCutAt("before", time.minusNanos(1000))).orElseThrow().getPosition()).isLessThan(position);
-assertThat(cluster.awaitResult(scenario.client.createCutAt("future", time.plusSeconds(3600)))).isEmpty();
-a.start();
-}
+        assertThat(cluster.awaitResult(cluster.startClient(ClientSettings.DEFAULT.withReplica(c.getId()))
+                        .fetchCut(position)))
+                .isPresent();
+        assertThat(cluster.awaitResult(scenario.client.createCutAt("time", time))
+                        .map(Cut::getPosition))
+                .contains(position);
+        assertThat(cluster.awaitResult(scenario.client.createCutAt("before", time.minusNanos(1000)))
+                        .orElseThrow()
+                        .getPosition())
+                .isLessThan(position);
+        assertThat(cluster.awaitResult(scenario.client.createCutAt("future", time.plusSeconds(3600))))
+                .isEmpty();
+        a.start();
+    }
 
-@Test
-void concurrentRequestsShareCutsThatIncludeTheirClientsFills() {
-List<SimulatedClient> clients = Stream.generate(() -> cluster.startClient(ClientSettings.DEFAULT)).limit(20).toList();
-clients.forEach(client -> cluster.awaitResult(client.submitCommand(scenario.createFill())));
-List<CompletableFuture<Result>> fills = clients.stream().limit(3).map(client -> client.submitCommand(scenario.createFill())).toList();
-List<CompletableFuture<Result>> cuts = clients.stream().map(client -> client.submitCommand(new CreateCut(client.getHost(), ""))).toList();
+    @Test
+    void concurrentRequestsShareCutsThatIncludeTheirClientsFills() {
+        List<SimulatedClient> clients = Stream.generate(() -> cluster.startClient(ClientSettings.DEFAULT))
+                .limit(20)
+                .toList();
+        clients.forEach(client -> cluster.awaitResult(client.submitCommand(scenario.createFill())));
+        List<CompletableFuture<Result>> fills = clients.stream()
+                .limit(3)
+                .map(client -> client.submitCommand(scenario.createFill()))
+                .toList();
+        List<CompletableFuture<Result>> cuts = clients.stream()
+                .map(client -> client.submitCommand(new CreateCut(client.getHost(), "")))
+                .toList();
 
-List<Long> positions = cuts.stream().map(cut -> cluster.awaitResult(cut).position()).toList();
-assertThat(Set.copyOf(positions)).hasSizeLessThan(10);
-for (int index = 0; index < clients.size(); index++) {
-assertThat(positions.get(index)).isGreaterThan(index < fills.size() ? fills.get(index).join().position() : 0);
-assertThat(scenario.submitCommand(new CreateCut(clients.get(index).getHost(), ""))).isEqualTo(Result.ofDuplicate(positions.get(index)));
-}
-}
+        List<Long> positions =
+                cuts.stream().map(cut -> cluster.awaitResult(cut).position()).toList();
+        assertThat(Set.copyOf(positions)).hasSizeLessThan(10);
+        for (int index = 0; index < clients.size(); index++) {
+            assertThat(positions.get(index))
+                    .isGreaterThan(
+                            index < fills.size() ? fills.get(index).join().position() : 0);
+            assertThat(scenario.submitCommand(new CreateCut(clients.get(index).getHost(), "")))
+                    .isEqualTo(Result.ofDuplicate(positions.get(index)));
+        }
+    }
 
-@Test
-void fullMemoryRefusesFillsAndAllowsCuts() {
+    @Test
+    void fullMemoryRefusesFillsAndAllowsCuts() {
         cluster.getReplicas().forEach(replica -> replica.setMemoryLow(true));
         cluster.runFor(Duration.ofSeconds(1));
 

@@ -1,16 +1,15 @@
 package io.ruthven.state;
 
-import java.util.Map;
-import io.ruthven.protocol.command.CreatePastCut;
-import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommitDatedMarks;
 import io.ruthven.protocol.command.CommitMarks;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.DeleteHistory;
+import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.FreezeDates;
@@ -29,6 +28,7 @@ import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.catalog.MarksCatalog;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +43,8 @@ final class AdminCommandHandler {
     private final EndOfDayRules endOfDayRules;
     private final int requiredReportCount;
 
-/** The cut that the current log entry has taken, if any, by the marks version that was requested; null outside an entry. */
-private @Nullable Map<String, Long> sharedCuts;
+    /** The cut that the current log entry has taken, if any, by the marks version that was requested; null outside an entry. */
+    private @Nullable Map<String, Long> sharedCuts;
 
     AdminCommandHandler(ReplicatedState state, int requiredReportCount) {
         this.state = state;
@@ -67,7 +67,11 @@ private @Nullable Map<String, Long> sharedCuts;
                 applyUnlessDecided(command, marks.checkCommit(toDatedCommit(command), getOldestPosition()));
             case RESTORE_MARKS -> applyUnlessDecided(command, marks.checkFragment((RestoreMarks) command));
             case CREATE_CUT -> createCut((CreateCut) command);
-            case CREATE_PAST_CUT -> createPastCut((CreatePastCut) command); case DESCRIBE_CUT -> describeCut((DescribeCut) command); case ADVANCE_LOG_TIME -> Result.ofApplied(log.getPosition()); case RELEASE_CUT -> selectResult(catalogs.releaseCut(((ReleaseCut) command).position()), Reason.CUT_NOT_FOUND);
+            case CREATE_PAST_CUT -> createPastCut((CreatePastCut) command);
+            case DESCRIBE_CUT -> describeCut((DescribeCut) command);
+            case ADVANCE_LOG_TIME -> Result.ofApplied(log.getPosition());
+            case RELEASE_CUT ->
+                selectResult(catalogs.releaseCut(((ReleaseCut) command).position()), Reason.CUT_NOT_FOUND);
             case SET_RETENTION -> applyAction(() -> setRetention((SetRetention) command));
             case DELETE_HISTORY -> deleteHistory((DeleteHistory) command);
             case PIN_END_OF_DAY -> endOfDayRules.pinEndOfDay((PinEndOfDay) command);
@@ -124,21 +128,25 @@ private @Nullable Map<String, Long> sharedCuts;
                 : (CommitDatedMarks) command;
     }
 
-    void beginSharedCuts() { sharedCuts = log.getVersion() > 1 ? Map.of() : null; }
+    void beginSharedCuts() {
+        sharedCuts = log.getVersion() > 1 ? Map.of() : null;
+    }
 
-private Result createCut(CreateCut request) {
-Result decided = checkCut(request);
-if (decided != null || sharedCuts == null) { return applyUnlessDecided(request, decided); }
-Long sharedPosition = sharedCuts.get(request.marksVersion());
-if (sharedPosition != null) {
-cuts.addAlias(request.requestId(), sharedPosition);
-return Result.ofDuplicate(sharedPosition);
-}
-sharedCuts = Map.of(request.marksVersion(), log.getPosition());
-return applyAction(() -> addCut(request, null));
-}
+    private Result createCut(CreateCut request) {
+        Result decided = checkCut(request);
+        if (decided != null || sharedCuts == null) {
+            return applyUnlessDecided(request, decided);
+        }
+        Long sharedPosition = sharedCuts.get(request.marksVersion());
+        if (sharedPosition != null) {
+            cuts.addAlias(request.requestId(), sharedPosition);
+            return Result.ofDuplicate(sharedPosition);
+        }
+        sharedCuts = Map.of(request.marksVersion(), log.getPosition());
+        return applyAction(() -> addCut(request, null));
+    }
 
-/** Returns the result of {@code request} if it must not be applied, or null. */
+    /** Returns the result of {@code request} if it must not be applied, or null. */
     private @Nullable Result checkCut(CreateCut request) {
         String marksVersion = request.marksVersion();
         CutInfo existing = cuts.findCutByRequestId(request.requestId());
@@ -159,32 +167,59 @@ return applyAction(() -> addCut(request, null));
         String marksVersion = marks.resolveName(request.marksVersion());
         marks.recordUse(marksVersion);
         cuts.releaseExpiredCuts(log.getTimestampMicros());
-        cuts.putCut(describeRequest(log.getPosition(), request, marksVersion, endOfDay)); }
+        cuts.putCut(describeRequest(log.getPosition(), request, marksVersion, endOfDay));
+    }
 
-private CutInfo describeRequest(long position, CreateCut request, String marksVersion, @Nullable EndOfDay endOfDay) { return new CutInfo(position,
+    private CutInfo describeRequest(
+            long position, CreateCut request, String marksVersion, @Nullable EndOfDay endOfDay) {
+        return new CutInfo(
+                position,
                 Objects.requireNonNull(log.getGenesis()).clusterId(),
                 request.requestId(),
                 log.getTimestampMicros(),
                 request.formatVersion(),
                 marksVersion,
                 endOfDay,
-                0, ""); }
+                0,
+                "");
+    }
 
-/** The cut has the time of its request and no marks until a {@link DescribeCut} corrects them. */
-private Result createPastCut(CreatePastCut request) {
-long position = request.position();
-CutInfo existing = cuts.findCutByRequestId(request.requestId());
-if (existing != null) { return existing.position() == position ? Result.ofDuplicate(position) : Result.ofConflict(existing.position()); }
-if (position >= log.getPosition()) { return Result.ofRejected(Reason.POSITION_IN_FUTURE); }
-if (position < getOldestPosition() && cuts.findCut(position) == null) { return Result.ofRejected(Reason.HISTORY_DELETED); }
-return cuts.addPastCut(describeRequest(position, new CreateCut(request.requestId(), ""), "", null)) ? Result.ofDuplicate(position) : Result.ofRejected(Reason.CUT_EXPIRED);
-}
+    /** The cut has the time of its request and no marks until a {@link DescribeCut} corrects them. */
+    private Result createPastCut(CreatePastCut request) {
+        long position = request.position();
+        CutInfo existing = cuts.findCutByRequestId(request.requestId());
+        if (existing != null) {
+            return existing.position() == position
+                    ? Result.ofDuplicate(position)
+                    : Result.ofConflict(existing.position());
+        }
+        if (position >= log.getPosition()) {
+            return Result.ofRejected(Reason.POSITION_IN_FUTURE);
+        }
+        if (position < getOldestPosition() && cuts.findCut(position) == null) {
+            return Result.ofRejected(Reason.HISTORY_DELETED);
+        }
+        return cuts.addPastCut(describeRequest(position, new CreateCut(request.requestId(), ""), "", null))
+                ? Result.ofDuplicate(position)
+                : Result.ofRejected(Reason.CUT_EXPIRED);
+    }
 
-private Result describeCut(DescribeCut description) {
-CutInfo cut = cuts.isRecentPastCut(description.position()) ? cuts.findCut(description.position()) : null;
-if (cut == null || cut.isConfirmed()) { return Result.ofDuplicate(description.position()); }
-return applyAction(() -> cuts.putCut(new CutInfo(cut.position(), description.clusterId(), cut.requestId(), description.timestampMicros(), cut.formatVersion(), description.marksVersion(), null, 0, "")));
-}
+    private Result describeCut(DescribeCut description) {
+        CutInfo cut = cuts.isRecentPastCut(description.position()) ? cuts.findCut(description.position()) : null;
+        if (cut == null || cut.isConfirmed()) {
+            return Result.ofDuplicate(description.position());
+        }
+        return applyAction(() -> cuts.putCut(new CutInfo(
+                cut.position(),
+                description.clusterId(),
+                cut.requestId(),
+                description.timestampMicros(),
+                cut.formatVersion(),
+                description.marksVersion(),
+                null,
+                0,
+                "")));
+    }
 
     /** Creates the cut and a checkpoint at its position, so that it is never rebuilt by replay. */
     private Result createEndOfDayCut(CreateCut request, EndOfDay endOfDay) {

@@ -1,14 +1,14 @@
 package io.ruthven.state;
 
-import io.ruthven.protocol.command.CreateCut;
-import io.ruthven.state.catalog.LogState;
 import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.state.booking.BookingReplay;
 import io.ruthven.state.booking.HistoryRecorder;
 import io.ruthven.state.booking.RecordedBatch;
+import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.HistoryCursor;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistoryReplay {
     /** A past cut is what this command would have taken. A cut file does not contain its request ID. */
-private static final CreateCut PAST_CUT = new CreateCut("past", "");
+    private static final CreateCut PAST_CUT = new CreateCut("past", "");
 
-private final ReplicatedState state;
+    private final ReplicatedState state;
     private final AdminCommandHandler adminCommands;
     private final BookingReplay bookings;
 
@@ -45,10 +45,12 @@ private final ReplicatedState state;
 
     CutSource finishAtCut(long cutPosition) {
         bookings.finishBooking();
-// A command that was refused before its rules ran has no record. It counts as having the preceding time.
-LogState log = state.getCatalogs().getLog();
-log.seekCommand(cutPosition, log.getTimestampMicros());
-if (state.getCatalogs().getCuts().findCut(cutPosition) == null) { adminCommands.replayCommand(PAST_CUT); }
+        // A command that was refused before its rules ran has no record. It counts as having the preceding time.
+        LogState log = state.getCatalogs().getLog();
+        log.seekCommand(cutPosition, log.getTimestampMicros());
+        if (state.getCatalogs().getCuts().findCut(cutPosition) == null) {
+            adminCommands.replayCommand(PAST_CUT);
+        }
         return state.createCutSource();
     }
 
@@ -57,8 +59,10 @@ if (state.getCatalogs().getCuts().findCut(cutPosition) == null) { adminCommands.
             return;
         }
         state.getCatalogs().getLog().seekCommand(entry.position(), entry.timestampMicros());
-        if (entry.result().status() != Status.APPLIED) { return; }
-if (entry.command() instanceof Booking booking) {
+        if (entry.result().status() != Status.APPLIED) {
+            return;
+        }
+        if (entry.command() instanceof Booking booking) {
             bookings.replayEntry(booking, entry);
         } else if (entry.command() instanceof PutInstrument put) {
             bookings.replayInstrument(put.instrument());

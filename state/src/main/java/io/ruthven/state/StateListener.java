@@ -20,9 +20,9 @@ public interface StateListener {
     }
 
     /** An unconfirmed cut may have been added that only a rebuild can render. */
-default void onPastCutRequested() {}
+    default void onPastCutRequested() {}
 
-/** The receiver must seal the fill history at the snapshot's position during the call, and close the snapshot. */
+    /** The receiver must seal the fill history at the snapshot's position during the call, and close the snapshot. */
     default void onCheckpoint(StateSnapshot snapshot) {
         snapshot.close();
     }

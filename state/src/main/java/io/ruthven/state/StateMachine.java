@@ -1,12 +1,12 @@
 package io.ruthven.state;
 
-import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.LedgerSummary;
@@ -265,11 +265,15 @@ public final class StateMachine {
     }
 
     /** Declares that all cut requests until the next call were pending together, so those with the same marks share a cut. */
-public void beginSharedCuts() { adminCommands.beginSharedCuts(); }
+    public void beginSharedCuts() {
+        adminCommands.beginSharedCuts();
+    }
 
-public List<LogState.TimeReset> getTimeResets() { return log.getTimeResets(); }
+    public List<LogState.TimeReset> getTimeResets() {
+        return log.getTimeResets();
+    }
 
-public boolean isCheckpointDue() {
+    public boolean isCheckpointDue() {
         return catalogs.isCheckpointDue();
     }
 
@@ -293,7 +297,10 @@ public boolean isCheckpointDue() {
                 // A checkpoint, which the listener takes, includes the result of its own command.
                 catalogs.getClients().recordResult(log.getPosition(), command, result);
                 if (result.status() == Status.APPLIED) {
-                    notifyListener(command); } else if (command instanceof CreatePastCut) { listener.onPastCutRequested(); }
+                    notifyListener(command);
+                } else if (command instanceof CreatePastCut) {
+                    listener.onPastCutRequested();
+                }
             }
             // The first genesis replaces the hash seed, and a retirement frees the index of its instrument.
             resolver.resolveBatch(batch);

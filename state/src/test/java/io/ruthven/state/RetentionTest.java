@@ -1,6 +1,5 @@
 package io.ruthven.state;
 
-import io.ruthven.protocol.command.CreatePastCut;
 import static io.ruthven.state.Commands.DATE;
 import static io.ruthven.state.Commands.STOCK;
 import static io.ruthven.state.Commands.createFill;
@@ -13,6 +12,7 @@ import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.DeleteHistory;
@@ -135,24 +135,24 @@ class RetentionTest {
     }
 
     @Test
-void pastCutRetainsAReleasedStoredCutAgainUntilItsHistoryIsDeleted() {
-runDays(3, 10);
-long position = intradayCuts.get(0);
-state.requireApplied(new ReleaseCut(position));
-state.requireRejected(new CreatePastCut("future", state.machine.getPosition() + 1), Reason.POSITION_IN_FUTURE);
-assertThat(state.applyCommand(new CreatePastCut("again", position))).isEqualTo(Result.ofDuplicate(position));
-assertRetainedCuts(intradayCuts);
-state.restartMachine(1);
-runDays(3, 10);
-assertRetainedCuts(intradayCuts);
-assertThat(state.machine.getCuts().findCut(position).checksum()).isEqualTo("aa");
-assertThat(state.applyCommand(new CreatePastCut("again", position + 1))).isEqualTo(Result.ofConflict(position));
+    void pastCutRetainsAReleasedStoredCutAgainUntilItsHistoryIsDeleted() {
+        runDays(3, 10);
+        long position = intradayCuts.get(0);
+        state.requireApplied(new ReleaseCut(position));
+        state.requireRejected(new CreatePastCut("future", state.machine.getPosition() + 1), Reason.POSITION_IN_FUTURE);
+        assertThat(state.applyCommand(new CreatePastCut("again", position))).isEqualTo(Result.ofDuplicate(position));
+        assertRetainedCuts(intradayCuts);
+        state.restartMachine(1);
+        runDays(3, 10);
+        assertRetainedCuts(intradayCuts);
+        assertThat(state.machine.getCuts().findCut(position).checksum()).isEqualTo("aa");
+        assertThat(state.applyCommand(new CreatePastCut("again", position + 1))).isEqualTo(Result.ofConflict(position));
 
-state.requireApplied(new DeleteHistory(pins.get(0)));
-assertRetainedCuts(intradayCuts.subList(10, 60));
-}
+        state.requireApplied(new DeleteHistory(pins.get(0)));
+        assertRetainedCuts(intradayCuts.subList(10, 60));
+    }
 
-private void runDays(int dayCount, int cutsPerDay) {
+    private void runDays(int dayCount, int cutsPerDay) {
         for (int remaining = dayCount; remaining > 0; remaining--) {
             int day = pins.size();
             state.machine.beginEntry(1, StateFixture.START_MICROS + TimeUnit.DAYS.toMicros(day + 1));

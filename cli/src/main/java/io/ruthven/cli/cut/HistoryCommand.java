@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
         subcommands = {HistoryCommand.Show.class, HistoryCommand.Delete.class})
 public final class HistoryCommand {
     private static JsonObject describeHistory(RuthvenClient client) {
-        CutPage page = new CutLister(client).readPage(0, 0, false);
+        CutPage page = new CutLister(client).readTotals();
         return new JsonObject()
                 .put("oldest_position", page.oldestPosition())
                 .put("retained_cut_count", page.retainedCount());

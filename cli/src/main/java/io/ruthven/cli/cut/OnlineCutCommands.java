@@ -1,7 +1,5 @@
 package io.ruthven.cli.cut;
 
-import java.util.Collections;
-import java.time.OffsetDateTime;
 import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
@@ -21,6 +19,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -71,20 +71,26 @@ final class OnlineCutCommands {
                 description = "Default: the version with the latest as-of time, if any.")
         private String marksVersion = "";
 
-@Option(names = "--at-position", paramLabel = "N", description = "Take the cut at this earlier log position.")
-private @Nullable Long position;
+        @Option(names = "--at-position", paramLabel = "N", description = "Take the cut at this earlier log position.")
+        private @Nullable Long position;
 
-@Option(names = "--at-time", paramLabel = "TIME", description = "Take it at this earlier time, such as 2026-03-02T10:15:00-05:00.")
-private @Nullable OffsetDateTime time;
+        @Option(
+                names = "--at-time",
+                paramLabel = "TIME",
+                description = "Take it at this earlier time, such as 2026-03-02T10:15:00-05:00.")
+        private @Nullable OffsetDateTime time;
 
         @Override
         CompletableFuture<Cut> requestCut(CutClient cuts) {
             if (Collections.frequency(List.of(position != null, time != null, !marksVersion.isEmpty()), true) > 1) {
-throw new UsageException("--at-position, --at-time and --marks-version exclude each other; a past cut has the marks of its position");
-}
-String id = requestId == null ? UUID.randomUUID().toString() : requestId;
-if (time != null) { return cuts.createCutAt(id, time.toInstant()); }
-return position == null ? cuts.createCut(id, marksVersion) : cuts.createCutAt(id, position);
+                throw new UsageException(
+                        "--at-position, --at-time and --marks-version exclude each other; a past cut has the marks of its position");
+            }
+            String id = requestId == null ? UUID.randomUUID().toString() : requestId;
+            if (time != null) {
+                return cuts.createCutAt(id, time.toInstant());
+            }
+            return position == null ? cuts.createCut(id, marksVersion) : cuts.createCutAt(id, position);
         }
     }
 

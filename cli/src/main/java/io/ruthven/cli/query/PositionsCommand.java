@@ -1,13 +1,5 @@
 package io.ruthven.cli.query;
 
-import io.ruthven.protocol.wire.RowNames;
-import io.ruthven.protocol.command.Account;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import io.ruthven.protocol.command.Instrument;
-import java.util.Map;
-import io.ruthven.protocol.wire.Query;
 import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
@@ -16,8 +8,12 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.RowNames;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,11 +23,11 @@ import picocli.CommandLine.Option;
 public final class PositionsCommand extends ClientCommand {
     private static final int ALL_INSTRUMENTS = 0;
 
-    @Option(names = "--account",  paramLabel = "A", description = "An account ID or name.")
+    @Option(names = "--account", paramLabel = "A", description = "An account ID or name.")
     private @Nullable String account;
 
-@Option(names = "--desk", paramLabel = "D", description = "All accounts of this desk.")
-private String desk = "";
+    @Option(names = "--desk", paramLabel = "D", description = "All accounts of this desk.")
+    private String desk = "";
 
     @Option(names = "--instrument", paramLabel = "I", description = "An instrument ID or symbol (default: all).")
     private @Nullable String instrument;
@@ -44,16 +40,22 @@ private String desk = "";
         if (minPosition < 0) {
             throw new UsageException("--min-position must not be negative, but is " + minPosition);
         }
-        if (account == null ? desk.isEmpty() && instrument == null : !desk.isEmpty()) { throw new UsageException("expected --account, --desk or --instrument; only --instrument combines with another"); }
+        if (account == null ? desk.isEmpty() && instrument == null : !desk.isEmpty()) {
+            throw new UsageException(
+                    "expected --account, --desk or --instrument; only --instrument combines with another");
+        }
         int instrumentId = instrument == null
                 ? ALL_INSTRUMENTS
                 : ClusterReferences.resolveOption(
                         "--instrument", instrument, ClusterReferences.indexInstruments(client));
-        CompletableFuture<Versioned<List<PositionRow>>> read = account == null ? client.readPositions(new Query.Rows(desk, instrumentId), minPosition)
-: client.readPositions(ClusterReferences.resolveOption("--account", account, ClusterReferences.indexAccounts(client)), instrumentId, minPosition);
-Versioned<List<PositionRow>> answer = read
-                .exceptionally(PositionsCommand::rethrowFailure)
-                .join();
+        CompletableFuture<Versioned<List<PositionRow>>> read = account == null
+                ? client.readPositions(new Query.Rows(desk, instrumentId), minPosition)
+                : client.readPositions(
+                        ClusterReferences.resolveOption("--account", account, ClusterReferences.indexAccounts(client)),
+                        instrumentId,
+                        minPosition);
+        Versioned<List<PositionRow>> answer =
+                read.exceptionally(PositionsCommand::rethrowFailure).join();
         printResult(new JsonObject()
                 .put("position", answer.position())
                 .put(
@@ -71,11 +73,15 @@ Versioned<List<PositionRow>> answer = read
     }
 
     private static Function<PositionRow, JsonObject> createNamingDescriber(RuthvenClient client) {
-RowNames names = RowNames.of(client.listAccounts().join().value(), client.listInstruments().join().value());
-return row -> describeRow(row).put("account_name", names.accountNames().get(row.accountId())).put("symbol", names.symbols().get(row.instrumentId()));
-}
+        RowNames names = RowNames.of(
+                client.listAccounts().join().value(),
+                client.listInstruments().join().value());
+        return row -> describeRow(row)
+                .put("account_name", names.accountNames().get(row.accountId()))
+                .put("symbol", names.symbols().get(row.instrumentId()));
+    }
 
-private static JsonObject describeRow(PositionRow row) {
+    private static JsonObject describeRow(PositionRow row) {
         return new JsonObject()
                 .put("account_id", row.accountId())
                 .put("instrument_id", row.instrumentId())

@@ -24,7 +24,8 @@ class MarksAndHistoryCommandTest {
         cluster = ClusterFixture.start(directory, LocalClusterSettings.DEFAULT);
         cluster.loadCsv("instruments", "instrument_id,symbol,multiplier,currency\n1,A,1,GBP\n2,B,1,GBP\n")
                 .assertExitStatus(0);
-        cluster.loadCsv("accounts", "account_id,name,desk\n1,alpha,\n2,beta,energy\n3,gamma,rates\n").assertExitStatus(0);
+        cluster.loadCsv("accounts", "account_id,name,desk\n1,alpha,\n2,beta,energy\n3,gamma,rates\n")
+                .assertExitStatus(0);
     }
 
     @AfterAll
@@ -95,25 +96,38 @@ class MarksAndHistoryCommandTest {
     }
 
     @Test
-void pastCutOmitsLaterFillsThatPositionsShowsByDeskAndInstrument() throws IOException {
-String header = "trade_date,source,fill_id,account_id,instrument_id,quantity,price\n";
-cluster.loadCsv("fills", header + "2020-03-02,1,G,2,2,5,1\n").assertExitStatus(0);
-long position = cluster.runJson("positions", "--desk", "energy").get("position").asLong();
-cluster.loadCsv("fills", header + "2020-03-02,1,H,3,2,7,1\n").assertExitStatus(0);
+    void pastCutOmitsLaterFillsThatPositionsShowsByDeskAndInstrument() throws IOException {
+        String header = "trade_date,source,fill_id,account_id,instrument_id,quantity,price\n";
+        cluster.loadCsv("fills", header + "2020-03-02,1,G,2,2,5,1\n").assertExitStatus(0);
+        long position =
+                cluster.runJson("positions", "--desk", "energy").get("position").asLong();
+        cluster.loadCsv("fills", header + "2020-03-02,1,H,3,2,7,1\n").assertExitStatus(0);
 
-Path file = directory.resolve("past.cut");
-Object time = cluster.runJson("cut", "create", "--at-position", position, "--output", file).get("timestamp");
-assertThat(cluster.runJson("cut", "list", "--max-position", position, "--limit", 1).at("/cuts/0/timestamp")).isEqualTo(time);
-assertThat(cluster.runJson("cut", "create", "--output", directory.resolve("now.cut")).get("row_count").asLong()).isEqualTo(CutFile.readCut(file).getRowCount() + 1);
-cluster.runCommand("cut", "create", "--at-position", position, "--marks-version", "open", "--output", file).assertExitStatus(2);
-cluster.runCommand("cut", "create", "--at-time", "2999-01-01T00:00Z", "--output", file).assertExitStatus(1);
+        Path file = directory.resolve("past.cut");
+        Object time = cluster.runJson("cut", "create", "--at-position", position, "--output", file)
+                .get("timestamp");
+        assertThat(cluster.runJson("cut", "list", "--max-position", position, "--limit", 1)
+                        .at("/cuts/0/timestamp"))
+                .isEqualTo(time);
+        assertThat(cluster.runJson("cut", "create", "--output", directory.resolve("now.cut"))
+                        .get("row_count")
+                        .asLong())
+                .isEqualTo(CutFile.readCut(file).getRowCount() + 1);
+        cluster.runCommand("cut", "create", "--at-position", position, "--marks-version", "open", "--output", file)
+                .assertExitStatus(2);
+        cluster.runCommand("cut", "create", "--at-time", "2999-01-01T00:00Z", "--output", file)
+                .assertExitStatus(1);
 
-assertThat(cluster.runJson("positions", "--instrument", "B").get("rows")).map(row -> row.get("account_name").asString()).containsExactly("beta", "gamma");
-assertThat(cluster.runJson("positions", "--desk", "rates").get("rows")).map(row -> row.get("quantity").asString()).containsExactly("7");
-cluster.runCommand("positions", "--desk", "unknown").assertExitStatus(2);
-}
+        assertThat(cluster.runJson("positions", "--instrument", "B").get("rows"))
+                .map(row -> row.get("account_name").asString())
+                .containsExactly("beta", "gamma");
+        assertThat(cluster.runJson("positions", "--desk", "rates").get("rows"))
+                .map(row -> row.get("quantity").asString())
+                .containsExactly("7");
+        cluster.runCommand("positions", "--desk", "unknown").assertExitStatus(2);
+    }
 
-private static Path writeMarks(String rows) throws IOException {
+    private static Path writeMarks(String rows) throws IOException {
         return Files.writeString(directory.resolve("marks.csv"), "instrument_id,mark\n" + rows + "\n");
     }
 }

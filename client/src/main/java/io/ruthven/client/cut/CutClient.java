@@ -1,23 +1,23 @@
 package io.ruthven.client.cut;
 
-import io.ruthven.protocol.command.AdvanceLogTime;
-import io.ruthven.protocol.ByteReader;
-import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.CreatePastCut;
-import io.ruthven.protocol.EpochMicros;
-import java.time.Instant;
-import io.ruthven.protocol.wire.Query;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.EpochMicros;
+import io.ruthven.protocol.command.AdvanceLogTime;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.EventLoop;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -94,21 +94,29 @@ public final class CutClient implements AutoCloseable {
      * @param marksVersion empty for the latest version, if any
      */
     public CompletableFuture<Cut> createCut(String requestId, String marksVersion) {
-        return requestCut(requestId, new CreateCut(requestId, marksVersion)); }
+        return requestCut(requestId, new CreateCut(requestId, marksVersion));
+    }
 
-/** Retains the state at an earlier {@code position} as a cut, with the marks that were live there, and downloads it. */
-public CompletableFuture<Cut> createCutAt(String requestId, long position) { return requestCut(requestId, new CreatePastCut(requestId, position)); }
+    /** Retains the state at an earlier {@code position} as a cut, with the marks that were live there, and downloads it. */
+    public CompletableFuture<Cut> createCutAt(String requestId, long position) {
+        return requestCut(requestId, new CreatePastCut(requestId, position));
+    }
 
-/** Does the same for the highest position whose log time is not after {@code time}, which must have passed. */
-public CompletableFuture<Cut> createCutAt(String requestId, Instant time) {
-Query query = new Query.PositionAt(EpochMicros.fromInstant(time));
-return client.submit(new AdvanceLogTime()).thenCompose(result -> {
-if (!result.isSuccess()) { throw createRefusal(requestId, result); }
-return client.query(query);
-}).thenCompose(answer -> createCutAt(requestId, new ByteReader(answer.value()).readVarLong()));
-}
+    /** Does the same for the highest position whose log time is not after {@code time}, which must have passed. */
+    public CompletableFuture<Cut> createCutAt(String requestId, Instant time) {
+        Query query = new Query.PositionAt(EpochMicros.fromInstant(time));
+        return client.submit(new AdvanceLogTime())
+                .thenCompose(result -> {
+                    if (!result.isSuccess()) {
+                        throw createRefusal(requestId, result);
+                    }
+                    return client.query(query);
+                })
+                .thenCompose(answer -> createCutAt(requestId, new ByteReader(answer.value()).readVarLong()));
+    }
 
-private CompletableFuture<Cut> requestCut(String requestId, Command command) { return client.submit(command).thenCompose(result -> {
+    private CompletableFuture<Cut> requestCut(String requestId, Command command) {
+        return client.submit(command).thenCompose(result -> {
             if (!result.isSuccess()) {
                 throw createRefusal(requestId, result);
             }

@@ -35,7 +35,10 @@ public enum CommandType {
     RETIREMENT(27, Category.ADMINISTRATION, 2),
     COMMIT_DATED_MARKS(40, Category.ADMINISTRATION, 2),
     RESTORE_MARKS(41, Category.INTERNAL, 2),
-    DELETE_HISTORY(42, Category.ADMINISTRATION, 2), CREATE_PAST_CUT(43, Category.CUT, 2), DESCRIBE_CUT(44, Category.INTERNAL, 2), ADVANCE_LOG_TIME(45, Category.CUT, 2),
+    DELETE_HISTORY(42, Category.ADMINISTRATION, 2),
+    CREATE_PAST_CUT(43, Category.CUT, 2),
+    DESCRIBE_CUT(44, Category.INTERNAL, 2),
+    ADVANCE_LOG_TIME(45, Category.CUT, 2),
     FREEZE_DATES(50, Category.ADMINISTRATION, 2),
     RESET_LOG_TIME(55, Category.ADMINISTRATION, 2);
 
@@ -137,7 +140,10 @@ public enum CommandType {
             case COMMIT_MARKS -> CommitMarks.decodeBody(reader);
             case COMMIT_DATED_MARKS -> CommitDatedMarks.decodeBody(reader);
             case RESTORE_MARKS -> RestoreMarks.decodeBody(reader);
-            case CREATE_PAST_CUT -> CreatePastCut.decodeBody(reader); case DESCRIBE_CUT -> DescribeCut.decodeBody(reader); case ADVANCE_LOG_TIME -> new AdvanceLogTime(); case DELETE_HISTORY -> DeleteHistory.decodeBody(reader);
+            case CREATE_PAST_CUT -> CreatePastCut.decodeBody(reader);
+            case DESCRIBE_CUT -> DescribeCut.decodeBody(reader);
+            case ADVANCE_LOG_TIME -> new AdvanceLogTime();
+            case DELETE_HISTORY -> DeleteHistory.decodeBody(reader);
             case CREATE_CUT -> CreateCut.decodeBody(reader);
             case RELEASE_CUT -> ReleaseCut.decodeBody(reader);
             case SET_RETENTION -> SetRetention.decodeBody(reader);

@@ -66,10 +66,10 @@ public enum Reason {
     TOO_MANY_EXCHANGE_RATES("with its base, the marks version would have more than 100 exchange rates", MALFORMED),
     HISTORY_NOT_ARCHIVED("end of day has not archived the history up to this position", ARCHIVE_INCOMPLETE),
     POSITION_IN_FUTURE("the log has not reached this position", CUT_NOT_FOUND),
-HISTORY_DELETED("the history of this position was deleted; history show prints the oldest position", CUT_EXPIRED),
-;
+    HISTORY_DELETED("the history of this position was deleted; history show prints the oldest position", CUT_EXPIRED),
+    ;
 
-private static final Reason[] VALUES = values();
+    private static final Reason[] VALUES = values();
 
     private final String description;
     private final Reason version1Substitute;

@@ -1,6 +1,5 @@
 package io.ruthven.protocol.wire;
 
-import java.util.function.ToIntFunction;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.number.Decimals;
@@ -8,6 +7,7 @@ import io.ruthven.protocol.number.Int128;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /** One row of the answer to {@link Query.Positions}, which is a sequence of rows in instrument order. */
 public record PositionRow(int accountId, int instrumentId, BigDecimal quantity, BigDecimal cash) {
@@ -26,16 +26,21 @@ public record PositionRow(int accountId, int instrumentId, BigDecimal quantity, 
                 .writeByte(cashScale);
     }
 
-    public static List<PositionRow> decodeAll(int accountId, byte[] answer) { return decodeRows(answer, reader -> accountId); }
+    public static List<PositionRow> decodeAll(int accountId, byte[] answer) {
+        return decodeRows(answer, reader -> accountId);
+    }
 
-/** Decodes the answer to {@link Query.Rows}, in which a varint account ID precedes each row. */
-public static List<PositionRow> decodeAll(byte[] answer) { return decodeRows(answer, reader -> reader.readVarInt(Integer.MAX_VALUE)); }
+    /** Decodes the answer to {@link Query.Rows}, in which a varint account ID precedes each row. */
+    public static List<PositionRow> decodeAll(byte[] answer) {
+        return decodeRows(answer, reader -> reader.readVarInt(Integer.MAX_VALUE));
+    }
 
-private static List<PositionRow> decodeRows(byte[] answer, ToIntFunction<ByteReader> accountDecoder) {
+    private static List<PositionRow> decodeRows(byte[] answer, ToIntFunction<ByteReader> accountDecoder) {
         ByteReader reader = new ByteReader(answer);
         List<PositionRow> rows = new ArrayList<>();
         while (reader.hasRemaining()) {
-            int accountId = accountDecoder.applyAsInt(reader); int instrumentId = reader.readVarInt(Integer.MAX_VALUE);
+            int accountId = accountDecoder.applyAsInt(reader);
+            int instrumentId = reader.readVarInt(Integer.MAX_VALUE);
             BigDecimal quantity = BigDecimal.valueOf(reader.readSignedVarLong(), reader.readUnsignedByte());
             rows.add(new PositionRow(accountId, instrumentId, Decimals.normalize(quantity), readCash(reader)));
         }

@@ -145,6 +145,11 @@ public sealed interface Query {
         private static final int TYPE = 5;
 
         @Override
+        public boolean isSupportedBy(int protocolVersion) {
+            return protocolVersion > 1;
+        }
+
+        @Override
         public void encode(ByteWriter writer) {
             writer.writeByte(TYPE)
                     .writeVarLong(fromPosition)
@@ -154,24 +159,38 @@ public sealed interface Query {
     }
 
     /** The highest position whose log time is not after {@code timeMicros}, as a varint. */
-record PositionAt(long timeMicros) implements Query {
-private static final int TYPE = 6;
+    record PositionAt(long timeMicros) implements Query {
+        private static final int TYPE = 6;
 
-@Override
-public void encode(ByteWriter writer) { writer.writeByte(TYPE).writeLong(timeMicros); }
-}
+        @Override
+        public boolean isSupportedBy(int protocolVersion) {
+            return protocolVersion > 1;
+        }
 
-/** The rows of the accounts of {@code desk}, unless it is empty, in {@code instrumentId}, unless it is 0. */
-record Rows(String desk, int instrumentId) implements Query {
-public static final int MAX_ROW_COUNT = 500_000;
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE).writeLong(timeMicros);
+        }
+    }
 
-private static final int TYPE = 7;
+    /** The rows of the accounts of {@code desk}, unless it is empty, in {@code instrumentId}, unless it is 0. */
+    record Rows(String desk, int instrumentId) implements Query {
+        public static final int MAX_ROW_COUNT = 500_000;
 
-@Override
-public void encode(ByteWriter writer) { writer.writeByte(TYPE).writeString(desk).writeVarLong(instrumentId); }
-}
+        private static final int TYPE = 7;
 
-static Query decode(ByteReader reader) {
+        @Override
+        public boolean isSupportedBy(int protocolVersion) {
+            return protocolVersion > 1;
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE).writeString(desk).writeVarLong(instrumentId);
+        }
+    }
+
+    static Query decode(ByteReader reader) {
         int type = reader.readUnsignedByte();
         return switch (type) {
             case Positions.TYPE -> new Positions(readId(reader), readId(reader));
@@ -190,7 +209,9 @@ static Query decode(ByteReader reader) {
                         2);
             case History.VERSION_1_TYPE ->
                 new History(reader.readVarLong(), reader.readVarLong(), HistoryFilter.decode(reader), 0, 1);
-            case PositionAt.TYPE -> new PositionAt(reader.readLong()); case Rows.TYPE -> new Rows(reader.readString(), readId(reader)); case Cuts.TYPE ->
+            case PositionAt.TYPE -> new PositionAt(reader.readLong());
+            case Rows.TYPE -> new Rows(reader.readString(), readId(reader));
+            case Cuts.TYPE ->
                 new Cuts(reader.readVarLong(), reader.readVarInt(CutPage.MAX_CUT_COUNT), reader.readBoolean());
             default -> throw new MalformedDataException("unknown query type " + type);
         };

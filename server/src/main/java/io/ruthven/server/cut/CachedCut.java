@@ -16,7 +16,8 @@ final class CachedCut {
     final CompletableFuture<CutManifest> confirmedManifest = new CompletableFuture<>();
 
     volatile long lastUsedNs;
-    boolean renderStarted; boolean isRebuilt;
+    boolean renderStarted;
+    boolean isRebuilt;
     long renderEndMicros;
     private long commandMicros;
     private long renderStartMicros;

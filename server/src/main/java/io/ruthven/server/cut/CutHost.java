@@ -1,8 +1,8 @@
 package io.ruthven.server.cut;
 
-import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.state.cut.CutSource;
 import java.util.Collection;

@@ -170,7 +170,8 @@ public final class CutService {
             // The rebuild has checked the free heap. Waiting could deadlock: another replica may need this report
             // first.
             if (tryClaimRender(cut, rebuilt)) {
-                cut.isRebuilt = true; startRender(cut, rebuilt);
+                cut.isRebuilt = true;
+                startRender(cut, rebuilt);
             }
         });
     }
@@ -193,10 +194,15 @@ public final class CutService {
     }
 
     private int countUnconfirmedRenders() {
-        return countNewCuts() - deferredRenders.size(); }
+        return countNewCuts() - deferredRenders.size();
+    }
 
-/** A rebuilt cut may wait long for another replica's rebuild, which must not delay new cuts. */
-private int countNewCuts() { return (int) cache.listCutsInProgress().stream().filter(cut -> !cut.isRebuilt).count(); }
+    /** A rebuilt cut may wait long for another replica's rebuild, which must not delay new cuts. */
+    private int countNewCuts() {
+        return (int) cache.listCutsInProgress().stream()
+                .filter(cut -> !cut.isRebuilt)
+                .count();
+    }
 
     private void startRender(CachedCut cut, CutSource source) {
         cache.evictCuts((cache.listCutsInProgress().size() - deferredRenders.size()) * expectedCutBytes);
@@ -220,8 +226,14 @@ private int countNewCuts() { return (int) cache.listCutsInProgress().stream().fi
             startDeferredRenders();
         }
         cut.renderEndMicros = clock.getEpochMicros();
-        host.reportChecksum(new ChecksumReport(
-                ChecksumReport.Subject.CUT, cut.position, replicaId, manifest.getRowCount(), manifest.getChecksum()), cut.rendered.join().getHeader());
+        host.reportChecksum(
+                new ChecksumReport(
+                        ChecksumReport.Subject.CUT,
+                        cut.position,
+                        replicaId,
+                        manifest.getRowCount(),
+                        manifest.getChecksum()),
+                cut.rendered.join().getHeader());
         checkConfirmation(cut);
     }
 
@@ -235,13 +247,15 @@ private int countNewCuts() { return (int) cache.listCutsInProgress().stream().fi
     }
 
     /** Rebuilds past cuts, and those skipped or found in a checkpoint, so that they get two reports. Sequencer only. */
-public void rebuildUnconfirmedCuts() {
+    public void rebuildUnconfirmedCuts() {
         host.listUnconfirmedCuts().stream()
                 .limit(settings.maxCutsInProgress())
                 .forEach(info -> requestCut(info.position()));
-        }
+    }
 
-private void sweepUnconfirmedCuts() { rebuildUnconfirmedCuts(); for (CachedCut cut : cache.listCutsInProgress()) {
+    private void sweepUnconfirmedCuts() {
+        rebuildUnconfirmedCuts();
+        for (CachedCut cut : cache.listCutsInProgress()) {
             checkConfirmation(cut);
         }
         startDeferredRenders();

@@ -1,11 +1,11 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.state.history.HistoryDeletedException;
-import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.state.history.HistoryDeletedException;
 import io.ruthven.storage.file.CorruptFileException;
 import java.util.concurrent.Executor;
 
@@ -16,7 +16,9 @@ record AnswerChannel(Watermark watermark, Responder responder, Executor workers)
         workers.execute(() -> {
             try {
                 task.run();
-            } catch (RequestFailedException e) { responder.respond(e.toFailure()); } catch (CorruptFileException | HistoryDeletedException e) {
+            } catch (RequestFailedException e) {
+                responder.respond(e.toFailure());
+            } catch (CorruptFileException | HistoryDeletedException e) {
                 responder.fail(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()));
             }
         });

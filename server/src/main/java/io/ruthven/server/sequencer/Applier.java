@@ -122,7 +122,8 @@ final class Applier {
         if (entry.type() == EntryType.COMMAND) {
             EntryPayload.beginEntry(getState(), entry);
         }
-        getState().beginSharedCuts(); List<SubmittedBatch> ownBatches = proposals.decideEntry(entry);
+        getState().beginSharedCuts();
+        List<SubmittedBatch> ownBatches = proposals.decideEntry(entry);
         if (ownBatches.isEmpty()) {
             getPreparer().applyEntry(entry);
         }

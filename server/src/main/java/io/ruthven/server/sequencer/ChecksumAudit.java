@@ -1,13 +1,13 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.protocol.command.DescribeCut;
-import org.jspecify.annotations.Nullable;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reports this replica's checksums through the log, and stops the replica if another value is confirmed. */
 final class ChecksumAudit {
@@ -26,7 +26,7 @@ final class ChecksumAudit {
     }
 
     /** {@code description} is logged with the report of a past cut. */
-void reportChecksum(ChecksumReport own, @Nullable DescribeCut description) {
+    void reportChecksum(ChecksumReport own, @Nullable DescribeCut description) {
         if (unconfirmed.add(own)) {
             proposeUntilConfirmed(own, description, FIRST_RETRY_DELAY_NS);
         }
@@ -43,9 +43,14 @@ void reportChecksum(ChecksumReport own, @Nullable DescribeCut description) {
             return;
         }
         if (raft.isServing()) {
-            raft.forwardProposal(description != null && applier.getState().getCuts().isRecentPastCut(own.position()) ? EntryPayload.encodeInternal(description, own) : EntryPayload.encodeInternal(own));
+            raft.forwardProposal(
+                    description != null && applier.getState().getCuts().isRecentPastCut(own.position())
+                            ? EntryPayload.encodeInternal(description, own)
+                            : EntryPayload.encodeInternal(own));
         }
-        loop.schedule(retryDelayNs, () -> proposeUntilConfirmed(own, description, Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS)));
+        loop.schedule(
+                retryDelayNs,
+                () -> proposeUntilConfirmed(own, description, Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS)));
     }
 
     private void compareWithLog(ChecksumReport own) {

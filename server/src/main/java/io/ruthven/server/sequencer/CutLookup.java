@@ -1,10 +1,10 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.protocol.cut.CutHeader;
-import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.DescribeCut;
+import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -22,7 +22,13 @@ import java.util.concurrent.Executor;
 
 /** Gives the cut service its view of the log. */
 record CutLookup(
-        RaftNode raft, Applier applier, ReadBarriers barriers, StateStore store, ChecksumAudit audit, Executor sequencer, Executor workers)
+        RaftNode raft,
+        Applier applier,
+        ReadBarriers barriers,
+        StateStore store,
+        ChecksumAudit audit,
+        Executor sequencer,
+        Executor workers)
         implements CutHost {
     @Override
     public boolean isLeader() {
@@ -31,11 +37,18 @@ record CutLookup(
 
     @Override
     public CompletionStage<CutInfo> findCut(long position) {
-// A later command, which this replica may not have applied yet, can retain the position as a past cut.
-return findCut(position, false).exceptionallyComposeAsync(failure -> RequestFailedException.fromCause(failure).getCode().isRetryable() ? CompletableFuture.failedFuture(failure) : findCut(position, true), sequencer);
-}
+        // A later command, which this replica may not have applied yet, can retain the position as a past cut.
+        return findCut(position, false)
+                .exceptionallyComposeAsync(
+                        failure -> RequestFailedException.fromCause(failure)
+                                        .getCode()
+                                        .isRetryable()
+                                ? CompletableFuture.failedFuture(failure)
+                                : findCut(position, true),
+                        sequencer);
+    }
 
-private CompletionStage<CutInfo> findCut(long position, boolean needsReadIndex) {
+    private CompletionStage<CutInfo> findCut(long position, boolean needsReadIndex) {
         CompletableFuture<CutInfo> cut = new CompletableFuture<>();
         barriers.runAfter(
                 new ReadBarrier(new Watermark(position, 0), needsReadIndex),
@@ -57,7 +70,10 @@ private CompletionStage<CutInfo> findCut(long position, boolean needsReadIndex) 
 
     @Override
     public void reportChecksum(ChecksumReport report, CutHeader header) {
-audit.reportChecksum(report, new DescribeCut(header.position(), header.clusterId(), header.timestampMicros(), header.marksVersion()));
+        audit.reportChecksum(
+                report,
+                new DescribeCut(
+                        header.position(), header.clusterId(), header.timestampMicros(), header.marksVersion()));
     }
 
     private void completeFromCatalog(long position, CompletableFuture<CutInfo> result) {

@@ -1,6 +1,5 @@
 package io.ruthven.server.sequencer;
 
-import org.jspecify.annotations.Nullable;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.ByteWriter;
@@ -11,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Batches admitted commands into log entries and returns each result to its submission.
@@ -41,7 +41,8 @@ final class Proposals {
     private long openEntryNumber;
     private long outstandingBytes;
     private int undecidedActionCount;
-    private boolean hasUndecidedCut; private boolean isCutSharingEnabled;
+    private boolean hasUndecidedCut;
+    private boolean isCutSharingEnabled;
 
     Proposals(
             RaftNode raft, Clock clock, LongSupplier logTimeMicros, ReplicaListener listener, long pipelineIntervalNs) {
@@ -65,15 +66,21 @@ final class Proposals {
     boolean hasCapacityFor(SubmittedBatch batch) {
         return outstandingBytes < MAX_OUTSTANDING_BYTES
                 && !(batch.startsEntry() && undecidedActionCount >= MAX_UNDECIDED_ACTION_COUNT)
-                && (!batch.hasCut() || !hasUndecidedCut || canShareOpenCut(batch)); }
+                && (!batch.hasCut() || !hasUndecidedCut || canShareOpenCut(batch));
+    }
 
-void setCutSharingEnabled(boolean isEnabled) { isCutSharingEnabled = isEnabled; }
+    void setCutSharingEnabled(boolean isEnabled) {
+        isCutSharingEnabled = isEnabled;
+    }
 
-/** A cut must follow the earlier commands of its connection, so none of those may be in the open entry. */
-private boolean canShareOpenCut(SubmittedBatch batch) {
-return isCutSharingEnabled && open.cutMarksVersion != null && open.cutMarksVersion.equals(batch.findCutMarksVersion())
-&& batch.commands.getCommandCount() == 1 && batch.submission.queue.getUsedBytes(openEntryNumber) == 0;
-}
+    /** A cut must follow the earlier commands of its connection, so none of those may be in the open entry. */
+    private boolean canShareOpenCut(SubmittedBatch batch) {
+        return isCutSharingEnabled
+                && open.cutMarksVersion != null
+                && open.cutMarksVersion.equals(batch.findCutMarksVersion())
+                && batch.commands.getCommandCount() == 1
+                && batch.submission.queue.getUsedBytes(openEntryNumber) == 0;
+    }
 
     /** Returns the number of the entry that {@link #addBatch} would add {@code batch} to. */
     long getEntryNumberFor(SubmittedBatch batch) {
@@ -91,7 +98,10 @@ return isCutSharingEnabled && open.cutMarksVersion != null && open.cutMarksVersi
         open.commandCount += batch.encodeSequenceRanges(payload.getSequenceRanges(), open.commandCount);
         open.batches.add(batch);
         undecidedActionCount += batch.startsEntry() ? 1 : 0;
-        if (batch.hasCut()) { hasUndecidedCut = true; open.cutMarksVersion = batch.findCutMarksVersion(); }
+        if (batch.hasCut()) {
+            hasUndecidedCut = true;
+            open.cutMarksVersion = batch.findCutMarksVersion();
+        }
         open.byteCount += entry.getLength() - start;
         if (batch.endsEntry() || open.byteCount >= FULL_ENTRY_BYTES) {
             proposeOpenEntry();
@@ -179,6 +189,7 @@ return isCutSharingEnabled && open.cutMarksVersion != null && open.cutMarksVersi
         int commandCount;
         boolean isDecided;
 
-@Nullable String cutMarksVersion;
+        @Nullable
+        String cutMarksVersion;
     }
 }

@@ -1,8 +1,5 @@
 package io.ruthven.server.sequencer;
 
-import java.util.concurrent.CompletableFuture;
-import io.ruthven.server.cut.TimeSearch;
-import java.util.concurrent.Semaphore;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BookedAction;
@@ -13,21 +10,22 @@ import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.server.cut.TimeSearch;
 import io.ruthven.server.history.HistoryService;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ActionCatalog;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.CutListing;
 import io.ruthven.state.catalog.ReferenceCatalog;
-import io.ruthven.state.catalog.RowScales;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,9 +47,10 @@ final class QueryService {
     private static final int TYPICAL_ROW_BYTES = 32;
 
     /** A waiting scan of rows pins a snapshot. */
-private static final int MAX_PENDING_SCANS = 8;
+    private static final int MAX_PENDING_SCANS = 8;
 
-private final Semaphore scanPermits = new Semaphore(MAX_PENDING_SCANS); private final Applier applier;
+    private final Semaphore scanPermits = new Semaphore(MAX_PENDING_SCANS);
+    private final Applier applier;
     private final ReadBarriers barriers;
     private final Executor workers;
     private final HistoryService history;
@@ -99,11 +98,15 @@ private final Semaphore scanPermits = new Semaphore(MAX_PENDING_SCANS); private 
         } else if (query instanceof Query.Table table) {
             captureTable(table).accept(channel);
         } else if (query instanceof Query.Rows rows) {
-startScan(channel, () -> RowScanner.captureRows(rows, applier.getState()));
-} else if (query instanceof Query.PositionAt time) {
-TimeSearch search = new TimeSearch(applier.getState(), applier.getHistory());
-startScan(channel, () -> CompletableFuture.completedFuture(() -> new ByteWriter().writeVarLong(search.findPosition(time.timeMicros())).toByteArray()));
-} else if (query instanceof Query.Cuts page) {
+            startScan(channel, () -> RowScanner.captureRows(rows, applier.getState()));
+        } else if (query instanceof Query.PositionAt time) {
+            TimeSearch search = new TimeSearch(applier.getState(), applier.getHistory());
+            startScan(
+                    channel,
+                    () -> CompletableFuture.completedFuture(() -> new ByteWriter()
+                            .writeVarLong(search.findPosition(time.timeMicros()))
+                            .toByteArray()));
+        } else if (query instanceof Query.Cuts page) {
             CutCatalog cuts = applier.getState().getCuts();
             long oldestPosition = applier.getState().getOldestPosition();
             channel.runOnWorker(() -> onAnswer.accept(
@@ -122,16 +125,21 @@ startScan(channel, () -> CompletableFuture.completedFuture(() -> new ByteWriter(
     }
 
     private void startScan(AnswerChannel channel, Supplier<CompletableFuture<Supplier<byte[]>>> capture) {
-if (!scanPermits.tryAcquire()) {
-channel.responder().fail(ErrorCode.OVERLOADED, "the limit of " + MAX_PENDING_SCANS + " scans is reached");
-return;
-}
-var unused = capture.get().thenAccept(encoder -> channel.runOnWorker(() -> {
-try { channel.sendLastFragment(encoder.get()); } finally { scanPermits.release(); }
-}));
-}
+        if (!scanPermits.tryAcquire()) {
+            channel.responder().fail(ErrorCode.OVERLOADED, "the limit of " + MAX_PENDING_SCANS + " scans is reached");
+            return;
+        }
+        var unused = capture.get()
+                .thenAccept(encoder -> channel.runOnWorker(() -> {
+                    try {
+                        channel.sendLastFragment(encoder.get());
+                    } finally {
+                        scanPermits.release();
+                    }
+                }));
+    }
 
-private void readPositions(Query.Positions query, Consumer<byte[]> onAnswer) {
+    private void readPositions(Query.Positions query, Consumer<byte[]> onAnswer) {
         StateMachine state = applier.getState();
         ReferenceCatalog reference = state.getReferenceData();
         int lastInstrumentId = query.instrumentId() == 0 ? Integer.MAX_VALUE : query.instrumentId();

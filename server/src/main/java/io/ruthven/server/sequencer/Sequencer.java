@@ -297,15 +297,19 @@ public final class Sequencer {
                     environment.settings.cuts().maxCutsInProgress() + " cuts are in progress, which is the limit");
         }
         int maxPastCutCount = environment.settings.cuts().maxCutsInProgress() / 2;
-if (batch.hasPastCut() && applier.isLoaded() && applier.getState().getCuts().getUnconfirmedCuts().size() >= maxPastCutCount) {
-return new Failure(ErrorCode.OVERLOADED, maxPastCutCount + " cuts are unconfirmed, which is the limit for a past cut");
-}
-Failure refusal = batch.addsData() ? health.findRefusal() : null;
+        if (batch.hasPastCut()
+                && applier.isLoaded()
+                && applier.getState().getCuts().getUnconfirmedCuts().size() >= maxPastCutCount) {
+            return new Failure(
+                    ErrorCode.OVERLOADED, maxPastCutCount + " cuts are unconfirmed, which is the limit for a past cut");
+        }
+        Failure refusal = batch.addsData() ? health.findRefusal() : null;
         return refusal != null ? refusal : marksRestorer.findRefusal(batch.commands);
     }
 
     private void reportCheckpoint(long position, String checksum) {
-        audit.reportChecksum(new ChecksumReport(Subject.CHECKPOINT, position, environment.replicaId, 0, checksum), null);
+        audit.reportChecksum(
+                new ChecksumReport(Subject.CHECKPOINT, position, environment.replicaId, 0, checksum), null);
     }
 
     /** Routes the events of Raft, the store and the state machine to each other. */
@@ -341,7 +345,8 @@ Failure refusal = batch.addsData() ? health.findRefusal() : null;
         private void onStateLoaded(LoadedState state) {
             state.stateMachine().setListener(this);
             environment.log.raiseFormatVersion(state.stateMachine().getVersion());
-            applier.installState(state); proposals.setCutSharingEnabled(state.stateMachine().getVersion() > 1);
+            applier.installState(state);
+            proposals.setCutSharingEnabled(state.stateMachine().getVersion() > 1);
             internalCommands.recordCheckpoint();
             if (!state.checksum().isEmpty()) {
                 reportCheckpoint(state.stateMachine().getPosition(), state.checksum());
@@ -376,7 +381,8 @@ Failure refusal = batch.addsData() ? health.findRefusal() : null;
         }
 
         @Override
-        public void onVersionActivated(int version) { proposals.setCutSharingEnabled(version > 1);
+        public void onVersionActivated(int version) {
+            proposals.setCutSharingEnabled(version > 1);
             LOG.info("State machine version {} is active", version);
             environment.log.raiseFormatVersion(version);
         }
@@ -389,10 +395,13 @@ Failure refusal = batch.addsData() ? health.findRefusal() : null;
 
         @Override
         public void onCut(CutSource cut) {
-            cuts.onCut(cut); }
+            cuts.onCut(cut);
+        }
 
-@Override
-public void onPastCutRequested() { cuts.rebuildUnconfirmedCuts(); }
+        @Override
+        public void onPastCutRequested() {
+            cuts.rebuildUnconfirmedCuts();
+        }
 
         @Override
         public void onCheckpoint(StateSnapshot snapshot) {

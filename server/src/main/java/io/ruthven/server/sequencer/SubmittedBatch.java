@@ -1,12 +1,12 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -36,7 +36,8 @@ final class SubmittedBatch {
 
     private boolean isSequenceLogged;
     private boolean addsData;
-    private boolean hasCut; private boolean hasPastCut;
+    private boolean hasCut;
+    private boolean hasPastCut;
     private boolean needsPrincipal;
     private boolean startsEntry;
     private boolean endsEntry;
@@ -72,7 +73,8 @@ final class SubmittedBatch {
 
     private void recordType(CommandType type) {
         addsData |= type.addsData();
-        hasPastCut |= type == CommandType.CREATE_PAST_CUT; hasCut |= type == CommandType.CREATE_CUT || hasPastCut;
+        hasPastCut |= type == CommandType.CREATE_PAST_CUT;
+        hasCut |= type == CommandType.CREATE_CUT || hasPastCut;
         needsPrincipal |= type != CommandType.FILL;
         startsEntry |= type.mayChangeManyRows();
         endsEntry = type.takesCheckpoint();
@@ -82,12 +84,19 @@ final class SubmittedBatch {
         return addsData;
     }
 
-    boolean hasPastCut() { return hasPastCut; }
+    boolean hasPastCut() {
+        return hasPastCut;
+    }
 
-/** Returns the marks version that the batch's request for a new cut names, or null if it has no such request. */
-@Nullable String findCutMarksVersion() { return hasCut && commands.getCommand(commands.getCommandCount() - 1) instanceof CreateCut cut ? cut.marksVersion() : null; }
+    /** Returns the marks version that the batch's request for a new cut names, or null if it has no such request. */
+    @Nullable
+    String findCutMarksVersion() {
+        return hasCut && commands.getCommand(commands.getCommandCount() - 1) instanceof CreateCut cut
+                ? cut.marksVersion()
+                : null;
+    }
 
-boolean hasCut() {
+    boolean hasCut() {
         return hasCut;
     }
 

@@ -1,10 +1,10 @@
 package io.ruthven.server.cut;
 
-import io.ruthven.protocol.cut.CutHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request.GetCutManifest;
 import io.ruthven.protocol.wire.Request.GetCutPart;

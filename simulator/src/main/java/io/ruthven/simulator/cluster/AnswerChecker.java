@@ -112,7 +112,9 @@ final class AnswerChecker {
         List<Long> actual = answer.value().stream().map(CutInfo::position).toList();
         List<Long> expected = model.getCutPositions().stream()
                 .filter(position -> position <= answer.position())
-                .filter(position -> (!model.mayBeExpired(position) && model.getRequestPosition(position) <= answer.position()) || actual.contains(position))
+                .filter(position ->
+                        (!model.mayBeExpired(position) && model.getRequestPosition(position) <= answer.position())
+                                || actual.contains(position))
                 .toList();
         if (!actual.equals(expected)) {
             throw new AssertionError(
@@ -136,8 +138,7 @@ final class AnswerChecker {
     void checkCutFailure(long position, Throwable failure) {
         ErrorCode code = RequestFailedException.fromCause(failure).getCode();
         if ((code == ErrorCode.CUT_EXPIRED && !model.mayBeExpired(position))
-                || (code == ErrorCode.CUT_NOT_FOUND
-                        && model.isCertainCut(position))) {
+                || (code == ErrorCode.CUT_NOT_FOUND && model.isCertainCut(position))) {
             throw new AssertionError("retained cut " + position + " is reported as " + code, failure);
         }
         if (code == ErrorCode.CUT_EXPIRED) {

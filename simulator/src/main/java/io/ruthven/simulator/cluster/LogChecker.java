@@ -59,7 +59,8 @@ final class LogChecker {
 
     void checkAppliedEntry(RaftStatus replica, LogEntry entry, long position) {
         if (entry.index() == commits.size() + 1L) {
-            if (entry.type() == EntryType.COMMAND) { model.beginEntry();
+            if (entry.type() == EntryType.COMMAND) {
+                model.beginEntry();
                 EntryPayload.readSections(
                         entry.payload(),
                         (buffer, offset, length, principal) -> applyCommands(new ByteReader(buffer, offset, length)));

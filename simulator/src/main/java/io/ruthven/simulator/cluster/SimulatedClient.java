@@ -1,7 +1,6 @@
 package io.ruthven.simulator.cluster;
 
 import io.ruthven.client.Awaiter;
-import java.time.Instant;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.client.RuthvenClient;
@@ -24,6 +23,7 @@ import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.simulator.platform.SimulatedProcess;
 import io.ruthven.simulator.trace.Counter;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -145,13 +145,21 @@ public final class SimulatedClient {
         });
     }
 
-    public CompletableFuture<Optional<Cut>> createCut(String requestId) { return trackCut(requestId, getCutClient().createCut(requestId, "")); }
+    public CompletableFuture<Optional<Cut>> createCut(String requestId) {
+        return trackCut(requestId, getCutClient().createCut(requestId, ""));
+    }
 
-public CompletableFuture<Optional<Cut>> createCutAt(String requestId, long position) { return trackCut(requestId, getCutClient().createCutAt(requestId, position)); }
+    public CompletableFuture<Optional<Cut>> createCutAt(String requestId, long position) {
+        return trackCut(requestId, getCutClient().createCutAt(requestId, position));
+    }
 
-public CompletableFuture<Optional<Cut>> createCutAt(String requestId, Instant time) { return trackCut(requestId, getCutClient().createCutAt(requestId, time)); }
+    public CompletableFuture<Optional<Cut>> createCutAt(String requestId, Instant time) {
+        return trackCut(requestId, getCutClient().createCutAt(requestId, time));
+    }
 
-private CompletableFuture<Optional<Cut>> trackCut(String requestId, CompletableFuture<Cut> call) { return trackCall(call,
+    private CompletableFuture<Optional<Cut>> trackCut(String requestId, CompletableFuture<Cut> call) {
+        return trackCall(
+                call,
                 failure -> checker.checkCutFailure(cluster.getModel().findCutPosition(requestId), failure),
                 cut -> checker.checkCut(cluster.getModel().findCutPosition(requestId), cut));
     }

@@ -1,12 +1,12 @@
 package io.ruthven.simulator.model;
 
-import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommitDatedMarks;
 import io.ruthven.protocol.command.CommitMarks;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.FillId;
@@ -46,14 +46,17 @@ public final class ReferenceModel {
     private final NavigableMap<LocalDate, Long> endOfDayCuts = new TreeMap<>();
 
     private final List<FillId> appliedIds = new ArrayList<>();
-    private final Map<Long, Long> pastCutRequests = new HashMap<>(); private final Set<Long> uncertainCuts = new HashSet<>(); private final Set<Long> pinnedCuts = new HashSet<>();
+    private final Map<Long, Long> pastCutRequests = new HashMap<>();
+    private final Set<Long> uncertainCuts = new HashSet<>();
+    private final Set<Long> pinnedCuts = new HashSet<>();
     private final Set<Long> releasedCuts = new HashSet<>();
     private final Set<String> stagedMarksVersions = new HashSet<>();
     private final Map<String, Long> marksPositions = new HashMap<>();
 
     private final Set<Command> version1Rejections = new HashSet<>();
     private long position;
-    private final NavigableMap<Long, String> liveMarksByPosition = new TreeMap<>(Map.of(0L, "")); private final Map<String, Long> entryCutsByMarks = new HashMap<>();
+    private final NavigableMap<Long, String> liveMarksByPosition = new TreeMap<>(Map.of(0L, ""));
+    private final Map<String, Long> entryCutsByMarks = new HashMap<>();
 
     private LocalDate firstUnarchivedDate = LocalDate.EPOCH;
     private long closurePosition;
@@ -101,17 +104,25 @@ public final class ReferenceModel {
     }
 
     /** Returns the position of the command that retained the cut. */
-public long getRequestPosition(long cutPosition) { return pastCutRequests.getOrDefault(cutPosition, cutPosition); }
+    public long getRequestPosition(long cutPosition) {
+        return pastCutRequests.getOrDefault(cutPosition, cutPosition);
+    }
 
-public boolean isCertainCut(long cutPosition) { return marksVersionsByCut.containsKey(cutPosition) && !uncertainCuts.contains(cutPosition); }
+    public boolean isCertainCut(long cutPosition) {
+        return marksVersionsByCut.containsKey(cutPosition) && !uncertainCuts.contains(cutPosition);
+    }
 
-public boolean mayBeExpired(long cutPosition) { return uncertainCuts.contains(cutPosition) || releasedCuts.contains(cutPosition)
+    public boolean mayBeExpired(long cutPosition) {
+        return uncertainCuts.contains(cutPosition)
+                || releasedCuts.contains(cutPosition)
                 || ((hasRetentionPeriod || cutPosition < deletedPosition) && !pinnedCuts.contains(cutPosition));
     }
 
-    public void beginEntry() { entryCutsByMarks.clear(); }
+    public void beginEntry() {
+        entryCutsByMarks.clear();
+    }
 
-/** Applies the command at the next log position. */
+    /** Applies the command at the next log position. */
     public void applyCommand(Command command) {
         book.position = ++position;
         Result result = decideResult(command);
@@ -135,8 +146,10 @@ public boolean mayBeExpired(long cutPosition) { return uncertainCuts.contains(cu
         if (result.reason() == Reason.HISTORY_NOT_ARCHIVED && hasFrozenDates) {
             return true; // A freeze lowers the archived position to a first booking, which the model does not track.
         }
-        if (command instanceof CreatePastCut cut && result.reason() == Reason.HISTORY_DELETED) { return cut.position() < getDeletablePosition(); }
-List<Result> candidates = new ArrayList<>(loggedResults.getOrDefault(command, List.of()));
+        if (command instanceof CreatePastCut cut && result.reason() == Reason.HISTORY_DELETED) {
+            return cut.position() < getDeletablePosition();
+        }
+        List<Result> candidates = new ArrayList<>(loggedResults.getOrDefault(command, List.of()));
         // The leader answers a repeated booking without logging it again.
         Optional.ofNullable(bookingModel.findRepeatResult(bookings)).ifPresent(candidates::add);
         return candidates.stream()
@@ -183,7 +196,9 @@ List<Result> candidates = new ArrayList<>(loggedResults.getOrDefault(command, Li
         if (command instanceof Booking || command instanceof Group) {
             return applyBookings(getBookings(command));
         } else if (command instanceof CreateCut cut) {
-            return createOrShareCut(cut); } else if (command instanceof CreatePastCut cut) { return createPastCut(cut);
+            return createOrShareCut(cut);
+        } else if (command instanceof CreatePastCut cut) {
+            return createPastCut(cut);
         } else if (command instanceof PinEndOfDay pin) {
             return pinEndOfDay(pin);
         } else if (command instanceof FreezeDates freeze) {
@@ -256,32 +271,47 @@ List<Result> candidates = new ArrayList<>(loggedResults.getOrDefault(command, Li
             return Result.ofDuplicate(committed);
         }
         if (!isDated || !hasUndatedMarks) {
-            latestMarksVersion = version; liveMarksByPosition.put(position, version);
+            latestMarksVersion = version;
+            liveMarksByPosition.put(position, version);
         }
         hasUndatedMarks |= !isDated;
         return Result.ofApplied(position);
     }
 
     private Result createOrShareCut(CreateCut cut) {
-Long sharedPosition = entryCutsByMarks.get(cut.marksVersion());
-if (sharedPosition != null) { cutsByRequestId.putIfAbsent(cut.requestId(), sharedPosition); }
-Result result = createCut(cut.requestId(), cut.marksVersion().isEmpty() ? latestMarksVersion : cut.marksVersion());
-if (result.status() == Status.APPLIED) { entryCutsByMarks.put(cut.marksVersion(), position); }
-return result;
-}
+        Long sharedPosition = entryCutsByMarks.get(cut.marksVersion());
+        if (sharedPosition != null) {
+            cutsByRequestId.putIfAbsent(cut.requestId(), sharedPosition);
+        }
+        Result result =
+                createCut(cut.requestId(), cut.marksVersion().isEmpty() ? latestMarksVersion : cut.marksVersion());
+        if (result.status() == Status.APPLIED) {
+            entryCutsByMarks.put(cut.marksVersion(), position);
+        }
+        return result;
+    }
 
-/** The model knows no checkpoints, so a cut in history that may be deleted may have been refused. */
-private Result createPastCut(CreatePastCut cut) {
-long cutPosition = cut.position();
-if (cutPosition >= position || (pinnedCuts.contains(cutPosition) && releasedCuts.contains(cutPosition))) { return REJECTED; }
-if (!marksVersionsByCut.containsKey(cutPosition) || releasedCuts.contains(cutPosition)) { pastCutRequests.put(cutPosition, position); }
-if (cutPosition >= getDeletablePosition()) { releasedCuts.remove(cutPosition); } else if (!marksVersionsByCut.containsKey(cutPosition)) { uncertainCuts.add(cutPosition); }
-cutsByRequestId.put(cut.requestId(), cutPosition);
-marksVersionsByCut.putIfAbsent(cutPosition, liveMarksByPosition.floorEntry(cutPosition).getValue());
-return Result.ofDuplicate(cutPosition);
-}
+    /** The model knows no checkpoints, so a cut in history that may be deleted may have been refused. */
+    private Result createPastCut(CreatePastCut cut) {
+        long cutPosition = cut.position();
+        if (cutPosition >= position || (pinnedCuts.contains(cutPosition) && releasedCuts.contains(cutPosition))) {
+            return REJECTED;
+        }
+        if (!marksVersionsByCut.containsKey(cutPosition) || releasedCuts.contains(cutPosition)) {
+            pastCutRequests.put(cutPosition, position);
+        }
+        if (cutPosition >= getDeletablePosition()) {
+            releasedCuts.remove(cutPosition);
+        } else if (!marksVersionsByCut.containsKey(cutPosition)) {
+            uncertainCuts.add(cutPosition);
+        }
+        cutsByRequestId.put(cut.requestId(), cutPosition);
+        marksVersionsByCut.putIfAbsent(
+                cutPosition, liveMarksByPosition.floorEntry(cutPosition).getValue());
+        return Result.ofDuplicate(cutPosition);
+    }
 
-private Result createCut(String requestId, String marksVersion) {
+    private Result createCut(String requestId, String marksVersion) {
         Long existing = cutsByRequestId.putIfAbsent(requestId, position);
         if (existing != null) {
             return Result.ofDuplicate(existing);

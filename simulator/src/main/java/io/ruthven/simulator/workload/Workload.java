@@ -176,7 +176,11 @@ public final class Workload {
             case 3, 4 -> drawCutPosition().ifPresent(position -> client.submitCommand(new ReleaseCut(position)));
             case 5 -> loadDatedMarksAcrossCheckpoint(client);
             case 6 -> drawCutPosition().ifPresent(position -> client.submitCommand(new DeleteHistory(position)));
-            case 7 -> client.listCuts(); case 8, 9 -> client.createCutAt(generator.createName("past"), random.nextLong(cluster.getModel().getPosition()) + 1);
+            case 7 -> client.listCuts();
+            case 8, 9 ->
+                client.createCutAt(
+                        generator.createName("past"),
+                        random.nextLong(cluster.getModel().getPosition()) + 1);
             default -> runEndOfDay(client);
         }
     }

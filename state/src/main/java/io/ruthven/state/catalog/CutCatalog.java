@@ -42,15 +42,15 @@ public final class CutCatalog {
     private PersistentMap<Long, CutEntry> overrides = new PersistentMap<>();
 
     /** The recent requests that were answered with the cut of another request. */
-private PersistentMap<String, CutRequest> aliases = new PersistentMap<>();
+    private PersistentMap<String, CutRequest> aliases = new PersistentMap<>();
 
-private StoredCatalog stored = new StoredCatalog();
+    private StoredCatalog stored = new StoredCatalog();
 
     /** Every unpinned cut before this position is released, whatever its stored entry says, except past cuts. */
-private long releasedEndPosition;
+    private long releasedEndPosition;
 
-/** The same for past cuts. */
-private long deletedEndPosition;
+    /** The same for past cuts. */
+    private long deletedEndPosition;
 
     private long retentionSeconds;
 
@@ -82,12 +82,14 @@ private long deletedEndPosition;
     /** Scans the stored cuts only if they, or the range of released ones, have changed since the last call. */
     public long countRetainedCuts() {
         long storedCount = stored.getRetainedCutCount(
-                releasedEndPosition + deletedEndPosition, () -> streamStoredEntries(0)
+                releasedEndPosition + deletedEndPosition,
+                () -> streamStoredEntries(0)
                         .filter(entry -> !entry.isReleased())
                         .count());
         return storedCount
                 + retainedCuts.size()
-                - overrides.values().stream().filter(entry -> !isInReleasedRange(entry))
+                - overrides.values().stream()
+                        .filter(entry -> !isInReleasedRange(entry))
                         .count();
     }
 
@@ -97,7 +99,10 @@ private long deletedEndPosition;
     }
 
     public @Nullable CutInfo findCutByRequestId(String requestId) {
-        CutRequest alias = aliases.get(requestId); CutInfo recent = alias == null ? cutsByRequestId.get(requestId) : findEntry(alias.position()).map(CutEntry::cut).orElse(null);
+        CutRequest alias = aliases.get(requestId);
+        CutInfo recent = alias == null
+                ? cutsByRequestId.get(requestId)
+                : findEntry(alias.position()).map(CutEntry::cut).orElse(null);
         return recent != null ? recent : findStoredCut(KeySpace.REQUEST.createKey(requestId));
     }
 
@@ -129,33 +134,38 @@ private long deletedEndPosition;
     /** Adds a retained cut, or replaces the recent one at the same position. */
     public void putCut(CutInfo cut) {
         CutEntry replaced = recentEntries.get(cut.position());
-putEntry(new CutEntry(cut, replaced == null ? CutEntry.Retention.RETAINED : replaced.retention())); }
+        putEntry(new CutEntry(cut, replaced == null ? CutEntry.Retention.RETAINED : replaced.retention()));
+    }
 
-/** Makes the unused {@code requestId} name the cut at {@code position}. */
-public void addAlias(String requestId, long position) { aliases = aliases.put(requestId, new CutRequest(requestId, position)); }
+    /** Makes the unused {@code requestId} name the cut at {@code position}. */
+    public void addAlias(String requestId, long position) {
+        aliases = aliases.put(requestId, new CutRequest(requestId, position));
+    }
 
-/**
- * Retains the position of {@code cut} under its request ID. Any earlier cut at that position is used instead, so that
- * a position never has two files. Returns false for a released end-of-day cut.
- */
-public boolean addPastCut(CutInfo cut) {
-CutEntry existing = findEntry(cut.position()).orElse(null);
-if (existing == null) {
-putEntry(new CutEntry(cut, CutEntry.Retention.PAST));
-return true;
-}
-if (existing.isReleased()) {
-if (existing.cut().endOfDay() != null) { return false; }
-putEntry(new CutEntry(existing.cut(), CutEntry.Retention.PAST));
-}
-addAlias(cut.requestId(), cut.position());
-return true;
-}
+    /**
+     * Retains the position of {@code cut} under its request ID. Any earlier cut at that position is used instead, so that
+     * a position never has two files. Returns false for a released end-of-day cut.
+     */
+    public boolean addPastCut(CutInfo cut) {
+        CutEntry existing = findEntry(cut.position()).orElse(null);
+        if (existing == null) {
+            putEntry(new CutEntry(cut, CutEntry.Retention.PAST));
+            return true;
+        }
+        if (existing.isReleased()) {
+            if (existing.cut().endOfDay() != null) {
+                return false;
+            }
+            putEntry(new CutEntry(existing.cut(), CutEntry.Retention.PAST));
+        }
+        addAlias(cut.requestId(), cut.position());
+        return true;
+    }
 
-public boolean isRecentPastCut(long position) {
-CutEntry entry = recentEntries.get(position);
-return entry != null && entry.isPast();
-}
+    public boolean isRecentPastCut(long position) {
+        CutEntry entry = recentEntries.get(position);
+        return entry != null && entry.isPast();
+    }
 
     /** Releases a cut, which may already be released. Returns false if no cut was taken at {@code position}. */
     boolean releaseCut(long position) {
@@ -194,14 +204,16 @@ return entry != null && entry.isPast();
     }
 
     /** Releases the unpinned cuts before {@code position}, past ones included. */
-void releaseCutsBefore(long position) {
-deletedEndPosition = Math.max(deletedEndPosition, position);
-releaseRange(position);
-}
+    void releaseCutsBefore(long position) {
+        deletedEndPosition = Math.max(deletedEndPosition, position);
+        releaseRange(position);
+    }
 
-private void releaseRange(long position) {
+    private void releaseRange(long position) {
         releasedEndPosition = Math.max(releasedEndPosition, position);
-        releaseUnpinnedCuts(recentEntries.values().stream().filter(entry -> !entry.isReleased() && isInReleasedRange(entry)).map(CutEntry::cut));
+        releaseUnpinnedCuts(recentEntries.values().stream()
+                .filter(entry -> !entry.isReleased() && isInReleasedRange(entry))
+                .map(CutEntry::cut));
     }
 
     boolean isExpired(long timestampMicros, long nowMicros) {
@@ -238,7 +250,9 @@ private void releaseRange(long position) {
                 .filter(entry -> isRecent.test(entry.cut()))
                 .forEach(this::putEntry);
         return Stream.concat(
-                Stream.concat(previous.aliases.values().stream().map(CutRequest::toCatalogEntry), previous.streamOverrides(isRecent.negate()).map(CutEntry::toCatalogEntry)),
+                Stream.concat(
+                        previous.aliases.values().stream().map(CutRequest::toCatalogEntry),
+                        previous.streamOverrides(isRecent.negate()).map(CutEntry::toCatalogEntry)),
                 previous.recentEntries.values().stream()
                         .filter(entry -> !isRecent.test(entry.cut()))
                         .mapMulti(previous::emitCatalogEntries));
@@ -251,7 +265,8 @@ private void releaseRange(long position) {
     public CutCatalog copy() {
         CutCatalog copy = new CutCatalog();
         copy.assignMaps(this);
-        copy.stored = stored; copy.deletedEndPosition = deletedEndPosition;
+        copy.stored = stored;
+        copy.deletedEndPosition = deletedEndPosition;
         copy.releasedEndPosition = releasedEndPosition;
         copy.retentionSeconds = retentionSeconds;
         return copy;
@@ -260,7 +275,8 @@ private void releaseRange(long position) {
     void encode(ByteWriter writer, int version) {
         writer.writeVarLong(retentionSeconds).writeList(recentEntries.values(), CutEntry::encode);
         if (version > 1) {
-            writer.writeList(aliases.values(), CutRequest::encode).writeVarLong(deletedEndPosition); writer.writeVarLong(releasedEndPosition).writeList(overrides.values(), CutEntry::encode);
+            writer.writeList(aliases.values(), CutRequest::encode).writeVarLong(deletedEndPosition);
+            writer.writeVarLong(releasedEndPosition).writeList(overrides.values(), CutEntry::encode);
         }
     }
 
@@ -269,7 +285,9 @@ private void releaseRange(long position) {
         catalog.retentionSeconds = reader.readVarLong();
         reader.readList(CutEntry::decode).forEach(catalog::putEntry);
         if (version > 1) {
-            reader.readList(CutRequest::decode).forEach(alias -> catalog.addAlias(alias.requestId(), alias.position())); catalog.deletedEndPosition = reader.readVarLong(); catalog.releasedEndPosition = reader.readVarLong();
+            reader.readList(CutRequest::decode).forEach(alias -> catalog.addAlias(alias.requestId(), alias.position()));
+            catalog.deletedEndPosition = reader.readVarLong();
+            catalog.releasedEndPosition = reader.readVarLong();
             for (CutEntry entry : reader.readList(CutEntry::decode)) {
                 catalog.overrides = catalog.overrides.put(entry.getPosition(), entry);
             }
@@ -283,7 +301,8 @@ private void releaseRange(long position) {
         unconfirmedCuts = source.unconfirmedCuts;
         cutsByRequestId = source.cutsByRequestId;
         latestRevisions = source.latestRevisions;
-        overrides = source.overrides; aliases = source.aliases;
+        overrides = source.overrides;
+        aliases = source.aliases;
     }
 
     private void putEntry(CutEntry entry) {
@@ -307,14 +326,16 @@ private void releaseRange(long position) {
     }
 
     private void releaseUnpinnedCuts(Stream<CutInfo> cuts) {
-        cuts.filter(cut -> cut.endOfDay() == null).forEach(cut -> putEntry(new CutEntry(cut, CutEntry.Retention.RELEASED)));
+        cuts.filter(cut -> cut.endOfDay() == null)
+                .forEach(cut -> putEntry(new CutEntry(cut, CutEntry.Retention.RELEASED)));
     }
 
     private Optional<CutEntry> findEntry(long position) {
         if (isInMemory(position)) {
             return Optional.ofNullable(recentEntries.get(position));
         }
-        return Optional.ofNullable(overrides.get(position)).map(CutEntry::toReleased)
+        return Optional.ofNullable(overrides.get(position))
+                .map(CutEntry::toReleased)
                 .or(() -> stored.findValue(KeySpace.CUT.createKey(position)).map(this::decodeStoredEntry));
     }
 
@@ -335,11 +356,13 @@ private void releaseRange(long position) {
     }
 
     /** Omits the overrides of recent cuts that meet {@code isSuperseded}. */
-private Stream<CutEntry> streamOverrides(Predicate<CutInfo> isSuperseded) {
-return overrides.values().stream().filter(entry -> recentEntries.get(entry.getPosition()) == null || !isSuperseded.test(entry.cut())).map(CutEntry::toReleased);
-}
+    private Stream<CutEntry> streamOverrides(Predicate<CutInfo> isSuperseded) {
+        return overrides.values().stream()
+                .filter(entry -> recentEntries.get(entry.getPosition()) == null || !isSuperseded.test(entry.cut()))
+                .map(CutEntry::toReleased);
+    }
 
-private Stream<CutEntry> streamStoredEntries(long firstPosition) {
+    private Stream<CutEntry> streamStoredEntries(long firstPosition) {
         return stored.streamValues(KeySpace.CUT.createKey(firstPosition)).map(this::decodeStoredEntry);
     }
 
@@ -348,7 +371,9 @@ private Stream<CutEntry> streamStoredEntries(long firstPosition) {
         return isInReleasedRange(entry) ? entry.toReleased() : entry;
     }
 
-    private boolean isInReleasedRange(CutEntry entry) { return entry.getPosition() < (entry.isPast() ? deletedEndPosition : releasedEndPosition) && entry.cut().endOfDay() == null;
+    private boolean isInReleasedRange(CutEntry entry) {
+        return entry.getPosition() < (entry.isPast() ? deletedEndPosition : releasedEndPosition)
+                && entry.cut().endOfDay() == null;
     }
 
     /** Selects the newest and the unconfirmed cuts, and all revisions from one date on, so no date is partly stored. */

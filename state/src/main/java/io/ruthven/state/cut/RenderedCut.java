@@ -42,9 +42,11 @@ public final class RenderedCut {
         }
     }
 
-    public CutHeader getHeader() { return header; }
+    public CutHeader getHeader() {
+        return header;
+    }
 
-public int getPartCount() {
+    public int getPartCount() {
         return parts.size();
     }
 
