@@ -32,6 +32,10 @@ tests:
       - {series: 'ruthven_leader{instance="host1"}', values: 1x40}
       - {series: 'ruthven_ready{instance="host1"}', values: 1x40}
       - {series: 'ruthven_damaged{instance="host1"}', values: 0x40}
+      - {series: 'ruthven_corrupt_files{instance="host1"}', values: 0x40}
+      - {series: 'ruthven_repaired_files{instance="host1"}', values: 2x40}
+      - {series: 'ruthven_missing_files{instance="host1"}', values: 900-10x40}
+      - {series: 'ruthven_scrub_age_seconds{instance="host1"}', values: 60x40}
       - {series: 'ruthven_applied_position{instance="host1"}', values: 1000+1000x40}
       - {series: 'ruthven_applied_position{instance="host2"}', values: 900+1000x40}
       - {series: 'ruthven_term{instance="host1"}', values: 1x35 2x4}
@@ -56,6 +60,10 @@ tests:
       - {series: 'ruthven_leader{instance="host1"}', values: 0x40}
       - {series: 'ruthven_ready{instance="host1"}', values: 0x40}
       - {series: 'ruthven_damaged{instance="host1"}', values: 1x40}
+      - {series: 'ruthven_corrupt_files{instance="host1"}', values: 1x40}
+      - {series: 'ruthven_repaired_files{instance="host1"}', values: 0+1x40}
+      - {series: 'ruthven_missing_files{instance="host1"}', values: 3x40}
+      - {series: 'ruthven_scrub_age_seconds{instance="host1"}', values: 3000000x40}
       - {series: 'ruthven_applied_position{instance="host1"}', values: 1000+1000x40}
       - {series: 'ruthven_applied_position{instance="host2"}', values: 900x40}
       - {series: 'ruthven_term{instance="host1"}', values: 1+1x40}
@@ -78,6 +86,10 @@ tests:
           - {value: 1, labels: '{alertname="RuthvenReplicaUnavailable", instance="host1"}'}
           - {value: 1, labels: '{alertname="RuthvenReplicaUnavailable", instance="host3"}'}
           - {value: 1, labels: '{alertname="RuthvenReplicaDamaged", instance="host1"}'}
+      - {value: 1, labels: '{alertname="RuthvenFileCorrupt", instance="host1"}'}
+      - {value: 1, labels: '{alertname="RuthvenFileRepaired", instance="host1"}'}
+      - {value: 1, labels: '{alertname="RuthvenFilesMissing", instance="host1"}'}
+      - {value: 1, labels: '{alertname="RuthvenScrubOverdue", instance="host1"}'}
           - {value: 1, labels: '{alertname="RuthvenReplicaLagging", instance="host2"}'}
           - {value: 1, labels: '{alertname="RuthvenFrequentElections"}'}
           - {value: 1, labels: '{alertname="RuthvenSlowAcknowledgements"}'}

@@ -60,6 +60,28 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found an empty or corrupt disk and is repairing it from its peers."
+      - alert: RuthvenFileCorrupt
+        expr: ruthven_corrupt_files > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} finds no intact copy of a block. Link a backup as its repair-source."
+      - alert: RuthvenFileRepaired
+        expr: delta(ruthven_repaired_files[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} repaired a file. Check its disk."
+      - alert: RuthvenFilesMissing
+        expr: ruthven_missing_files > 0 and delta(ruthven_missing_files[15m]) >= 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot obtain files. Check its peers and the archive."
+      - alert: RuthvenScrubOverdue
+        expr: ruthven_scrub_age_seconds > 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not read all its files for 30 days. Raise server.scrub_percent."
       - alert: RuthvenReplicaLagging
         expr: ruthven_applied_position < scalar(max(ruthven_applied_position offset 1m))
         for: 1m

@@ -1,5 +1,6 @@
 package io.ruthven.http;
 
+import io.ruthven.server.store.StorageStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -48,7 +49,7 @@ record MetricsEndpoint(ReplicaProcess process, ReplicaMetrics metrics, Path data
 
     void getMetrics(ApiCall call) throws IOException {
         List<MetricSnapshot> snapshots = new ArrayList<>(collectConsensusMetrics(call.getStatus()));
-        snapshots.addAll(collectResourceMetrics());
+        snapshots.addAll(collectResourceMetrics()); snapshots.addAll(collectStorageMetrics());
         snapshots.addAll(collectLedgerMetrics(call));
         snapshots.add(collectResults());
         snapshots.add(collectLatency());
@@ -97,7 +98,13 @@ record MetricsEndpoint(ReplicaProcess process, ReplicaMetrics metrics, Path data
                         "ruthven_checkpoint_position", "Position of the last checkpoint", status.checkpointPosition()));
     }
 
-    private List<MetricSnapshot> collectResourceMetrics() {
+    private List<MetricSnapshot> collectStorageMetrics() { StorageStatus storage = process.getReplica().getStorageStatus();
+return List.of(createGauge("ruthven_corrupt_files", "Files that await repair", storage.corruptFileCount()),
+createGauge("ruthven_missing_files", "Files that are neither on this disk nor in the archive", storage.missingFileCount()),
+createGauge("ruthven_repaired_files", "Files repaired since the process started", storage.repairedFileCount()),
+createGauge("ruthven_scrub_age_seconds", "Time since the scrub completed a pass", storage.scrubAgeSeconds())); }
+
+private List<MetricSnapshot> collectResourceMetrics() {
         Acceptor acceptor = process.getReplica().getAcceptor();
         ClockStatus clock = process.getReplica().getClockStatus();
         Runtime runtime = Runtime.getRuntime();

@@ -229,6 +229,7 @@ components:
               condition:
                 enum: [healthy, slow_disk, slow_cpu, slow_link, lagging, disk_full, memory_full, catching_up, unreachable, null]
               safe_to_stop: {type: [boolean, "null"]}
+              safe_to_replace: {type: [boolean, "null"]}
               detail: {type: string}
     Activity:
       type: object

@@ -6,7 +6,7 @@ import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
-import io.ruthven.protocol.wire.StorageStatus;
+import io.ruthven.server.store.StorageStatus;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.security.Acceptor;

@@ -62,7 +62,7 @@ class WireParserTest {
                     new ClusterHealth(
                             ClusterHealth.Availability.DISK_FULL,
                             "action",
-                            List.of(new ClusterHealth.Voter(1, ClusterHealth.Condition.LAGGING, 700, true)))));
+                            List.of(new ClusterHealth.Voter(1, ClusterHealth.Condition.LAGGING, 700, true, false)))));
 
     private static final List<HandshakeMessage> HANDSHAKE_MESSAGES = List.of(
             new HandshakeMessage.Hello(2, Purpose.BULK, 2, ID, "fingerprint", ID),

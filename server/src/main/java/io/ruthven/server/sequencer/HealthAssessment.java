@@ -33,7 +33,7 @@ record HealthAssessment(
                         id,
                         getCondition(id),
                         statuses.containsKey(id) ? getStatus(id).health().lagMs() : 0,
-                        isSafeToStop(id)))
+                        isSafeToStop(id), isSafeToReplace(id)))
                 .toList();
         return new ClusterHealth(getAvailability(), selectAction(), voters);
     }
@@ -128,7 +128,9 @@ record HealthAssessment(
                 && !isNeededForMajority(id, isCurrent.and(HealthAssessment::isFast));
     }
 
-    private boolean isNeededForMajority(int id, Predicate<PeerStatus> quality) {
+    private boolean isSafeToReplace(int id) { return isSafeToStop(id) && listOtherVoters(id, status -> status.isServing() && status.hasAllFiles()).size() == voterIds.size() - 1; }
+
+private boolean isNeededForMajority(int id, Predicate<PeerStatus> quality) {
         return isMajority(listVoters(quality)) && !isMajority(listOtherVoters(id, quality));
     }
 

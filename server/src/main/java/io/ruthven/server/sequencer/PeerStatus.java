@@ -9,6 +9,7 @@ import java.util.UUID;
  *
  * @param supportedVersion the highest state machine version that this incarnation accepts
  * @param epochMicros the sender's clock
+ * @param hasAllFiles whether every retained file is intact on the sender's disk or in the archive
  */
 record PeerStatus(
         UUID incarnation,
@@ -16,11 +17,11 @@ record PeerStatus(
         boolean isServing,
         int supportedVersion,
         long epochMicros,
-        VoterHealth health) {
+        VoterHealth health, boolean hasAllFiles) {
     void encode(ByteWriter writer) {
         writer.writeUuid(incarnation).writeEnum(pressure).writeBoolean(isServing);
         writer.writeVarLong(supportedVersion).writeLong(epochMicros);
-        health.encode(writer);
+        health.encode(writer); writer.writeBoolean(hasAllFiles);
     }
 
     /** Release 0.1.0 sends no clock, so it counts as agreeing with the receiver's {@code ownEpochMicros}. */
@@ -34,6 +35,6 @@ record PeerStatus(
                 isServing,
                 reader.hasRemaining() ? reader.readVarInt(Integer.MAX_VALUE) : 1,
                 reader.hasRemaining() ? reader.readLong() : ownEpochMicros,
-                reader.hasRemaining() ? VoterHealth.decode(reader) : VoterHealth.ofVersion1(isServing));
+                reader.hasRemaining() ? VoterHealth.decode(reader) : VoterHealth.ofVersion1(isServing), reader.hasRemaining() ? reader.readBoolean() : isServing);
     }
 }

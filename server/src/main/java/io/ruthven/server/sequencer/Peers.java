@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.server.store.StateStore;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.runtime.Clock;
 import java.util.HashMap;
@@ -20,7 +21,7 @@ final class Peers {
     private final Supplier<PeerStatus> ownStatus;
     private boolean isUnansweredLeader;
 
-    Peers(Sequencer.Environment environment, RaftNode raft, Supplier<ResourcePressure> ownPressure) {
+    Peers(Sequencer.Environment environment, RaftNode raft, Supplier<ResourcePressure> ownPressure, StateStore store) {
         ownId = environment.replicaId();
         ownSupportedVersion = environment.settings().maxStateMachineVersion();
         Clock clock = environment.platform().getClock();
@@ -37,7 +38,7 @@ final class Peers {
                 raft.isServing(),
                 ownSupportedVersion,
                 clock.getEpochMicros(),
-                slownessDetector.getHealth());
+                slownessDetector.getHealth(), store.getStorageStatus().isComplete());
         links = peerIds.stream()
                 .map(id -> new PeerLink(
                         id,

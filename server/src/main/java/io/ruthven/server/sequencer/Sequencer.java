@@ -100,7 +100,7 @@ public final class Sequencer {
                 platform.getRandom());
         membership = new RaftMembership(environment, raft);
         store = environment.storeFactory.apply(callbacks);
-        peers = new Peers(environment, raft, this::measurePressure);
+        peers = new Peers(environment, raft, this::measurePressure, store);
         health = new HealthMonitor(environment, raft, peers, this::measurePressure);
         proposals = new Proposals(
                 raft,

@@ -59,9 +59,9 @@ final class FileRecovery {
     private final ColdFiles coldFiles;
     private final List<Runnable> pendingUpdates = new ArrayList<>();
     private Step step = Step.IDLE;
-    private @Nullable Load load;
+    private volatile @Nullable Load load;
     private volatile long minLoadIndex;
-    private volatile boolean isCheckpointLost;
+    private volatile boolean isCheckpointLost; private volatile boolean hasLoaded;
     private volatile String statusText = "";
 
     FileRecovery(
@@ -97,9 +97,8 @@ final class FileRecovery {
         return catalog.listCorruptFiles().size() + coldFiles.getCorruptCount() + (isCheckpointLost ? 1 : 0);
     }
 
-    int getMissingCount() {
-        return coldFiles.getMissingCount();
-    }
+    /** A load in progress counts as one file, because its files are not yet known to be present. */
+int getMissingCount() { return (load == null && hasLoaded ? 0 : 1) + coldFiles.getMissingCount(); }
 
     /** Waits for the tasks of {@code checkpointWriter}, which list files that the load may delete. */
     void requestLoad(long minIndex, long logBaseIndex, Executor checkpointWriter, Consumer<LoadedState> callback) {
@@ -234,8 +233,7 @@ final class FileRecovery {
     private void completeLoad(Load request, CheckpointHeader header, LoadedState state) {
         catalog.abortInstallation();
         catalog.deleteCorruptFilesAfter(header.position());
-        adoptCheckpoint(header);
-        load = null;
+        adoptCheckpoint(header); hasLoaded = true; load = null;
         environment.sequencer().execute(() -> request.callback.accept(state));
     }
 

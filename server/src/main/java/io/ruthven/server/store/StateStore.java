@@ -5,7 +5,6 @@ import io.ruthven.history.DiskFillHistory;
 import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Responder;
-import io.ruthven.protocol.wire.StorageStatus;
 import io.ruthven.state.StateSnapshot;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.HistorySegment;

@@ -1,5 +1,6 @@
 package io.ruthven.simulator.cluster;
 
+import io.ruthven.storage.file.DataFile;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftNode;
@@ -45,7 +46,7 @@ public final class SimulatedReplica {
     private final Trace trace;
     private final int id;
     private int maxStateMachineVersion = StateMachine.VERSION;
-    private final List<FlippedBit> flippedBits = new ArrayList<>();
+    private final List<CorruptBlock> corruptBlocks = new ArrayList<>();
 
     private MemoryDirectory disk;
     private ByteBuffer resumeMemory = ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
@@ -57,8 +58,9 @@ public final class SimulatedReplica {
 
     private boolean damageDetected;
 
-    /** How often the current process may still reload an earlier state: once for each flipped bit that it can read. */
     private @Nullable Replica replica;
+
+/** How often the current process may still reload an earlier state: once for each corrupt block that it can read. */
 
     private int allowedReloadCount;
 
@@ -165,8 +167,19 @@ public final class SimulatedReplica {
 
     public void flipBit(String fileName, long bitIndex) {
         trace.printEvent(() -> "flipping bit " + bitIndex + " of " + fileName + " on " + getHost());
-        flippedBits.add(FlippedBit.flipBit(disk, fileName, bitIndex));
-        allowReload();
+        disk.flipBit(fileName, bitIndex); recordCorruption(fileName, bitIndex / Byte.SIZE / DataFile.BLOCK_BYTES); }
+
+/** Does {@link MemoryDirectory#replaceBlock}. */
+public void replaceBlock(String fileName, int blockIndex, byte @Nullable [] contents) {
+trace.printEvent(() -> "replacing block " + blockIndex + " of " + fileName + " on " + getHost());
+disk.replaceBlock(fileName, blockIndex, contents); recordCorruption(fileName, blockIndex); }
+
+/** Kills the process and deletes one of its files. */
+public void deleteFile(String fileName) { trace.printEvent(() -> "deleting " + fileName + " on " + getHost()); kill(); disk.clearFailure(); disk.deleteFile(fileName); expectRepair(fileName); }
+
+private void recordCorruption(String fileName, long blockIndex) { corruptBlocks.add(new CorruptBlock(disk.openFile(fileName), blockIndex * DataFile.BLOCK_BYTES)); allowReload(); expectRepair(fileName); }
+
+private void expectRepair(String fileName) {
         if (pendingRecovery == null) {
             pendingRecovery = fileName.startsWith("log/")
                     ? Counter.LOG_CORRUPTION_REPAIRED
@@ -184,7 +197,7 @@ public final class SimulatedReplica {
         trace.printEvent(() -> "starting " + getHost() + " with " + disk.listAllFiles());
         status = null;
         replica = null;
-        allowedReloadCount = flippedBits.size();
+        allowedReloadCount = corruptBlocks.size();
         process = new SimulatedProcess(cluster.getNetwork(), getHost(), this::onFatalError);
         try {
             replica = new Replica(
@@ -205,7 +218,7 @@ public final class SimulatedReplica {
     private void replaceDisk(MemoryDirectory replacement, Counter recovery) {
         kill();
         disk = replacement;
-        flippedBits.clear();
+        corruptBlocks.clear();
         pendingRecovery = recovery;
         damageDetected = true;
     }
@@ -214,8 +227,8 @@ public final class SimulatedReplica {
         if (pendingRecovery == null || !isHealthy()) {
             return;
         }
-        flippedBits.removeIf(bit -> !bit.isPresent(disk));
-        if (flippedBits.isEmpty()) {
+        corruptBlocks.removeIf(block -> !block.isPresent(disk));
+        if (corruptBlocks.isEmpty()) {
             if (damageDetected) {
                 trace.countEvent(pendingRecovery);
             }
@@ -229,7 +242,7 @@ public final class SimulatedReplica {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof CorruptFileException corrupt
                     && corrupt.getFileName().startsWith("log/")
-                    && !flippedBits.isEmpty()) {
+                    && !corruptBlocks.isEmpty()) {
                 trace.countEvent(Counter.HALTED_ON_CORRUPT_LOG);
                 return;
             }

@@ -1,5 +1,6 @@
 package io.ruthven.storage.file;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -98,7 +99,10 @@ public final class MemoryDirectory implements DataDirectory {
         getFile(name).flipBit(bitIndex);
     }
 
-    /** Sets the total size above which a write that extends a file fails with ENOSPC. */
+    /** Changes a block without a write. With null {@code contents} it is unreadable until it is written again. */
+public synchronized void replaceBlock(String name, int blockIndex, byte @Nullable [] contents) { getFile(name).replaceBlock(blockIndex, contents); }
+
+/** Sets the total size above which a write that extends a file fails with ENOSPC. */
     public synchronized void setCapacityBytes(long capacityBytes) {
         this.capacityBytes = capacityBytes;
     }

@@ -1,5 +1,6 @@
 package io.ruthven.storage.file;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,7 +11,9 @@ final class MemoryFile implements DataFile {
     private static final int SECTOR_BYTES = 512;
     private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
 
-    private record UnsyncedWrite(int blockIndex, byte[] oldBlock, byte[] newBlock) {}
+    private static final byte[] UNREADABLE_BLOCK = new byte[BLOCK_BYTES];
+
+private record UnsyncedWrite(int blockIndex, byte[] oldBlock, byte[] newBlock) {}
 
     private final MemoryDirectory directory;
     private final List<byte[]> blocks = new ArrayList<>();
@@ -38,8 +41,7 @@ final class MemoryFile implements DataFile {
                 throw new CorruptFileException(name, "is shorter than " + (fileOffset + length) + " bytes");
             }
             for (int i = 0; i < countBlocks(length); i++) {
-                System.arraycopy(
-                        blocks.get(countBlocks(fileOffset) + i), 0, target, offset + i * BLOCK_BYTES, BLOCK_BYTES);
+                byte[] block = blocks.get(countBlocks(fileOffset) + i); if (block == UNREADABLE_BLOCK) { throw new CorruptFileException(name, "is unreadable in block " + (countBlocks(fileOffset) + i)); } System.arraycopy(block, 0, target, offset + i * BLOCK_BYTES, BLOCK_BYTES);
             }
         }
     }
@@ -123,7 +125,9 @@ final class MemoryFile implements DataFile {
         blocks.set(blockIndex, block);
     }
 
-    MemoryFile copyTo(MemoryDirectory target) {
+    void replaceBlock(int blockIndex, byte @Nullable [] contents) { blocks.set(blockIndex, contents == null ? UNREADABLE_BLOCK : contents.clone()); }
+
+MemoryFile copyTo(MemoryDirectory target) {
         MemoryFile copy = new MemoryFile(target, name);
         copy.blocks.addAll(blocks);
         copy.unsyncedWrites.addAll(unsyncedWrites);

@@ -1,4 +1,4 @@
-package io.ruthven.protocol.wire;
+package io.ruthven.server.store;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
@@ -7,7 +7,7 @@ import io.ruthven.protocol.ByteWriter;
  * The condition of one replica's files.
  *
  * @param corruptFileCount files that await repair
- * @param missingFileCount cold files that are neither on its disk nor in the archive
+ * @param missingFileCount cold files that are neither on its disk nor in the archive, plus 1 while the state loads
  * @param repairedFileCount files repaired since the process started
  * @param scrubAgeSeconds the time since the scrub last completed a pass
  */
@@ -18,13 +18,4 @@ public record StorageStatus(
         return corruptFileCount == 0 && missingFileCount == 0;
     }
 
-    void encode(ByteWriter writer) {
-        writer.writeVarLong(corruptFileCount).writeVarLong(missingFileCount);
-        writer.writeVarLong(repairedFileCount).writeVarLong(scrubAgeSeconds);
     }
-
-    static StorageStatus decode(ByteReader reader) {
-        return new StorageStatus(
-                reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
-    }
-}
