@@ -1,6 +1,5 @@
 package io.ruthven.http;
 
-import io.ruthven.server.store.StorageStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -30,6 +29,7 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.process.ReplicaProcess;
 import io.ruthven.server.security.Acceptor;
 import io.ruthven.server.sequencer.ClockStatus;
+import io.ruthven.server.store.StorageStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -49,7 +49,8 @@ record MetricsEndpoint(ReplicaProcess process, ReplicaMetrics metrics, Path data
 
     void getMetrics(ApiCall call) throws IOException {
         List<MetricSnapshot> snapshots = new ArrayList<>(collectConsensusMetrics(call.getStatus()));
-        snapshots.addAll(collectResourceMetrics()); snapshots.addAll(collectStorageMetrics());
+        snapshots.addAll(collectResourceMetrics());
+        snapshots.addAll(collectStorageMetrics());
         snapshots.addAll(collectLedgerMetrics(call));
         snapshots.add(collectResults());
         snapshots.add(collectLatency());
@@ -98,13 +99,25 @@ record MetricsEndpoint(ReplicaProcess process, ReplicaMetrics metrics, Path data
                         "ruthven_checkpoint_position", "Position of the last checkpoint", status.checkpointPosition()));
     }
 
-    private List<MetricSnapshot> collectStorageMetrics() { StorageStatus storage = process.getReplica().getStorageStatus();
-return List.of(createGauge("ruthven_corrupt_files", "Files that await repair", storage.corruptFileCount()),
-createGauge("ruthven_missing_files", "Files that are neither on this disk nor in the archive", storage.missingFileCount()),
-createGauge("ruthven_repaired_files", "Files repaired since the process started", storage.repairedFileCount()),
-createGauge("ruthven_scrub_age_seconds", "Time since the scrub completed a pass", storage.scrubAgeSeconds())); }
+    private List<MetricSnapshot> collectStorageMetrics() {
+        StorageStatus storage = process.getReplica().getStorageStatus();
+        return List.of(
+                createGauge("ruthven_corrupt_files", "Files that await repair", storage.corruptFileCount()),
+                createGauge(
+                        "ruthven_missing_files",
+                        "Files that are neither on this disk nor in the archive",
+                        storage.missingFileCount()),
+                createGauge(
+                        "ruthven_repaired_files",
+                        "Files repaired since the process started",
+                        storage.repairedFileCount()),
+                createGauge(
+                        "ruthven_scrub_age_seconds",
+                        "Time since the scrub completed a pass",
+                        storage.scrubAgeSeconds()));
+    }
 
-private List<MetricSnapshot> collectResourceMetrics() {
+    private List<MetricSnapshot> collectResourceMetrics() {
         Acceptor acceptor = process.getReplica().getAcceptor();
         ClockStatus clock = process.getReplica().getClockStatus();
         Runtime runtime = Runtime.getRuntime();

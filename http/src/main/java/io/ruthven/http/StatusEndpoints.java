@@ -46,7 +46,8 @@ final class StatusEndpoints {
             @Nullable Long appliedPosition,
             @Nullable Long lag,
             @Nullable String condition,
-            @Nullable Boolean safeToStop, @Nullable Boolean safeToReplace,
+            @Nullable Boolean safeToStop,
+            @Nullable Boolean safeToReplace,
             String detail) {}
 
     private final ClusterConfig config;
@@ -137,7 +138,8 @@ final class StatusEndpoints {
                 status == null ? null : status.appliedPosition(),
                 status == null ? null : cluster.computeLag(status),
                 voter.map(health -> health.condition().getLabel()).orElse(null),
-                voter.map(ClusterHealth.Voter::isSafeToStop).orElse(null), voter.map(ClusterHealth.Voter::isSafeToReplace).orElse(null),
+                voter.map(ClusterHealth.Voter::isSafeToStop).orElse(null),
+                voter.map(ClusterHealth.Voter::isSafeToReplace).orElse(null),
                 detail);
     }
 

@@ -73,6 +73,9 @@ public final class StatusCommand extends ClientCommand {
                 .put("condition", voter.map(ClusterHealth.Voter::condition).orElse(null))
                 .put(
                         "safe_to_stop",
-                        voter.map(ClusterHealth.Voter::isSafeToStop).orElse(null)).put("safe_to_replace", voter.map(ClusterHealth.Voter::isSafeToReplace).orElse(null));
+                        voter.map(ClusterHealth.Voter::isSafeToStop).orElse(null))
+                .put(
+                        "safe_to_replace",
+                        voter.map(ClusterHealth.Voter::isSafeToReplace).orElse(null));
     }
 }

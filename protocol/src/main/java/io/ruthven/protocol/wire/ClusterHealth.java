@@ -46,11 +46,15 @@ public record ClusterHealth(Availability availability, String action, List<Voter
      *
      * @param lagMs for how long the voter has known of a committed entry that it has not yet stored and applied
      * @param isSafeToStop whether the other voters would continue at once, and as well as with this one
- * @param isSafeToReplace whether its disk may be discarded, because every other voter serves and has every file
+     * @param isSafeToReplace whether its disk may be discarded, because every other voter serves and has every file
      */
     public record Voter(int id, Condition condition, long lagMs, boolean isSafeToStop, boolean isSafeToReplace) {
         private void encode(ByteWriter writer) {
-            writer.writeByte(id).writeEnum(condition).writeVarLong(lagMs).writeBoolean(isSafeToStop).writeBoolean(isSafeToReplace);
+            writer.writeByte(id)
+                    .writeEnum(condition)
+                    .writeVarLong(lagMs)
+                    .writeBoolean(isSafeToStop)
+                    .writeBoolean(isSafeToReplace);
         }
 
         private static Voter decode(ByteReader reader) {
@@ -58,7 +62,8 @@ public record ClusterHealth(Availability availability, String action, List<Voter
                     reader.readUnsignedByte(),
                     reader.readEnum(Condition.values()),
                     reader.readVarLong(),
-                    reader.readBoolean(), reader.readBoolean());
+                    reader.readBoolean(),
+                    reader.readBoolean());
         }
     }
 

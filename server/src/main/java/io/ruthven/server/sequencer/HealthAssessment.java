@@ -33,7 +33,8 @@ record HealthAssessment(
                         id,
                         getCondition(id),
                         statuses.containsKey(id) ? getStatus(id).health().lagMs() : 0,
-                        isSafeToStop(id), isSafeToReplace(id)))
+                        isSafeToStop(id),
+                        isSafeToReplace(id)))
                 .toList();
         return new ClusterHealth(getAvailability(), selectAction(), voters);
     }
@@ -128,9 +129,14 @@ record HealthAssessment(
                 && !isNeededForMajority(id, isCurrent.and(HealthAssessment::isFast));
     }
 
-    private boolean isSafeToReplace(int id) { return isSafeToStop(id) && listOtherVoters(id, status -> status.isServing() && status.hasAllFiles()).size() == voterIds.size() - 1; }
+    private boolean isSafeToReplace(int id) {
+        return isSafeToStop(id)
+                && listOtherVoters(id, status -> status.isServing() && status.hasAllFiles())
+                                .size()
+                        == voterIds.size() - 1;
+    }
 
-private boolean isNeededForMajority(int id, Predicate<PeerStatus> quality) {
+    private boolean isNeededForMajority(int id, Predicate<PeerStatus> quality) {
         return isMajority(listVoters(quality)) && !isMajority(listOtherVoters(id, quality));
     }
 

@@ -17,11 +17,13 @@ record PeerStatus(
         boolean isServing,
         int supportedVersion,
         long epochMicros,
-        VoterHealth health, boolean hasAllFiles) {
+        VoterHealth health,
+        boolean hasAllFiles) {
     void encode(ByteWriter writer) {
         writer.writeUuid(incarnation).writeEnum(pressure).writeBoolean(isServing);
         writer.writeVarLong(supportedVersion).writeLong(epochMicros);
-        health.encode(writer); writer.writeBoolean(hasAllFiles);
+        health.encode(writer);
+        writer.writeBoolean(hasAllFiles);
     }
 
     /** Release 0.1.0 sends no clock, so it counts as agreeing with the receiver's {@code ownEpochMicros}. */
@@ -35,6 +37,7 @@ record PeerStatus(
                 isServing,
                 reader.hasRemaining() ? reader.readVarInt(Integer.MAX_VALUE) : 1,
                 reader.hasRemaining() ? reader.readLong() : ownEpochMicros,
-                reader.hasRemaining() ? VoterHealth.decode(reader) : VoterHealth.ofVersion1(isServing), reader.hasRemaining() ? reader.readBoolean() : isServing);
+                reader.hasRemaining() ? VoterHealth.decode(reader) : VoterHealth.ofVersion1(isServing),
+                reader.hasRemaining() ? reader.readBoolean() : isServing);
     }
 }

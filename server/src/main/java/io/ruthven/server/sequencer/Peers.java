@@ -1,8 +1,8 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.server.store.StateStore;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.runtime.Clock;
+import io.ruthven.server.store.StateStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,8 @@ final class Peers {
                 raft.isServing(),
                 ownSupportedVersion,
                 clock.getEpochMicros(),
-                slownessDetector.getHealth(), store.getStorageStatus().isComplete());
+                slownessDetector.getHealth(),
+                store.getStorageStatus().isComplete());
         links = peerIds.stream()
                 .map(id -> new PeerLink(
                         id,

@@ -130,7 +130,8 @@ public record ReplicaSettings(
         int scrubSeconds = values.takeInt(
                 "scrub_interval_s", (int) NANOSECONDS.toSeconds(defaults.scrubIntervalNs()), 1, 1_000_000);
         return defaults.withScrubIntervalNs(SECONDS.toNanos(scrubSeconds))
-                .withScrubPercent(values.takeInt("scrub_percent", defaults.scrubPercent(), 1, 100)).withTransferPercent(values.takeInt("transfer_percent", defaults.transferPercent(), 1, 100));
+                .withScrubPercent(values.takeInt("scrub_percent", defaults.scrubPercent(), 1, 100))
+                .withTransferPercent(values.takeInt("transfer_percent", defaults.transferPercent(), 1, 100));
     }
 
     private static ThreadSettings parseThreads(SettingValues values, int coreCount) {

@@ -40,6 +40,9 @@ final class ColdFiles {
 
     private final Set<String> corruptNames = new ConcurrentSkipListSet<>();
 
+    /** The files that failed a read, possibly before their download or repair. */
+    private final Set<String> suspectNames = new ConcurrentSkipListSet<>();
+
     /** The files for which a reader waits. */
     private final NavigableSet<String> urgentNames = new ConcurrentSkipListSet<>();
 
@@ -98,11 +101,7 @@ final class ColdFiles {
 
     /** Fetches or repairs the file before any other. */
     void reportFailedRead(String name) {
-        boolean hadCopy = !missingNames.contains(name) || directory.hasFile(name);
-        if (hadCopy && corruptNames.add(name)) {
-            LOG.error("Cold file {} is missing, is unreadable or fails a checksum", name);
-            damageListener.accept(name);
-        }
+        suspectNames.add(name);
         if (urgentNames.add(name)) {
             executor.execute(this::startWork);
         }
@@ -127,10 +126,17 @@ final class ColdFiles {
         SealedFileInfo file = files.get(name);
         Archive archive = directory.getArchive();
         boolean isMissing = file != null && !directory.hasFile(name) && (archive == null || !archive.hasFile(file));
+        boolean isSuspect = suspectNames.remove(name) && file != null;
         if (isMissing) {
             // The archive may be unreachable, in which case its copy needs no repair.
             missingNames.add(name);
             corruptNames.remove(name);
+        } else if (isSuspect
+                && !directory.isIntact(name, transfer.pacer())
+                && files.containsKey(name)
+                && corruptNames.add(name)) {
+            LOG.error("Cold file {} is unreadable or fails a checksum", name);
+            damageListener.accept(name);
         }
         if (file != null && (isMissing || corruptNames.contains(name))) {
             Offers.collectOffers(

@@ -54,9 +54,11 @@ final class FileCatalog {
         return List.copyOf(corruptNames);
     }
 
-    /** Returns false for a deleted file, and for one that an incomplete installation has yet to download. */
-    boolean isExpectedOnDisk(String name) {
-        return directory.findExpectedFile(name) != null && (directory.hasFile(name) || hotNames.contains(name));
+    /** Returns false for a file that is deleted or known to be corrupt, or that an installation has yet to download. */
+    boolean isPresumedIntact(String name) {
+        return !corruptNames.contains(name)
+                && directory.findExpectedFile(name) != null
+                && (directory.hasFile(name) || hotNames.contains(name));
     }
 
     /** Returns whether the file exists and is not known to be corrupt. */
@@ -136,7 +138,7 @@ final class FileCatalog {
 
     /**
      * Makes {@code checkpoint} the current one and deletes the older files that it does not need. The previous
-     * checkpoint's hot files stay until the next call, for downloads that are in progress.
+     * checkpoint's own file and catalog stay until the next call, for downloads that are in progress.
      */
     void retainCheckpoint(CheckpointHeader checkpoint) {
         Set<String> retainedNames = new TreeSet<>(checkpoint.listRequiredNames());
@@ -145,7 +147,9 @@ final class FileCatalog {
                 && !retainedNames.contains(name);
         listCorruptFiles().stream().filter(isObsolete).forEach(this::deleteFile);
         retainedNames.addAll(checkpoint.listIndexNames());
-        retainedNames.addAll(hotNames);
+        hotNames.stream()
+                .filter(name -> !name.startsWith(SealedFileNames.HISTORY))
+                .forEach(retainedNames::add);
         hotNames = checkpoint.listHotNames();
         listing = FileListing.describeCheckpoint(checkpoint, directory);
         for (String subdirectory : SealedFileNames.SUBDIRECTORIES) {

@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
 final class FileRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(FileRecovery.class);
 
+    private static final int RETRIES_PER_CHECKPOINT_REQUEST = 50;
+
     private enum Step {
         IDLE,
         DOWNLOADING,
@@ -39,6 +41,7 @@ final class FileRecovery {
         final Consumer<LoadedState> callback;
 
         int installationCount;
+        int retryCount;
 
         Load(long logBaseIndex, Consumer<LoadedState> callback) {
             this.logBaseIndex = logBaseIndex;
@@ -61,7 +64,8 @@ final class FileRecovery {
     private Step step = Step.IDLE;
     private volatile @Nullable Load load;
     private volatile long minLoadIndex;
-    private volatile boolean isCheckpointLost; private volatile boolean hasLoaded;
+    private volatile boolean isCheckpointLost;
+    private volatile boolean hasLoaded;
     private volatile String statusText = "";
 
     FileRecovery(
@@ -98,7 +102,9 @@ final class FileRecovery {
     }
 
     /** A load in progress counts as one file, because its files are not yet known to be present. */
-int getMissingCount() { return (load == null && hasLoaded ? 0 : 1) + coldFiles.getMissingCount(); }
+    int getMissingCount() {
+        return (load == null && hasLoaded ? 0 : 1) + coldFiles.getMissingCount();
+    }
 
     /** Waits for the tasks of {@code checkpointWriter}, which list files that the load may delete. */
     void requestLoad(long minIndex, long logBaseIndex, Executor checkpointWriter, Consumer<LoadedState> callback) {
@@ -119,12 +125,12 @@ int getMissingCount() { return (load == null && hasLoaded ? 0 : 1) + coldFiles.g
         updateState(() -> adoptCheckpoint(header));
     }
 
-    /** Ignores a file that has been deleted. A report about an intact file costs one local copy of it. */
+    /** Reads the file again, because it may have been deleted, downloaded or repaired since the read failed. */
     void reportCorruption(String name) {
         updateState(() -> {
             if (directory.isColdFile(name)) {
                 coldFiles.reportFailedRead(name);
-            } else if (catalog.isExpectedOnDisk(name)) {
+            } else if (catalog.isPresumedIntact(name) && !directory.isIntact(name, transfer.pacer())) {
                 catalog.markCorrupt(new CorruptFileException(name, "is unreadable or fails a checksum"));
             }
         });
@@ -192,8 +198,7 @@ int getMissingCount() { return (load == null && hasLoaded ? 0 : 1) + coldFiles.g
         isCheckpointLost = isLost;
         if (index < minLoadIndex || !hotNames.stream().allMatch(catalog::isUsable)) {
             collectOffers(offers -> repairOneFile(
-                    offers,
-                    () -> installNewerCheckpoint(request, position, offers, () -> retryStep(describeLoadWait()))));
+                    offers, () -> installNewerCheckpoint(request, position, offers, () -> retryLoad(request))));
         } else if (request.installationCount == 1) {
             // The peers may have compacted their logs during a long download. This runs once per load, so that frequent
             // checkpoints cannot postpone the load indefinitely.
@@ -202,6 +207,14 @@ int getMissingCount() { return (load == null && hasLoaded ? 0 : 1) + coldFiles.g
         } else {
             loadState(request, header);
         }
+    }
+
+    /** If the start of the log is lost, the peers' checkpoints may be too old as well, and an idle cluster writes none. */
+    private void retryLoad(Load request) {
+        if (isCheckpointLost && ++request.retryCount % RETRIES_PER_CHECKPOINT_REQUEST == 0) {
+            environment.sequencer().execute(host::requestCheckpoint);
+        }
+        retryStep(describeLoadWait());
     }
 
     private String describeLoadWait() {
@@ -233,7 +246,9 @@ int getMissingCount() { return (load == null && hasLoaded ? 0 : 1) + coldFiles.g
     private void completeLoad(Load request, CheckpointHeader header, LoadedState state) {
         catalog.abortInstallation();
         catalog.deleteCorruptFilesAfter(header.position());
-        adoptCheckpoint(header); hasLoaded = true; load = null;
+        adoptCheckpoint(header);
+        hasLoaded = true;
+        load = null;
         environment.sequencer().execute(() -> request.callback.accept(state));
     }
 

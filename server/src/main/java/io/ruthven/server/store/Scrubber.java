@@ -1,26 +1,21 @@
 package io.ruthven.server.store;
 
 import io.ruthven.runtime.Clock;
-import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.log.SegmentedLog;
-import io.ruthven.storage.sealed.SealedFile;
+import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.VerifiedDirectory;
-import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Rereads the log and every retained file, so that corruption is repaired before a second copy is lost. A pass over
  * years of files takes days, so it runs in slices, each of which first reads the log and the files that are new.
  */
 final class Scrubber {
-    private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
     /** A slice reads old files for this many times the pause between two slices. */
     private static final int SLICE_INTERVAL_COUNT = 5;
@@ -93,16 +88,12 @@ final class Scrubber {
         scheduleSlice();
     }
 
-    /** Returns the size of an intact file, and otherwise 0. */
+    /** Returns the size of the file, or 0 if it was deleted during the pass. */
     private long verifyFile(String name) {
-        try (SealedFile file = SealedFile.open(directory, name)) {
-            file.verifyContents(pacer);
-            return file.getInfo().size();
-        } catch (CorruptFileException | UncheckedIOException e) {
-            // The listener ignores a file that was deleted during the pass.
-            LOG.debug("Scrub: {}", e.getMessage());
+        if (!directory.isIntact(name, pacer)) {
             corruptionListener.accept(name);
-            return 0;
         }
+        SealedFileInfo file = directory.findExpectedFile(name);
+        return file == null ? 0 : file.size();
     }
 }

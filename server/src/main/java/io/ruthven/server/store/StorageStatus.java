@@ -1,8 +1,5 @@
 package io.ruthven.server.store;
 
-import io.ruthven.protocol.ByteReader;
-import io.ruthven.protocol.ByteWriter;
-
 /**
  * The condition of one replica's files.
  *
@@ -17,5 +14,4 @@ public record StorageStatus(
     public boolean isComplete() {
         return corruptFileCount == 0 && missingFileCount == 0;
     }
-
-    }
+}

@@ -40,9 +40,12 @@ public record StoreSettings(
                 writePercent, transferPercent, scrubPercent, chunkBytes, retryIntervalNs, intervalNs, archive);
     }
 
-    public StoreSettings withScrubPercent(int percent) { return new StoreSettings(writePercent, transferPercent, percent, chunkBytes, retryIntervalNs, scrubIntervalNs, archive); }
+    public StoreSettings withScrubPercent(int percent) {
+        return new StoreSettings(
+                writePercent, transferPercent, percent, chunkBytes, retryIntervalNs, scrubIntervalNs, archive);
+    }
 
-public StoreSettings withTransferPercent(int percent) {
+    public StoreSettings withTransferPercent(int percent) {
         return new StoreSettings(
                 writePercent, percent, scrubPercent, chunkBytes, retryIntervalNs, scrubIntervalNs, archive);
     }

@@ -56,12 +56,18 @@ class HealthAssessmentTest {
                 .hasToString(safeIds);
     }
 
-    @ParameterizedTest @CsvSource({"ok, true", "copying, false", "recovering, false"})
-void diskIsSafeToReplaceOnlyIfAllOthersHaveEveryFile(String kind, boolean expected) {
-Map<Integer, PeerStatus> statuses = Map.of(1, createStatus("ok"), 2, createStatus("ok"), 3, createStatus(kind));
-assertThat(new HealthAssessment(List.of(1, 2, 3), statuses, 1, true).toClusterHealth().voters()).extracting(ClusterHealth.Voter::isSafeToReplace).containsExactly(expected, expected, true); }
+    @ParameterizedTest
+    @CsvSource({"ok, true", "copying, false", "recovering, false"})
+    void diskIsSafeToReplaceOnlyIfAllOthersHaveEveryFile(String kind, boolean expected) {
+        Map<Integer, PeerStatus> statuses = Map.of(1, createStatus("ok"), 2, createStatus("ok"), 3, createStatus(kind));
+        assertThat(new HealthAssessment(List.of(1, 2, 3), statuses, 1, true)
+                        .toClusterHealth()
+                        .voters())
+                .extracting(ClusterHealth.Voter::isSafeToReplace)
+                .containsExactly(expected, expected, true);
+    }
 
-private static PeerStatus createStatus(String kind) {
+    private static PeerStatus createStatus(String kind) {
         VoterState state = Map.of("recovering", VoterState.RECOVERING, "damaged", VoterState.DAMAGED)
                 .getOrDefault(kind, VoterState.ACTIVE);
         Condition slowness = Map.of("slow", Condition.SLOW_DISK, "lagging", Condition.LAGGING)
@@ -73,6 +79,7 @@ private static PeerStatus createStatus(String kind) {
                 state == VoterState.ACTIVE,
                 2,
                 0,
-                new VoterHealth(state, slowness, kind.equals("lagging") ? 60_000 : 0, hasHeadroom, false), !kind.equals("copying"));
+                new VoterHealth(state, slowness, kind.equals("lagging") ? 60_000 : 0, hasHeadroom, false),
+                !kind.equals("copying"));
     }
 }

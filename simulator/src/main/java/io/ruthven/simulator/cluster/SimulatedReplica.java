@@ -1,6 +1,5 @@
 package io.ruthven.simulator.cluster;
 
-import io.ruthven.storage.file.DataFile;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftNode;
@@ -15,6 +14,7 @@ import io.ruthven.simulator.trace.Counter;
 import io.ruthven.simulator.trace.Trace;
 import io.ruthven.state.StateMachine;
 import io.ruthven.storage.file.CorruptFileException;
+import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.MemoryDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -60,8 +60,7 @@ public final class SimulatedReplica {
 
     private @Nullable Replica replica;
 
-/** How often the current process may still reload an earlier state: once for each corrupt block that it can read. */
-
+    /** How often the current process may still reload an earlier state: once for each corrupt block that it can read. */
     private int allowedReloadCount;
 
     SimulatedReplica(SimulatedCluster cluster, int id) {
@@ -167,19 +166,33 @@ public final class SimulatedReplica {
 
     public void flipBit(String fileName, long bitIndex) {
         trace.printEvent(() -> "flipping bit " + bitIndex + " of " + fileName + " on " + getHost());
-        disk.flipBit(fileName, bitIndex); recordCorruption(fileName, bitIndex / Byte.SIZE / DataFile.BLOCK_BYTES); }
+        disk.flipBit(fileName, bitIndex);
+        recordCorruption(fileName, bitIndex / Byte.SIZE / DataFile.BLOCK_BYTES);
+    }
 
-/** Does {@link MemoryDirectory#replaceBlock}. */
-public void replaceBlock(String fileName, int blockIndex, byte @Nullable [] contents) {
-trace.printEvent(() -> "replacing block " + blockIndex + " of " + fileName + " on " + getHost());
-disk.replaceBlock(fileName, blockIndex, contents); recordCorruption(fileName, blockIndex); }
+    /** Does {@link MemoryDirectory#replaceBlock}. */
+    public void replaceBlock(String fileName, int blockIndex, byte @Nullable [] contents) {
+        trace.printEvent(() -> "replacing block " + blockIndex + " of " + fileName + " on " + getHost());
+        disk.replaceBlock(fileName, blockIndex, contents);
+        recordCorruption(fileName, blockIndex);
+    }
 
-/** Kills the process and deletes one of its files. */
-public void deleteFile(String fileName) { trace.printEvent(() -> "deleting " + fileName + " on " + getHost()); kill(); disk.clearFailure(); disk.deleteFile(fileName); expectRepair(fileName); }
+    /** Kills the process and deletes one of its files. */
+    public void deleteFile(String fileName) {
+        trace.printEvent(() -> "deleting " + fileName + " on " + getHost());
+        kill();
+        disk.clearFailure();
+        disk.deleteFile(fileName);
+        expectRepair(fileName);
+    }
 
-private void recordCorruption(String fileName, long blockIndex) { corruptBlocks.add(new CorruptBlock(disk.openFile(fileName), blockIndex * DataFile.BLOCK_BYTES)); allowReload(); expectRepair(fileName); }
+    private void recordCorruption(String fileName, long blockIndex) {
+        corruptBlocks.add(new CorruptBlock(disk.openFile(fileName), blockIndex * DataFile.BLOCK_BYTES));
+        allowReload();
+        expectRepair(fileName);
+    }
 
-private void expectRepair(String fileName) {
+    private void expectRepair(String fileName) {
         if (pendingRecovery == null) {
             pendingRecovery = fileName.startsWith("log/")
                     ? Counter.LOG_CORRUPTION_REPAIRED

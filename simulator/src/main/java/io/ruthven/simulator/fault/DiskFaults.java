@@ -1,8 +1,5 @@
 package io.ruthven.simulator.fault;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiFunction;
-import java.util.Arrays;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
@@ -10,11 +7,14 @@ import io.ruthven.simulator.cluster.SimulatedReplica;
 import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.MemoryDirectory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The faults that destroy confirmed writes. Each method returns false instead of exceeding the tolerated minority. */
 final class DiskFaults {
@@ -53,7 +53,7 @@ final class DiskFaults {
     boolean flipRandomBit(SimulatedReplica replica, String namePrefix) {
         MemoryDirectory disk = replica.getDisk();
         List<String> names = listNonEmptyFiles(disk, namePrefix);
-if (names.isEmpty() || !mayDamage(replica)) {
+        if (names.isEmpty() || !mayDamage(replica)) {
             return false;
         }
         SplittableRandom random = cluster.getRandom();
@@ -66,20 +66,40 @@ if (names.isEmpty() || !mayDamage(replica)) {
     }
 
     /** Copies the block at the same offset of another file, so that the block's own checksum stays valid. */
-boolean misdirectBlock(SimulatedReplica replica) { MemoryDirectory disk = replica.getDisk();
-return replaceRandomBlock(replica, (name, blockIndex) -> readBlock(disk, cluster.getScheduler().drawElement(listNonEmptyFiles(disk, name.startsWith("log/") ? "log/" : "")), blockIndex)); }
+    boolean misdirectBlock(SimulatedReplica replica) {
+        MemoryDirectory disk = replica.getDisk();
+        return replaceRandomBlock(
+                replica,
+                (name, blockIndex) -> readBlock(
+                        disk,
+                        cluster.getScheduler()
+                                .drawElement(listNonEmptyFiles(disk, name.startsWith("log/") ? "log/" : "")),
+                        blockIndex));
+    }
 
-/** Models a lost write: the block returns to its contents in an earlier image of the disk. */
-boolean revertBlock(SimulatedReplica replica) {
-return replaceRandomBlock(replica, (name, blockIndex) -> readBlock(cluster.getScheduler().drawElement(getBackups(replica)), name, blockIndex)); }
+    /** Models a lost write: the block returns to its contents in an earlier image of the disk. */
+    boolean revertBlock(SimulatedReplica replica) {
+        return replaceRandomBlock(
+                replica,
+                (name, blockIndex) ->
+                        readBlock(cluster.getScheduler().drawElement(getBackups(replica)), name, blockIndex));
+    }
 
-boolean makeBlockUnreadable(SimulatedReplica replica) { return replaceRandomBlock(replica, (name, blockIndex) -> null); }
+    boolean makeBlockUnreadable(SimulatedReplica replica) {
+        return replaceRandomBlock(replica, (name, blockIndex) -> null);
+    }
 
-boolean deleteRandomFile(SimulatedReplica replica) { List<String> names = listNonEmptyFiles(replica.getDisk(), "");
-if (names.isEmpty() || !mayDamage(replica)) { return false; }
-replica.deleteFile(cluster.getScheduler().drawElement(names)); replica.start(); return true; }
+    boolean deleteRandomFile(SimulatedReplica replica) {
+        List<String> names = listNonEmptyFiles(replica.getDisk(), "");
+        if (names.isEmpty() || !mayDamage(replica)) {
+            return false;
+        }
+        replica.deleteFile(cluster.getScheduler().drawElement(names));
+        replica.start();
+        return true;
+    }
 
-/** Restarts the replica, and corrupts its log after the start has verified it and before the replay reads it. */
+    /** Restarts the replica, and corrupts its log after the start has verified it and before the replay reads it. */
     boolean flipLogBitBeforeReplay(SimulatedReplica replica) {
         replica.kill();
         replica.start();
@@ -96,22 +116,40 @@ replica.deleteFile(cluster.getScheduler().drawElement(names)); replica.start(); 
         return true;
     }
 
-    private boolean replaceRandomBlock(SimulatedReplica replica, BiFunction<String, Integer, byte @Nullable []> replacement) {
-MemoryDirectory disk = replica.getDisk(); List<String> names = listNonEmptyFiles(disk, "");
-if (names.isEmpty() || !mayDamage(replica)) { return false; }
-String name = cluster.getScheduler().drawElement(names);
-int blockIndex = (int) cluster.getRandom().nextLong(disk.openFile(name).getSize() / DataFile.BLOCK_BYTES);
-byte[] contents = replacement.apply(name, blockIndex);
-if (Arrays.equals(contents, readBlock(disk, name, blockIndex))) { return false; }
-replica.replaceBlock(name, blockIndex, contents); return true; }
+    private boolean replaceRandomBlock(
+            SimulatedReplica replica, BiFunction<String, Integer, byte @Nullable []> replacement) {
+        MemoryDirectory disk = replica.getDisk();
+        List<String> names = listNonEmptyFiles(disk, "");
+        if (names.isEmpty() || !mayDamage(replica)) {
+            return false;
+        }
+        String name = cluster.getScheduler().drawElement(names);
+        int blockIndex = (int) cluster.getRandom().nextLong(disk.openFile(name).getSize() / DataFile.BLOCK_BYTES);
+        byte[] contents = replacement.apply(name, blockIndex);
+        if (Arrays.equals(contents, readBlock(disk, name, blockIndex))) {
+            return false;
+        }
+        replica.replaceBlock(name, blockIndex, contents);
+        return true;
+    }
 
-/** Returns zeros for a block that does not exist. */
-private static byte[] readBlock(MemoryDirectory disk, String name, int blockIndex) { byte[] block = new byte[DataFile.BLOCK_BYTES];
-if (disk.hasFile(name)) { disk.openFile(name).readOrZero((long) blockIndex * block.length, block, 0, block.length); } return block; }
+    /** Returns zeros for a block that does not exist. */
+    private static byte[] readBlock(MemoryDirectory disk, String name, int blockIndex) {
+        byte[] block = new byte[DataFile.BLOCK_BYTES];
+        if (disk.hasFile(name)) {
+            disk.openFile(name).readOrZero((long) blockIndex * block.length, block, 0, block.length);
+        }
+        return block;
+    }
 
-private static List<String> listNonEmptyFiles(MemoryDirectory disk, String namePrefix) { return disk.listAllFiles().stream().filter(name -> name.startsWith(namePrefix) && disk.openFile(name).getSize() > 0).toList(); }
+    private static List<String> listNonEmptyFiles(MemoryDirectory disk, String namePrefix) {
+        return disk.listAllFiles().stream()
+                .filter(name ->
+                        name.startsWith(namePrefix) && disk.openFile(name).getSize() > 0)
+                .toList();
+    }
 
-private boolean mayDamage(SimulatedReplica replica) {
+    private boolean mayDamage(SimulatedReplica replica) {
         return forcedQuorum.isDone()
                 && (replica.hasBadDisk()
                         || countBadDisks() < cluster.getReplicas().size() / 2);

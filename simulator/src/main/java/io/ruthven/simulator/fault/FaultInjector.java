@@ -120,10 +120,10 @@ public final class FaultInjector {
             case EMPTY_DISK -> injected = diskFaults.eraseDisk(target);
             case BIT_FLIP -> injected = diskFaults.flipRandomBit(target, "");
             case BIT_FLIP_BEFORE_REPLAY -> injected = diskFaults.flipLogBitBeforeReplay(target);
-case MISDIRECTED_BLOCK -> injected = diskFaults.misdirectBlock(target);
-case STALE_BLOCK -> injected = diskFaults.revertBlock(target);
-case UNREADABLE_BLOCK -> injected = diskFaults.makeBlockUnreadable(target);
-case MISSING_FILE -> injected = diskFaults.deleteRandomFile(target);
+            case MISDIRECTED_BLOCK -> injected = diskFaults.misdirectBlock(target);
+            case STALE_BLOCK -> injected = diskFaults.revertBlock(target);
+            case UNREADABLE_BLOCK -> injected = diskFaults.makeBlockUnreadable(target);
+            case MISSING_FILE -> injected = diskFaults.deleteRandomFile(target);
             case CLIENT_RESTART -> workload.restartRandomClient();
             case LEADERSHIP_TRANSFER -> transferLeadership(target);
             case FORCE_QUORUM -> injected = diskFaults.forceQuorum();

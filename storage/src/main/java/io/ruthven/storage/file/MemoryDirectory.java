@@ -1,11 +1,11 @@
 package io.ruthven.storage.file;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A data directory in memory, with seeded fault injection, for tests and the simulator. It outlives the replicas that
@@ -100,9 +100,11 @@ public final class MemoryDirectory implements DataDirectory {
     }
 
     /** Changes a block without a write. With null {@code contents} it is unreadable until it is written again. */
-public synchronized void replaceBlock(String name, int blockIndex, byte @Nullable [] contents) { getFile(name).replaceBlock(blockIndex, contents); }
+    public synchronized void replaceBlock(String name, int blockIndex, byte @Nullable [] contents) {
+        getFile(name).replaceBlock(blockIndex, contents);
+    }
 
-/** Sets the total size above which a write that extends a file fails with ENOSPC. */
+    /** Sets the total size above which a write that extends a file fails with ENOSPC. */
     public synchronized void setCapacityBytes(long capacityBytes) {
         this.capacityBytes = capacityBytes;
     }

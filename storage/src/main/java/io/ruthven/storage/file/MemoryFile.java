@@ -1,10 +1,10 @@
 package io.ruthven.storage.file;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A file of a {@link MemoryDirectory}, guarded by that directory's monitor. Blocks are immutable and shared. */
 final class MemoryFile implements DataFile {
@@ -13,7 +13,7 @@ final class MemoryFile implements DataFile {
 
     private static final byte[] UNREADABLE_BLOCK = new byte[BLOCK_BYTES];
 
-private record UnsyncedWrite(int blockIndex, byte[] oldBlock, byte[] newBlock) {}
+    private record UnsyncedWrite(int blockIndex, byte[] oldBlock, byte[] newBlock) {}
 
     private final MemoryDirectory directory;
     private final List<byte[]> blocks = new ArrayList<>();
@@ -41,7 +41,11 @@ private record UnsyncedWrite(int blockIndex, byte[] oldBlock, byte[] newBlock) {
                 throw new CorruptFileException(name, "is shorter than " + (fileOffset + length) + " bytes");
             }
             for (int i = 0; i < countBlocks(length); i++) {
-                byte[] block = blocks.get(countBlocks(fileOffset) + i); if (block == UNREADABLE_BLOCK) { throw new CorruptFileException(name, "is unreadable in block " + (countBlocks(fileOffset) + i)); } System.arraycopy(block, 0, target, offset + i * BLOCK_BYTES, BLOCK_BYTES);
+                byte[] block = blocks.get(countBlocks(fileOffset) + i);
+                if (block == UNREADABLE_BLOCK) {
+                    throw new CorruptFileException(name, "is unreadable in block " + (countBlocks(fileOffset) + i));
+                }
+                System.arraycopy(block, 0, target, offset + i * BLOCK_BYTES, BLOCK_BYTES);
             }
         }
     }
@@ -125,9 +129,11 @@ private record UnsyncedWrite(int blockIndex, byte[] oldBlock, byte[] newBlock) {
         blocks.set(blockIndex, block);
     }
 
-    void replaceBlock(int blockIndex, byte @Nullable [] contents) { blocks.set(blockIndex, contents == null ? UNREADABLE_BLOCK : contents.clone()); }
+    void replaceBlock(int blockIndex, byte @Nullable [] contents) {
+        blocks.set(blockIndex, contents == null ? UNREADABLE_BLOCK : contents.clone());
+    }
 
-MemoryFile copyTo(MemoryDirectory target) {
+    MemoryFile copyTo(MemoryDirectory target) {
         MemoryFile copy = new MemoryFile(target, name);
         copy.blocks.addAll(blocks);
         copy.unsyncedWrites.addAll(unsyncedWrites);

@@ -3,6 +3,8 @@ package io.ruthven.storage.sealed;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DataFile;
+import io.ruthven.storage.file.IoPacer;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +67,16 @@ public final class VerifiedDirectory implements DataDirectory {
     /** Returns a live view of the names for which {@link #findExpectedFile} succeeds. */
     public NavigableSet<String> listExpectedNames() {
         return Collections.unmodifiableNavigableSet(expectedFiles.navigableKeySet());
+    }
+
+    /** Reads the whole file. */
+    public boolean isIntact(String name, IoPacer pacer) {
+        try (SealedFile file = SealedFile.open(this, name)) {
+            file.verifyContents(pacer);
+            return true;
+        } catch (CorruptFileException | UncheckedIOException e) {
+            return false;
+        }
     }
 
     public boolean isColdFile(String name) {
