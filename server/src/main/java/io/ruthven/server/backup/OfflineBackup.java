@@ -221,7 +221,7 @@ public final class OfflineBackup {
         public void requestCheckpoint() {}
 
         @Override
-        public boolean isLeader() {
+        public boolean isBusy() {
             return false;
         }
     }
