@@ -24,15 +24,6 @@ public interface Platform extends AutoCloseable {
     /** Starts a loop that, under sustained load, polls for {@code spinNs} after its last event before it blocks. */
     EventLoop startEventLoop(String name, long spinNs);
 
-    /**
-     * Starts a loop that runs on the thread of {@code host} while that thread polls and has time for both, and otherwise
-     * on its own. It also takes its own thread under a load that makes it poll, given {@code spinNs}. A loop can be the host
-     * of one other, even while it is a guest.
-     */
-    default EventLoop startGuestEventLoop(String name, long spinNs, EventLoop host) {
-        return startEventLoop(name, spinNs);
-    }
-
     /** Starts a loop for large transfers, which never polls and calls {@link #yieldCore} in each iteration. */
     default EventLoop startBulkEventLoop(String name) {
         return startEventLoop(name, 0);

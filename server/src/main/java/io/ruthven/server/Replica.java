@@ -178,17 +178,14 @@ public final class Replica {
     }
 
     private void startSessionLoops(Platform platform, ThreadSettings threads) {
-        // Under light load all loops share the sequencer's thread, and under moderate load they form pairs.
-        EventLoop loop = sequencer.getLoop();
         for (int index = 0; index < threads.sessionLoopCount(); index++) {
-            long spinNs = index % 2 == 0 ? 0 : threads.sessionSpinNs();
-            loop = platform.startGuestEventLoop("session-" + index, spinNs, loop);
-            sessionLoops.add(new SessionLoop(loop, platform.getClock(), sequencer));
-        }
-        if (sessionLoops.isEmpty()) {
-            sessionLoops.add(new SessionLoop(loop, platform.getClock(), sequencer));
-        }
-        for (int index = 0; index < threads.bulkLoopCount(); index++) {
+EventLoop loop = platform.startEventLoop("session-" + index, threads.sessionSpinNs());
+sessionLoops.add(new SessionLoop(loop, platform.getClock(), sequencer));
+}
+if (sessionLoops.isEmpty()) {
+sessionLoops.add(new SessionLoop(sequencer.getLoop(), platform.getClock(), sequencer));
+}
+for (int index = 0; index < threads.bulkLoopCount(); index++) {
             bulkLoops.add(
                     new SessionLoop(platform.startBulkEventLoop("bulk-" + index), platform.getClock(), sequencer));
         }

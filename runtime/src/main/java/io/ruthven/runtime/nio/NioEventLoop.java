@@ -36,7 +36,6 @@ final class NioEventLoop implements EventLoop {
 
     private final NioPlatform platform;
     private final SpinPolicy spinPolicy;
-    private final InputMeter inputMeter = new InputMeter(System.nanoTime());
     private final Selector selector;
     private final ArrayDeque<SelectionKey> readyKeys = new ArrayDeque<>();
     private final Consumer<SelectionKey> keyCollector = readyKeys::add;
@@ -49,11 +48,8 @@ final class NioEventLoop implements EventLoop {
     private long timerCount;
     private long iterationNs = System.nanoTime();
     private boolean hasWork;
-    private volatile boolean isPolling;
-    private volatile Runnable pollingListener = () -> {};
-    private @Nullable GuestLoop guest;
-
-    private record Timer(long deadlineNs, long sequence, Runnable task) implements Comparable<Timer> {
+    
+private record Timer(long deadlineNs, long sequence, Runnable task) implements Comparable<Timer> {
         @Override
         public int compareTo(Timer other) {
             return Long.signum(
@@ -116,82 +112,28 @@ final class NioEventLoop implements EventLoop {
         connectionsToFlush.add(connection);
     }
 
-    void recordInput(int byteCount) {
-        inputMeter.recordBytes(byteCount, iterationNs);
-    }
-
-    boolean hasHeavyInput() {
-        return inputMeter.isHeavy(iterationNs);
-    }
-
     void wakeUp() {
         selector.wakeup();
     }
 
-    /** Returns whether the thread that runs this loop polls between events. Thread-safe. */
-    boolean isPolling() {
-        return isPolling;
-    }
+    /** Runs until the platform closes. */
+void run() {
+try (selector) {
+schedule(SHRINK_INTERVAL_NS, this::shrinkBuffers);
+while (!platform.isClosed()) {
+boolean hadEvent = runIteration();
+if (hadEvent || hasWork) { spinPolicy.recordEvent(iterationNs); }
+if (!hadEvent && shouldPoll()) { platform.yieldCore(); }
+}
+} catch (IOException e) { throw new UncheckedIOException(e); }
+}
 
-    /** Calls {@code listener} whenever this loop starts to poll. Thread-safe. */
-    void setPollingListener(Runnable listener) {
-        pollingListener = listener;
-    }
+private boolean shouldPoll() { return hasWork || spinPolicy.shouldSpin(iterationNs); }
 
-    /** Makes this loop's thread run {@code offered} too, until it stops polling or falls behind. Thread-safe. */
-    void hostGuest(GuestLoop offered) {
-        execute(() -> guest = offered.tryAcceptOffer() ? offered : null);
-    }
-
-    /** Runs until the platform closes. {@code afterEvent} follows each iteration that handled an event. */
-    void run(BooleanSupplier shouldPoll, Runnable afterEvent) {
-        try (selector) {
-            schedule(SHRINK_INTERVAL_NS, this::shrinkBuffers);
-            while (!platform.isClosed()) {
-                boolean hadEvent = runWithGuest(!isPolling);
-                setPolling(shouldPoll.getAsBoolean());
-                if (hadEvent) {
-                    afterEvent.run();
-                } else if (hasWork || isPolling) {
-                    platform.yieldCore();
-                }
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        } finally {
-            dismissGuest();
-        }
-    }
-
-    /** Runs one iteration on the polling thread of a host, and returns whether it handled an event. */
-    boolean runHostedIteration() throws IOException {
-        boolean hadEvent = runWithGuest(false);
-        setPolling(true);
-        return hadEvent;
-    }
-
-    /** Returns whether events are frequent enough for this loop's own thread to poll. */
-    boolean hasSustainedLoad() {
-        return spinPolicy.shouldSpin(iterationNs);
-    }
-
-    boolean hasLongEventSeries() {
-        return spinPolicy.hasLongSeries();
-    }
-
-    private boolean runWithGuest(boolean mayBlock) throws IOException {
-        boolean hadEvent = runIteration(mayBlock);
-        hadEvent |= guest != null && guest.runIteration();
-        if (hadEvent || hasWork) {
-            spinPolicy.recordEvent(iterationNs);
-        }
-        return hadEvent;
-    }
-
-    /** Returns whether any socket was ready or any task ran. */
-    private boolean runIteration(boolean mayBlock) throws IOException {
+/** Returns whether any socket was ready or any task ran. */
+    private boolean runIteration() throws IOException {
         if (readyKeys.isEmpty()) {
-            selectKeys(mayBlock && !hasWork);
+            selectKeys(!shouldPoll());
         }
         boolean hadEvent = dispatchReadyKeys();
         hadEvent |= runTasks();
@@ -201,29 +143,6 @@ final class NioEventLoop implements EventLoop {
         flushConnections();
         hasWork |= !connectionsToFlush.isEmpty();
         return hadEvent;
-    }
-
-    boolean hasReadyKeys() {
-        return !readyKeys.isEmpty();
-    }
-
-    private void setPolling(boolean shouldPoll) {
-        if (shouldPoll != isPolling) {
-            isPolling = shouldPoll;
-            if (shouldPoll) {
-                pollingListener.run();
-            }
-        }
-        if (!shouldPoll || (guest != null && guest.needsOwnThread())) {
-            dismissGuest();
-        }
-    }
-
-    private void dismissGuest() {
-        if (guest != null) {
-            guest.returnToOwnThread();
-            guest = null;
-        }
     }
 
     private void selectKeys(boolean mayBlock) throws IOException {

@@ -77,15 +77,7 @@ public final class NioPlatform implements Platform {
     @Override
     public EventLoop startEventLoop(String name, long spinNs) {
         NioEventLoop loop = new NioEventLoop(this, spinNs);
-        startThread(createThread(name, () -> loop.run(loop::hasSustainedLoad, () -> {})), loop::wakeUp);
-        return loop;
-    }
-
-    @Override
-    public EventLoop startGuestEventLoop(String name, long spinNs, EventLoop host) {
-        NioEventLoop loop = new NioEventLoop(this, spinNs);
-        GuestLoop guest = new GuestLoop(loop, (NioEventLoop) host);
-        startThread(createThread(name, guest::run), guest::wakeUp);
+        startThread(createThread(name, loop::run), loop::wakeUp);
         return loop;
     }
 

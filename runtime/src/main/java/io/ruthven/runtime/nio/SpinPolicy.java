@@ -24,11 +24,6 @@ final class SpinPolicy {
         lastEventNs = nowNs;
     }
 
-    /** Returns whether the series is too long to be a random burst of a light load. */
-    boolean hasLongSeries() {
-        return seriesLength == MAX_SERIES_LENGTH;
-    }
-
     boolean shouldSpin(long nowNs) {
         return seriesLength >= MIN_SERIES_LENGTH && nowNs - lastEventNs < spinNs;
     }

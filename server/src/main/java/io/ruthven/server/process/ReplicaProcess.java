@@ -41,9 +41,8 @@ public final class ReplicaProcess {
 
     private ReplicaProcess(Path configFile, int replicaId, Path dataDirectory, ReplicaListener listener) {
         config = ClusterConfig.loadForReplica(configFile, replicaId);
-        settings = limitConnections(
-                ReplicaSettings.parse(
-                        config.getServerSettings(), Runtime.getRuntime().availableProcessors()),
+        int coreCount = Runtime.getRuntime().availableProcessors();
+settings = limitConnections( ReplicaSettings.parse( config.getServerSettings(), coreCount, new SystemFiles(Path.of("/")).hasCpuQuota(coreCount)),
                 ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                         .getMaxFileDescriptorCount());
         directory = DiskDirectory.open(dataDirectory);

@@ -1,5 +1,6 @@
 package io.ruthven.server.process;
 
+import java.util.BitSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,11 +35,16 @@ record SystemFiles(Path root) {
         }
         String cpuList = Files.readString(interrupts.get(0).resolve("effective_affinity_list"))
                 .strip();
-        boolean isUsable = cpuList.matches("\\d+") && isCpuAllowed(Integer.parseInt(cpuList));
+        boolean isUsable = cpuList.matches("\\d+") && readAllowedCpus().get(Integer.parseInt(cpuList));
         return isUsable ? OptionalInt.of(Integer.parseInt(cpuList)) : OptionalInt.empty();
     }
 
-    private List<Path> listRequestInterrupts(long deviceNumber) throws IOException {
+    /** The JVM reports a {@code coreCount} below the number of allowed CPUs if the control group has a smaller quota. */
+boolean hasCpuQuota(int coreCount) {
+try { return coreCount < readAllowedCpus().cardinality(); } catch (IOException procIsNotMounted) { return false; }
+}
+
+private List<Path> listRequestInterrupts(long deviceNumber) throws IOException {
         long major = (deviceNumber >> 8) & 0xFFF;
         long minor = (deviceNumber & 0xFF) | ((deviceNumber >> 12) & 0xFFF00);
         Path link = root.resolve("sys/dev/block/" + major + ":" + minor);
@@ -57,17 +63,17 @@ record SystemFiles(Path root) {
         return interrupts;
     }
 
-    private boolean isCpuAllowed(int cpu) throws IOException {
-        Matcher line = ALLOWED_CPUS.matcher(Files.readString(root.resolve("proc/self/status")));
-        return line.find()
-                && CPU_RANGE
-                        .matcher(line.group(1))
-                        .results()
-                        .anyMatch(range -> cpu >= Integer.parseInt(range.group(1))
-                                && cpu <= Integer.parseInt(range.group(range.group(2) == null ? 1 : 2)));
-    }
+    private BitSet readAllowedCpus() throws IOException {
+BitSet cpus = new BitSet();
+Matcher line = ALLOWED_CPUS.matcher(Files.readString(root.resolve("proc/self/status")));
+Matcher range = CPU_RANGE.matcher(line.find() ? line.group(1) : "");
+while (range.find()) {
+cpus.set(Integer.parseInt(range.group(1)), Integer.parseInt(range.group(range.group(2) == null ? 1 : 2)) + 1);
+}
+return cpus;
+}
 
-    private static List<Path> listDirectory(Path directory) throws IOException {
+private static List<Path> listDirectory(Path directory) throws IOException {
         try (Stream<Path> entries = Files.list(directory)) {
             return entries.toList();
         }

@@ -33,7 +33,7 @@ public record ReplicaSettings(
         int maxStateMachineVersion) {
 
     /** Returns the defaults for {@code coreCount} cores, changed by the {@code server.*} entries of the configuration. */
-    public static ReplicaSettings parse(Map<String, String> entries, int coreCount) {
+    public static ReplicaSettings parse(Map<String, String> entries, int coreCount, boolean hasCpuQuota) {
         SettingValues values = new SettingValues(entries);
         boolean hasSpareCores = Platform.hasSpareCores(coreCount);
         ReplicaSettings settings = new ReplicaSettings(
@@ -45,7 +45,7 @@ public record ReplicaSettings(
                         1L << 30,
                         values.takeMebibytes("disk_reserve_mb", 1024, 0),
                         32 << 10),
-                parseThreads(values, coreCount),
+                parseThreads(values, coreCount, hasCpuQuota),
                 LogSettings.DEFAULT,
                 parseStore(values),
                 HistorySettings.DEFAULT.withCacheBytes(values.takeMebibytes("history_cache_mb", 256, 16)),
@@ -134,10 +134,11 @@ public record ReplicaSettings(
                 .withTransferPercent(values.takeInt("transfer_percent", defaults.transferPercent(), 1, 100));
     }
 
-    private static ThreadSettings parseThreads(SettingValues values, int coreCount) {
-        boolean maySpin = Platform.hasSpareCores(coreCount);
+    private static ThreadSettings parseThreads(SettingValues values, int coreCount, boolean hasCpuQuota) {
+ThreadingMode mode = values.takeEnum("threading", ThreadingMode.selectDefault(coreCount, hasCpuQuota));
+boolean maySpin = mode == ThreadingMode.POLLING;
         return new ThreadSettings(
-                values.takeInt("session_threads", maySpin ? 3 : coreCount / 4, 0, 64),
+                values.takeInt("session_threads", mode.getSessionLoopCount(coreCount), 0, 64),
                 values.takeInt("bulk_threads", clamp(coreCount / 8, 1, 2), 1, 64),
                 MICROSECONDS.toNanos(values.takeInt("sequencer_spin_us", maySpin ? 1000 : 0, 0, 1_000_000)),
                 MICROSECONDS.toNanos(values.takeInt("session_spin_us", maySpin ? 500 : 0, 0, 1_000_000)),

@@ -11,7 +11,7 @@ class ReplicaProcessTest {
     @ParameterizedTest
     @CsvSource({"1024, 256", "524288, 4096"})
     void connectionsCannotExhaustTheFileDescriptors(long descriptorLimit, int expectedCount) {
-        ReplicaSettings settings = ReplicaSettings.parse(Map.of(), 2);
+        ReplicaSettings settings = ReplicaSettings.parse(Map.of(), 2, false);
 
         assertThat(ReplicaProcess.limitConnections(settings, descriptorLimit).maxConnections())
                 .isEqualTo(expectedCount);

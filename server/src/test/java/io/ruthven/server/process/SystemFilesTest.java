@@ -48,7 +48,13 @@ class SystemFilesTest {
         assertThat(findCpu(23)).isEmpty();
     }
 
-    private OptionalInt findCpu(long deviceNumber) throws IOException {
+    @Test
+void detectsQuotaBelowTheAllowedCpuCount() {
+assertThat(new SystemFiles(root).hasCpuQuota(8)).isTrue();
+assertThat(new SystemFiles(root).hasCpuQuota(9)).isFalse();
+}
+
+private OptionalInt findCpu(long deviceNumber) throws IOException {
         return new SystemFiles(root).findInterruptCpu(deviceNumber);
     }
 

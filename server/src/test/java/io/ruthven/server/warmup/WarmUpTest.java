@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WarmUpTest {
-    private static final ReplicaSettings SETTINGS = ReplicaSettings.parse(Map.of("warm_up_rounds", "2"), 2);
+    private static final ReplicaSettings SETTINGS = ReplicaSettings.parse(Map.of("warm_up_rounds", "2"), 2, false);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
