@@ -53,7 +53,22 @@ record BookingContext(
         return getUncheckedKeys(batch).skipAbsentKeys(batch.fills.getHashes(), firstFill, endFill) - firstFill;
     }
 
-    void defineInstrument(Instrument instrument) {
+    /** Returns the position of the recent fill that the command at {@code commandIndex} copies, if that is cached. */
+long findRecentOriginal(PreparedBatch batch, int commandIndex) {
+int index = batch.getFirstFill(commandIndex);
+if (batch.getFirstFill(commandIndex + 1) != index + 1 || catalogs.getClosedDates().isClosed(batch.fills.getEpochDay(index))) {
+return RecentFills.NO_POSITION;
+}
+long position = recorder.getRecentFills().findPosition(batch, index);
+if (position != RecentFills.NO_POSITION) { recordDuplicate(position); }
+return position;
+}
+
+void recordDuplicate(long originalPosition) {
+recorder.getRecentFills().recordDuplicate(getPosition(), originalPosition);
+}
+
+void defineInstrument(Instrument instrument) {
         catalogs.getReference().putInstrument(instrument);
         book.getInstruments().defineInstrument(instrument);
     }

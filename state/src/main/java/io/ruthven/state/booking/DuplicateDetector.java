@@ -43,7 +43,7 @@ final class DuplicateDetector {
         int index = context.countUnbookedFills(batch, 0);
         while (index < batch.getCommandCount()) {
             // A forbidden command has its result already, and so never learns whether its identity is booked.
-            if (mayRepeat(context, batch, index) && !batch.hasEarlyResult(index)) {
+            if (!batch.hasEarlyResult(index) && !tryAnswerCopy(context, batch, index) && mayRepeat(context, batch, index)) {
                 finder = finder == null ? new DuplicateDetector(context, batch) : finder;
                 finder.startLookup(index);
             }
@@ -52,7 +52,13 @@ final class DuplicateDetector {
         return finder == null ? COMPLETED : finder.joinLookups();
     }
 
-    private static boolean mayRepeat(BookingContext context, PreparedBatch batch, int commandIndex) {
+    private static boolean tryAnswerCopy(BookingContext context, PreparedBatch batch, int commandIndex) {
+long position = context.findRecentOriginal(batch, commandIndex);
+if (position != RecentFills.NO_POSITION) { batch.setEarlyDuplicate(commandIndex, position); }
+return position != RecentFills.NO_POSITION;
+}
+
+private static boolean mayRepeat(BookingContext context, PreparedBatch batch, int commandIndex) {
         for (int index = batch.getFirstFill(commandIndex); index < batch.getFirstFill(commandIndex + 1); index++) {
             if (context.mayBeBooked(batch, index)) {
                 return true;
@@ -112,7 +118,8 @@ final class DuplicateDetector {
                         .mayBeAmended(batch.getBuffer(), fills.getKeyOffset(index), fills.getKeyLength(index))) {
             return resolveCommand(commandIndex);
         }
-        batch.setEarlyResult(commandIndex, Result.ofDuplicate(position));
+        context.recordDuplicate(position);
+batch.setEarlyDuplicate(commandIndex, position);
         return COMPLETED;
     }
 

@@ -54,7 +54,7 @@ final class FillFastPath {
             return 0;
         }
         LogState log = catalogs.getLog();
-        commitFills(batch.fills, effects, start, end, log.getPosition() + 1);
+        commitFills(batch, effects, start, end, log.getPosition() + 1);
         log.advancePosition(end - start);
         return end - start;
     }
@@ -74,7 +74,7 @@ final class FillFastPath {
         }
         for (int index = start; index < end; index++) {
             commitFills(
-                    batch.fills, effects, index, index + 1, catalogs.getLog().getPosition());
+                    batch, effects, index, index + 1, catalogs.getLog().getPosition());
         }
         return true;
     }
@@ -145,9 +145,7 @@ final class FillFastPath {
         return index;
     }
 
-    private void commitFills(FillList fills, FillEffects effects, int start, int end, long firstPosition) {
-        addToRows(fills, effects, start, end);
-        counters.countFills(fills, start, end, firstPosition, catalogs.getLog().getTimestampMicros());
+    private void commitFills(PreparedBatch batch, FillEffects effects, int start, int end, long firstPosition) { addToRows(batch.fills, effects, start, end); recorder.getRecentFills().addFills(batch, start, end, firstPosition); counters.countFills(batch.fills, start, end, firstPosition, catalogs.getLog().getTimestampMicros());
         recorder.recordFills(
                 effects, start, end, firstPosition, context.attribution().createStamp());
     }

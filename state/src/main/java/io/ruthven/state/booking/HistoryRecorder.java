@@ -38,7 +38,8 @@ public final class HistoryRecorder {
     private final LogState log;
     private final ByteWriter record = new ByteWriter();
     private final long[] prefetchedHashes = new long[4];
-    private int maxEpochDay = NO_DATE;
+    private final RecentFills recentFills = new RecentFills();
+private int maxEpochDay = NO_DATE;
 
     public HistoryRecorder(FillHistory history, LogState log) {
         this.history = history;
@@ -60,7 +61,19 @@ public final class HistoryRecorder {
         }
     }
 
-    /** Returns the latest trade date recorded since the previous call. */
+    /** Does {@link #recordCommand} for the single fill at {@code index} of {@code batch} without decoding it. */
+void recordEncodedCommand(PreparedBatch batch, int index, Result result, String principal) {
+record.clear();
+HistoryEntry.writeOrigin(record, log.getTimestampMicros(), truncatePrincipal(principal));
+batch.copyCommand(index, record);
+result.encode(record);
+HistoryEntry.writeTail(record, NO_CHANGES, 0, false);
+appendRecord(NO_DATE, 0);
+}
+
+RecentFills getRecentFills() { return recentFills; }
+
+/** Returns the latest trade date recorded since the previous call. */
     public int pollMaxEpochDay() {
         int epochDay = maxEpochDay;
         maxEpochDay = NO_DATE;
@@ -109,8 +122,8 @@ public final class HistoryRecorder {
 
     /** Records chain state under the key ({@code id}, {@code revision}), which no booking's key can equal. */
     void recordChain(FillId id, int revision, Consumer<ByteWriter> encoder) {
-        int keyLength = writeChainKey(id, revision);
-        encoder.accept(RecordKind.CHAIN.writeTag(record));
+        recentFills.evictFill(hashWrittenKey(writeBookingKey(id)));
+int keyLength = writeChainKey(id, revision); encoder.accept(RecordKind.CHAIN.writeTag(record));
         appendRecord(id.getEpochDay(), keyLength);
     }
 
@@ -201,8 +214,11 @@ public final class HistoryRecorder {
     }
 
     private void writeEntryHead(Command command, Result result, String principal) {
-        String name = principal.substring(0, Math.min(principal.length(), MAX_PRINCIPAL_LENGTH));
-        HistoryEntry.writeHead(record, log.getTimestampMicros(), name, command, result);
+        HistoryEntry.writeHead(record, log.getTimestampMicros(), truncatePrincipal(principal), command, result);
+}
+
+private static String truncatePrincipal(String principal) {
+return principal.substring(0, Math.min(principal.length(), MAX_PRINCIPAL_LENGTH));
     }
 
     private void appendRecord(int epochDay, int keyLength) {

@@ -33,8 +33,6 @@ public final class PreparedBatch {
 
         @Nullable
         Result result;
-
-        boolean isResultEarly;
     }
 
     final FillList fills = new FillList();
@@ -63,7 +61,18 @@ public final class PreparedBatch {
     private long lowSingleApplyBits;
 
     private long highSingleApplyBits;
-    private boolean hasOnlyFills;
+    
+/** One bit for each command with an early result. */
+private long lowEarlyBits;
+
+private long highEarlyBits;
+
+/** One bit for each duplicate whose result is only its element of {@link #originalPositions}. */
+private long lowDuplicateBits;
+
+private long highDuplicateBits;
+private final long[] originalPositions = new long[MAX_COMMAND_COUNT];
+private boolean hasOnlyFills;
     private @Nullable Detail @Nullable [] details;
     private long firstPosition;
 
@@ -74,7 +83,7 @@ public final class PreparedBatch {
         commandCount = 0;
         lowSingleApplyBits = 0;
         highSingleApplyBits = 0;
-        hasOnlyFills = true;
+        lowEarlyBits = 0; highEarlyBits = 0; lowDuplicateBits = 0; highDuplicateBits = 0; hasOnlyFills = true;
         fills.clear();
         effectCount = 0;
         details = null;
@@ -115,11 +124,7 @@ public final class PreparedBatch {
     }
 
     void markForSingleApply(int index) {
-        if (index < Long.SIZE) {
-            lowSingleApplyBits |= 1L << index;
-        } else {
-            highSingleApplyBits |= 1L << index;
-        }
+        lowSingleApplyBits |= getLowBit(index); highSingleApplyBits |= getHighBit(index);
     }
 
     /** Returns whether a resolved batch seems to repeat old fills, judging by its first and last. Affects only speed. */
@@ -159,17 +164,24 @@ public final class PreparedBatch {
 
     /** Answers a command that is then neither logged nor applied. */
     public void setEarlyResult(int index, Result result) {
-        Detail detail = getOrAddDetail(index);
-        detail.result = result;
-        detail.isResultEarly = true;
-    }
+        setResult(index, result); markEarly(index); }
+
+/** Does {@link #setEarlyResult} for a duplicate that has no reason, without allocation. */
+void setEarlyDuplicate(int index, long originalPosition) { setDuplicate(index, originalPosition); markEarly(index); }
+
+/** Does {@link #setResult} for a duplicate that has no reason, without allocation. */
+void setDuplicate(int index, long originalPosition) {
+originalPositions[index] = originalPosition;
+lowDuplicateBits |= getLowBit(index); highDuplicateBits |= getHighBit(index);
+markForSingleApply(index);
+}
 
     /** Keeps the commands out of the log that a replica of {@code activeVersion} could not decode. */
     public void rejectCommandsAbove(int activeVersion) {
         for (int index = findSingleApplyCommand(0); index < commandCount; index = findSingleApplyCommand(index + 1)) {
             Detail detail = findDetail(index);
             if (detail != null
-                    && !detail.isResultEarly
+                    && !hasEarlyResult(index)
                     && detail.command != null
                     && detail.command.getMinVersion() > activeVersion) {
                 setEarlyResult(index, Result.ofRejected(Reason.VERSION_NOT_ACTIVE));
@@ -178,8 +190,7 @@ public final class PreparedBatch {
     }
 
     public boolean hasEarlyResult(int index) {
-        Detail detail = findDetail(index);
-        return detail != null && detail.isResultEarly;
+        return hasBit(lowEarlyBits, highEarlyBits, index);
     }
 
     /** Copies the commands that have no early result. */
@@ -194,7 +205,11 @@ public final class PreparedBatch {
         target.writeRaw(buffer, start, getOffset(commandCount) - start);
     }
 
-    /** Sets the log position of the first command without an early result. */
+    void copyCommand(int index, ByteWriter target) {
+target.writeRaw(buffer, getOffset(index), getOffset(index + 1) - getOffset(index));
+}
+
+/** Sets the log position of the first command without an early result. */
     public void setFirstPosition(long position) {
         firstPosition = position;
     }
@@ -206,8 +221,8 @@ public final class PreparedBatch {
 
     /** Requires that the batch has been applied. */
     public Status getStatus(int index) {
-        Result result = findResult(index);
-        return result == null ? Status.APPLIED : result.status();
+        if (isDuplicate(index)) { return Status.DUPLICATE; }
+Result result = findResult(index); return result == null ? Status.APPLIED : result.status();
     }
 
     /** Passes the result of every command to {@code sink}, in order. Requires that the batch has been applied. */
@@ -215,12 +230,10 @@ public final class PreparedBatch {
         long position = firstPosition;
         for (int index = 0; index < commandCount; index++) {
             Result result = findResult(index);
-            if (result == null) {
-                sink.onResult(Status.APPLIED, position++, Reason.NONE);
+            if (isDuplicate(index)) { sink.onResult(Status.DUPLICATE, originalPositions[index], Reason.NONE); } else if (result == null) { sink.onResult(Status.APPLIED, position, Reason.NONE);
             } else {
                 sink.onResult(result.status(), result.position(), result.reason());
-                position += hasEarlyResult(index) ? 0 : 1;
-            }
+                } position += hasEarlyResult(index) ? 0 : 1;
         }
     }
 
@@ -258,7 +271,17 @@ public final class PreparedBatch {
         }
     }
 
-    private int getOffset(int index) {
+    private void markEarly(int index) { lowEarlyBits |= getLowBit(index); highEarlyBits |= getHighBit(index); }
+
+private boolean isDuplicate(int index) { return hasBit(lowDuplicateBits, highDuplicateBits, index); }
+
+private static long getLowBit(int index) { return index < Long.SIZE ? 1L << index : 0; }
+
+private static long getHighBit(int index) { return index < Long.SIZE ? 0 : 1L << index; }
+
+private static boolean hasBit(long lowBits, long highBits, int index) { return ((index < Long.SIZE ? lowBits : highBits) & (1L << index)) != 0; }
+
+private int getOffset(int index) {
         return starts[2 * index];
     }
 
