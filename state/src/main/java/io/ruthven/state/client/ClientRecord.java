@@ -31,7 +31,8 @@ final class ClientRecord {
     }
 
     private final NavigableMap<Long, ResultRange> ranges = new TreeMap<>();
-    private long firstRetainedSequence;
+    private final SkippedRanges skipped = new SkippedRanges();
+private long firstRetainedSequence;
     private long nextSequence;
     private long lastPosition;
 
@@ -44,7 +45,7 @@ final class ClientRecord {
     }
 
     int getRangeCount() {
-        return ranges.size();
+        return ranges.size() + skipped.getCount();
     }
 
     /** Returns whether commands were skipped. The leader answered those without logging them. */
@@ -53,7 +54,7 @@ final class ClientRecord {
         long firstSkipped = Math.max(nextSequence, firstRetainedSequence);
         boolean hasSkipped = firstSkipped < logged.firstSequence;
         if (hasSkipped) {
-            addRange(new ResultRange(firstSkipped, logged.firstSequence - firstSkipped, NOT_RETAINED));
+            skipped.addRange(firstSkipped, logged.firstSequence);
         }
         nextSequence = Math.max(nextSequence, logged.firstSequence + logged.commandCount);
         lastPosition = logged.firstPosition;
@@ -62,7 +63,7 @@ final class ClientRecord {
 
     void recordResult(long sequence, Result result) {
         ResultRange previous = findRange(sequence - 1);
-        if (findRange(sequence) == null) {
+        if (findRange(sequence) == null && !skipped.containsSequence(sequence)) {
             addRange(
                     previous != null && previous.getResult(sequence).equals(result)
                             ? new ResultRange(previous.firstSequence, previous.count + 1, previous.firstResult)
@@ -76,12 +77,13 @@ final class ClientRecord {
         if (range != null) {
             return range.getResult(sequence);
         }
-        return sequence < firstRetainedSequence ? NOT_RETAINED : null;
+        return sequence < firstRetainedSequence || skipped.containsSequence(sequence) ? NOT_RETAINED : null;
     }
 
     void discardResultsBefore(long sequence) {
         firstRetainedSequence = Math.max(firstRetainedSequence, sequence);
-        while (!ranges.isEmpty() && ranges.firstEntry().getValue().getEndSequence() <= sequence) {
+        skipped.discardRangesBefore(sequence);
+while (!ranges.isEmpty() && ranges.firstEntry().getValue().getEndSequence() <= sequence) {
             ranges.pollFirstEntry();
         }
     }
@@ -91,13 +93,13 @@ final class ClientRecord {
         copy.firstRetainedSequence = firstRetainedSequence;
         copy.nextSequence = nextSequence;
         copy.lastPosition = lastPosition;
-        copy.ranges.putAll(ranges);
+        copy.ranges.putAll(ranges); skipped.copyTo(copy.skipped);
         return copy;
     }
 
     void encode(ByteWriter writer) {
         writer.writeVarLong(firstRetainedSequence).writeVarLong(nextSequence).writeVarLong(lastPosition);
-        writer.writeList(ranges.values(), ResultRange::encode);
+        writer.writeList(ranges.values(), ResultRange::encode); skipped.encode(writer);
     }
 
     static ClientRecord decode(ByteReader reader) {
@@ -106,7 +108,7 @@ final class ClientRecord {
         client.nextSequence = reader.readVarLong();
         client.lastPosition = reader.readVarLong();
         reader.readList(input -> new ResultRange(input.readVarLong(), input.readVarLong(), Result.decode(input)))
-                .forEach(client::addRange);
+                .forEach(client::addRange); client.skipped.decode(reader);
         return client;
     }
 
