@@ -1,5 +1,6 @@
 package io.ruthven.state.booking;
 
+import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
@@ -61,11 +62,13 @@ private int maxEpochDay = NO_DATE;
         }
     }
 
-    /** Does {@link #recordCommand} for the single fill at {@code index} of {@code batch} without decoding it. */
-void recordEncodedCommand(PreparedBatch batch, int index, Result result, String principal) {
+    /** Does {@link #recordCommand} for a fill, or a group of only that fill, without decoding it. */
+void recordEncodedFill(PreparedBatch batch, int fillIndex, Result result, String principal) {
 record.clear();
 HistoryEntry.writeOrigin(record, log.getTimestampMicros(), truncatePrincipal(principal));
-batch.copyCommand(index, record);
+int bodyLength = batch.fills.getBodyLength(fillIndex);
+record.writeVarLong(1L + bodyLength).writeByte(CommandType.FILL.getCode());
+record.writeRaw(batch.getBuffer(), batch.fills.getKeyOffset(fillIndex), bodyLength);
 result.encode(record);
 HistoryEntry.writeTail(record, NO_CHANGES, 0, false);
 appendRecord(NO_DATE, 0);

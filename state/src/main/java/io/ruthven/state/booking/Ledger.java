@@ -113,7 +113,7 @@ public boolean tryApplyCopy(PreparedBatch batch, int index, String principal) {
 long position = context.findRecentOriginal(batch, index);
 if (position == RecentFills.NO_POSITION) { return false; }
 batch.setDuplicate(index, position);
-context.recorder().recordEncodedCommand(batch, index, Result.ofDuplicate(position), principal);
+context.recorder().recordEncodedFill(batch, batch.getFirstFill(index), Result.ofDuplicate(position), principal);
 return true;
 }
 

@@ -205,11 +205,7 @@ markForSingleApply(index);
         target.writeRaw(buffer, start, getOffset(commandCount) - start);
     }
 
-    void copyCommand(int index, ByteWriter target) {
-target.writeRaw(buffer, getOffset(index), getOffset(index + 1) - getOffset(index));
-}
-
-/** Sets the log position of the first command without an early result. */
+    /** Sets the log position of the first command without an early result. */
     public void setFirstPosition(long position) {
         firstPosition = position;
     }
