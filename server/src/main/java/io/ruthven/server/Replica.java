@@ -179,13 +179,13 @@ public final class Replica {
 
     private void startSessionLoops(Platform platform, ThreadSettings threads) {
         for (int index = 0; index < threads.sessionLoopCount(); index++) {
-EventLoop loop = platform.startEventLoop("session-" + index, threads.sessionSpinNs());
-sessionLoops.add(new SessionLoop(loop, platform.getClock(), sequencer));
-}
-if (sessionLoops.isEmpty()) {
-sessionLoops.add(new SessionLoop(sequencer.getLoop(), platform.getClock(), sequencer));
-}
-for (int index = 0; index < threads.bulkLoopCount(); index++) {
+            EventLoop loop = platform.startEventLoop("session-" + index, threads.sessionSpinNs());
+            sessionLoops.add(new SessionLoop(loop, platform.getClock(), sequencer));
+        }
+        if (sessionLoops.isEmpty()) {
+            sessionLoops.add(new SessionLoop(sequencer.getLoop(), platform.getClock(), sequencer));
+        }
+        for (int index = 0; index < threads.bulkLoopCount(); index++) {
             bulkLoops.add(
                     new SessionLoop(platform.startBulkEventLoop("bulk-" + index), platform.getClock(), sequencer));
         }

@@ -289,7 +289,8 @@ public final class StateMachine {
 
     private void applySingleCommand(PreparedBatch batch, int index, String principal) {
         log.advancePosition(1);
-        if (!state.getLedger().tryApplyCopy(batch, index, principal) && !state.getLedger().tryApplyFills(batch, index)) {
+        if (!state.getLedger().tryApplyCopy(batch, index, principal)
+                && !state.getLedger().tryApplyFills(batch, index)) {
             Command command = batch.getCommand(index);
             Result result = applyCommand(command, principal);
             batch.setResult(index, result);

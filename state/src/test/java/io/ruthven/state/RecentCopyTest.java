@@ -5,13 +5,13 @@ import static io.ruthven.state.Commands.createCorrection;
 import static io.ruthven.state.Commands.createFill;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
-import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
-import io.ruthven.protocol.command.Reason;
 import io.ruthven.state.history.HistoryRecord;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,7 +50,9 @@ class RecentCopyTest {
     void copyOfCancelledFillReportsTheCancel(boolean isCorrected) {
         StateFixture state = createCachingState(2);
         long position = state.requireApplied(FILL);
-        if (isCorrected) { state.requireApplied(createCorrection("b", "a", "5", "3")); }
+        if (isCorrected) {
+            state.requireApplied(createCorrection("b", "a", "5", "3"));
+        }
         state.requireApplied(createCancel("c", isCorrected ? "b" : "a"));
 
         assertRetryResult(state, FILL, new Result(Status.DUPLICATE, position, Reason.CANCELLED));
@@ -73,7 +75,8 @@ class RecentCopyTest {
         for (int index = 0; index < 40_000; index++) {
             state.applyCommand(createFill(prefix + index, "1", "1"));
             for (int original : new int[] {index, index / 2}) {
-                assertThat(state.admitCommand(createFill(prefix + original, "1", "1"))).hasValue(Result.ofDuplicate(firstPosition + original));
+                assertThat(state.admitCommand(createFill(prefix + original, "1", "1")))
+                        .hasValue(Result.ofDuplicate(firstPosition + original));
             }
         }
     }
@@ -95,6 +98,7 @@ class RecentCopyTest {
     private static byte[] readLastValue(StateFixture state) {
         long position = state.machine.getPosition();
         HistoryRecord record = state.history.openCursor(position, position).readNext();
-        return Arrays.copyOfRange(record.getBuffer(), record.getKeyOffset(), record.getValueOffset() + record.getValueLength());
+        return Arrays.copyOfRange(
+                record.getBuffer(), record.getKeyOffset(), record.getValueOffset() + record.getValueLength());
     }
 }

@@ -39,12 +39,14 @@ public record HistoryEntry(
     /** Starts the value of a {@link RecordKind#COMMAND} record. An entry and its continuations have the same head. */
     public static void writeHead(
             ByteWriter value, long timestampMicros, String principal, Command command, Result result) {
-        writeOrigin(value, timestampMicros, principal); command.encode(value); result.encode(value);
-}
+        writeOrigin(value, timestampMicros, principal);
+        command.encode(value);
+        result.encode(value);
+    }
 
-/** Writes the part of the head that precedes the command and its result. */
-public static void writeOrigin(ByteWriter value, long timestampMicros, String principal) {
-RecordKind.COMMAND.writeTag(value).writeLong(timestampMicros).writeString(principal);
+    /** Writes the part of the head that precedes the command and its result. */
+    public static void writeOrigin(ByteWriter value, long timestampMicros, String principal) {
+        RecordKind.COMMAND.writeTag(value).writeLong(timestampMicros).writeString(principal);
     }
 
     /** Completes the value after {@link #writeHead}, with one chunk of {@code changes}. */

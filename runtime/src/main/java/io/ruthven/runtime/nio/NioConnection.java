@@ -299,7 +299,7 @@ final class NioConnection implements Connection {
             }
             int offset = input.getHead() + Integer.BYTES;
             input.consume(Integer.BYTES + length);
-            
+
             handler.onFrame(input.getArray(), offset, length);
         }
     }

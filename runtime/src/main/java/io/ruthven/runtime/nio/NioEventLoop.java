@@ -18,10 +18,8 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** A selector thread. Submitting a task costs a system call only while the thread is blocked. */
 final class NioEventLoop implements EventLoop {
@@ -48,8 +46,8 @@ final class NioEventLoop implements EventLoop {
     private long timerCount;
     private long iterationNs = System.nanoTime();
     private boolean hasWork;
-    
-private record Timer(long deadlineNs, long sequence, Runnable task) implements Comparable<Timer> {
+
+    private record Timer(long deadlineNs, long sequence, Runnable task) implements Comparable<Timer> {
         @Override
         public int compareTo(Timer other) {
             return Long.signum(
@@ -117,20 +115,28 @@ private record Timer(long deadlineNs, long sequence, Runnable task) implements C
     }
 
     /** Runs until the platform closes. */
-void run() {
-try (selector) {
-schedule(SHRINK_INTERVAL_NS, this::shrinkBuffers);
-while (!platform.isClosed()) {
-boolean hadEvent = runIteration();
-if (hadEvent || hasWork) { spinPolicy.recordEvent(iterationNs); }
-if (!hadEvent && shouldPoll()) { platform.yieldCore(); }
-}
-} catch (IOException e) { throw new UncheckedIOException(e); }
-}
+    void run() {
+        try (selector) {
+            schedule(SHRINK_INTERVAL_NS, this::shrinkBuffers);
+            while (!platform.isClosed()) {
+                boolean hadEvent = runIteration();
+                if (hadEvent || hasWork) {
+                    spinPolicy.recordEvent(iterationNs);
+                }
+                if (!hadEvent && shouldPoll()) {
+                    platform.yieldCore();
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
-private boolean shouldPoll() { return hasWork || spinPolicy.shouldSpin(iterationNs); }
+    private boolean shouldPoll() {
+        return hasWork || spinPolicy.shouldSpin(iterationNs);
+    }
 
-/** Returns whether any socket was ready or any task ran. */
+    /** Returns whether any socket was ready or any task ran. */
     private boolean runIteration() throws IOException {
         if (readyKeys.isEmpty()) {
             selectKeys(!shouldPoll());

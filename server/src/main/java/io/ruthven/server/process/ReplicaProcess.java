@@ -42,7 +42,9 @@ public final class ReplicaProcess {
     private ReplicaProcess(Path configFile, int replicaId, Path dataDirectory, ReplicaListener listener) {
         config = ClusterConfig.loadForReplica(configFile, replicaId);
         int coreCount = Runtime.getRuntime().availableProcessors();
-settings = limitConnections( ReplicaSettings.parse( config.getServerSettings(), coreCount, new SystemFiles(Path.of("/")).hasCpuQuota(coreCount)),
+        settings = limitConnections(
+                ReplicaSettings.parse(
+                        config.getServerSettings(), coreCount, new SystemFiles(Path.of("/")).hasCpuQuota(coreCount)),
                 ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                         .getMaxFileDescriptorCount());
         directory = DiskDirectory.open(dataDirectory);

@@ -1,10 +1,10 @@
 package io.ruthven.server.process;
 
-import java.util.BitSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
@@ -40,11 +40,15 @@ record SystemFiles(Path root) {
     }
 
     /** The JVM reports a {@code coreCount} below the number of allowed CPUs if the control group has a smaller quota. */
-boolean hasCpuQuota(int coreCount) {
-try { return coreCount < readAllowedCpus().cardinality(); } catch (IOException procIsNotMounted) { return false; }
-}
+    boolean hasCpuQuota(int coreCount) {
+        try {
+            return coreCount < readAllowedCpus().cardinality();
+        } catch (IOException procIsNotMounted) {
+            return false;
+        }
+    }
 
-private List<Path> listRequestInterrupts(long deviceNumber) throws IOException {
+    private List<Path> listRequestInterrupts(long deviceNumber) throws IOException {
         long major = (deviceNumber >> 8) & 0xFFF;
         long minor = (deviceNumber & 0xFF) | ((deviceNumber >> 12) & 0xFFF00);
         Path link = root.resolve("sys/dev/block/" + major + ":" + minor);
@@ -64,16 +68,18 @@ private List<Path> listRequestInterrupts(long deviceNumber) throws IOException {
     }
 
     private BitSet readAllowedCpus() throws IOException {
-BitSet cpus = new BitSet();
-Matcher line = ALLOWED_CPUS.matcher(Files.readString(root.resolve("proc/self/status")));
-Matcher range = CPU_RANGE.matcher(line.find() ? line.group(1) : "");
-while (range.find()) {
-cpus.set(Integer.parseInt(range.group(1)), Integer.parseInt(range.group(range.group(2) == null ? 1 : 2)) + 1);
-}
-return cpus;
-}
+        BitSet cpus = new BitSet();
+        Matcher line = ALLOWED_CPUS.matcher(Files.readString(root.resolve("proc/self/status")));
+        Matcher range = CPU_RANGE.matcher(line.find() ? line.group(1) : "");
+        while (range.find()) {
+            cpus.set(
+                    Integer.parseInt(range.group(1)),
+                    Integer.parseInt(range.group(range.group(2) == null ? 1 : 2)) + 1);
+        }
+        return cpus;
+    }
 
-private static List<Path> listDirectory(Path directory) throws IOException {
+    private static List<Path> listDirectory(Path directory) throws IOException {
         try (Stream<Path> entries = Files.list(directory)) {
             return entries.toList();
         }

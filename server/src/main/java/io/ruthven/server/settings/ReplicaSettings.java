@@ -135,8 +135,8 @@ public record ReplicaSettings(
     }
 
     private static ThreadSettings parseThreads(SettingValues values, int coreCount, boolean hasCpuQuota) {
-ThreadingMode mode = values.takeEnum("threading", ThreadingMode.selectDefault(coreCount, hasCpuQuota));
-boolean maySpin = mode == ThreadingMode.POLLING;
+        ThreadingMode mode = values.takeEnum("threading", ThreadingMode.selectDefault(coreCount, hasCpuQuota));
+        boolean maySpin = mode == ThreadingMode.POLLING;
         return new ThreadSettings(
                 values.takeInt("session_threads", mode.getSessionLoopCount(coreCount), 0, 64),
                 values.takeInt("bulk_threads", clamp(coreCount / 8, 1, 2), 1, 64),

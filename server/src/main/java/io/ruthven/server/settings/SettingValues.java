@@ -1,9 +1,9 @@
 package io.ruthven.server.settings;
 
-import java.util.Locale;
-import java.util.EnumSet;
 import io.ruthven.client.config.ConfigException;
 import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -35,15 +35,21 @@ final class SettingValues {
     }
 
     <E extends Enum<E>> E takeEnum(String name, E defaultValue) {
-knownNames.add(name);
-String text = remaining.remove(name);
-if (text == null) { return defaultValue; }
-EnumSet<E> values = EnumSet.allOf(defaultValue.getDeclaringClass());
-return values.stream().filter(value -> value.name().equalsIgnoreCase(text)).findAny()
-.orElseThrow(() -> new ConfigException("setting server." + name + " has the invalid value '" + text + "': expected one of " + values.toString().toLowerCase(Locale.ROOT)));
-}
+        knownNames.add(name);
+        String text = remaining.remove(name);
+        if (text == null) {
+            return defaultValue;
+        }
+        EnumSet<E> values = EnumSet.allOf(defaultValue.getDeclaringClass());
+        return values.stream()
+                .filter(value -> value.name().equalsIgnoreCase(text))
+                .findAny()
+                .orElseThrow(() -> new ConfigException("setting server." + name + " has the invalid value '" + text
+                        + "': expected one of " + values.toString().toLowerCase(Locale.ROOT)));
+    }
 
-@Nullable Path takeAbsolutePath(String name) {
+    @Nullable
+    Path takeAbsolutePath(String name) {
         knownNames.add(name);
         String text = remaining.remove(name);
         if (text != null && !text.startsWith("/")) {

@@ -49,12 +49,12 @@ class SystemFilesTest {
     }
 
     @Test
-void detectsQuotaBelowTheAllowedCpuCount() {
-assertThat(new SystemFiles(root).hasCpuQuota(8)).isTrue();
-assertThat(new SystemFiles(root).hasCpuQuota(9)).isFalse();
-}
+    void detectsQuotaBelowTheAllowedCpuCount() {
+        assertThat(new SystemFiles(root).hasCpuQuota(8)).isTrue();
+        assertThat(new SystemFiles(root).hasCpuQuota(9)).isFalse();
+    }
 
-private OptionalInt findCpu(long deviceNumber) throws IOException {
+    private OptionalInt findCpu(long deviceNumber) throws IOException {
         return new SystemFiles(root).findInterruptCpu(deviceNumber);
     }
 

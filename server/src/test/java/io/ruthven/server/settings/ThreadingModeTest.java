@@ -10,9 +10,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ThreadingModeTest {
     @ParameterizedTest
-    @CsvSource({"2, false, 0, false", "4, false, 1, false", "8, false, 2, true", "8, true, 2, false", "12, false, 3, true"})
+    @CsvSource({
+        "2, false, 0, false",
+        "4, false, 1, false",
+        "8, false, 2, true",
+        "8, true, 2, false",
+        "12, false, 3, true"
+    })
     void pollsOnlyWithSpareCoresAndNoQuota(int coreCount, boolean hasCpuQuota, int loopCount, boolean polls) {
-        ThreadSettings threads = ReplicaSettings.parse(Map.of(), coreCount, hasCpuQuota).threads();
+        ThreadSettings threads =
+                ReplicaSettings.parse(Map.of(), coreCount, hasCpuQuota).threads();
 
         assertThat(threads.sessionLoopCount()).isEqualTo(loopCount);
         assertThat(threads.sequencerSpinNs() > 0).isEqualTo(polls);
@@ -22,13 +29,15 @@ class ThreadingModeTest {
 
     @Test
     void settingOverridesDefaultMode() {
-        assertThat(ReplicaSettings.parse(Map.of("threading", "shared"), 32, false).threads())
+        assertThat(ReplicaSettings.parse(Map.of("threading", "shared"), 32, false)
+                        .threads())
                 .isEqualTo(new ThreadSettings(0, 2, 0, 0, false));
     }
 
     @Test
     void rejectsUnknownMode() {
         assertThatThrownBy(() -> ReplicaSettings.parse(Map.of("threading", "fast"), 32, false))
-                .hasMessage("setting server.threading has the invalid value 'fast': expected one of [shared, blocking, polling]");
+                .hasMessage(
+                        "setting server.threading has the invalid value 'fast': expected one of [shared, blocking, polling]");
     }
 }

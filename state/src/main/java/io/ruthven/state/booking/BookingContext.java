@@ -54,21 +54,24 @@ record BookingContext(
     }
 
     /** Returns the position of the recent fill that the command at {@code commandIndex} copies, if that is cached. */
-long findRecentOriginal(PreparedBatch batch, int commandIndex) {
-int index = batch.getFirstFill(commandIndex);
-if (batch.getFirstFill(commandIndex + 1) != index + 1 || catalogs.getClosedDates().isClosed(batch.fills.getEpochDay(index))) {
-return RecentFills.NO_POSITION;
-}
-long position = recorder.getRecentFills().findPosition(batch, index);
-if (position != RecentFills.NO_POSITION) { recordDuplicate(position); }
-return position;
-}
+    long findRecentOriginal(PreparedBatch batch, int commandIndex) {
+        int index = batch.getFirstFill(commandIndex);
+        if (batch.getFirstFill(commandIndex + 1) != index + 1
+                || catalogs.getClosedDates().isClosed(batch.fills.getEpochDay(index))) {
+            return RecentFills.NO_POSITION;
+        }
+        long position = recorder.getRecentFills().findPosition(batch, index);
+        if (position != RecentFills.NO_POSITION) {
+            recordDuplicate(position);
+        }
+        return position;
+    }
 
-void recordDuplicate(long originalPosition) {
-recorder.getRecentFills().recordDuplicate(getPosition(), originalPosition);
-}
+    void recordDuplicate(long originalPosition) {
+        recorder.getRecentFills().recordDuplicate(getPosition(), originalPosition);
+    }
 
-void defineInstrument(Instrument instrument) {
+    void defineInstrument(Instrument instrument) {
         catalogs.getReference().putInstrument(instrument);
         book.getInstruments().defineInstrument(instrument);
     }

@@ -43,7 +43,9 @@ final class DuplicateDetector {
         int index = context.countUnbookedFills(batch, 0);
         while (index < batch.getCommandCount()) {
             // A forbidden command has its result already, and so never learns whether its identity is booked.
-            if (!batch.hasEarlyResult(index) && !tryAnswerCopy(context, batch, index) && mayRepeat(context, batch, index)) {
+            if (!batch.hasEarlyResult(index)
+                    && !tryAnswerCopy(context, batch, index)
+                    && mayRepeat(context, batch, index)) {
                 finder = finder == null ? new DuplicateDetector(context, batch) : finder;
                 finder.startLookup(index);
             }
@@ -53,12 +55,14 @@ final class DuplicateDetector {
     }
 
     private static boolean tryAnswerCopy(BookingContext context, PreparedBatch batch, int commandIndex) {
-long position = context.findRecentOriginal(batch, commandIndex);
-if (position != RecentFills.NO_POSITION) { batch.setEarlyDuplicate(commandIndex, position); }
-return position != RecentFills.NO_POSITION;
-}
+        long position = context.findRecentOriginal(batch, commandIndex);
+        if (position != RecentFills.NO_POSITION) {
+            batch.setEarlyDuplicate(commandIndex, position);
+        }
+        return position != RecentFills.NO_POSITION;
+    }
 
-private static boolean mayRepeat(BookingContext context, PreparedBatch batch, int commandIndex) {
+    private static boolean mayRepeat(BookingContext context, PreparedBatch batch, int commandIndex) {
         for (int index = batch.getFirstFill(commandIndex); index < batch.getFirstFill(commandIndex + 1); index++) {
             if (context.mayBeBooked(batch, index)) {
                 return true;
@@ -119,7 +123,7 @@ private static boolean mayRepeat(BookingContext context, PreparedBatch batch, in
             return resolveCommand(commandIndex);
         }
         context.recordDuplicate(position);
-batch.setEarlyDuplicate(commandIndex, position);
+        batch.setEarlyDuplicate(commandIndex, position);
         return COMPLETED;
     }
 

@@ -73,8 +73,7 @@ final class FillFastPath {
             return false;
         }
         for (int index = start; index < end; index++) {
-            commitFills(
-                    batch, effects, index, index + 1, catalogs.getLog().getPosition());
+            commitFills(batch, effects, index, index + 1, catalogs.getLog().getPosition());
         }
         return true;
     }
@@ -145,7 +144,11 @@ final class FillFastPath {
         return index;
     }
 
-    private void commitFills(PreparedBatch batch, FillEffects effects, int start, int end, long firstPosition) { addToRows(batch.fills, effects, start, end); recorder.getRecentFills().addFills(batch, start, end, firstPosition); counters.countFills(batch.fills, start, end, firstPosition, catalogs.getLog().getTimestampMicros());
+    private void commitFills(PreparedBatch batch, FillEffects effects, int start, int end, long firstPosition) {
+        addToRows(batch.fills, effects, start, end);
+        recorder.getRecentFills().addFills(batch, start, end, firstPosition);
+        counters.countFills(
+                batch.fills, start, end, firstPosition, catalogs.getLog().getTimestampMicros());
         recorder.recordFills(
                 effects, start, end, firstPosition, context.attribution().createStamp());
     }

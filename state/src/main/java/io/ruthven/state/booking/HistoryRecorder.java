@@ -1,11 +1,11 @@
 package io.ruthven.state.booking;
 
-import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
@@ -40,7 +40,7 @@ public final class HistoryRecorder {
     private final ByteWriter record = new ByteWriter();
     private final long[] prefetchedHashes = new long[4];
     private final RecentFills recentFills = new RecentFills();
-private int maxEpochDay = NO_DATE;
+    private int maxEpochDay = NO_DATE;
 
     public HistoryRecorder(FillHistory history, LogState log) {
         this.history = history;
@@ -63,20 +63,22 @@ private int maxEpochDay = NO_DATE;
     }
 
     /** Does {@link #recordCommand} for a fill, or a group of only that fill, without decoding it. */
-void recordEncodedFill(PreparedBatch batch, int fillIndex, Result result, String principal) {
-record.clear();
-HistoryEntry.writeOrigin(record, log.getTimestampMicros(), truncatePrincipal(principal));
-int bodyLength = batch.fills.getBodyLength(fillIndex);
-record.writeVarLong(1L + bodyLength).writeByte(CommandType.FILL.getCode());
-record.writeRaw(batch.getBuffer(), batch.fills.getKeyOffset(fillIndex), bodyLength);
-result.encode(record);
-HistoryEntry.writeTail(record, NO_CHANGES, 0, false);
-appendRecord(NO_DATE, 0);
-}
+    void recordEncodedFill(PreparedBatch batch, int fillIndex, Result result, String principal) {
+        record.clear();
+        HistoryEntry.writeOrigin(record, log.getTimestampMicros(), truncatePrincipal(principal));
+        int bodyLength = batch.fills.getBodyLength(fillIndex);
+        record.writeVarLong(1L + bodyLength).writeByte(CommandType.FILL.getCode());
+        record.writeRaw(batch.getBuffer(), batch.fills.getKeyOffset(fillIndex), bodyLength);
+        result.encode(record);
+        HistoryEntry.writeTail(record, NO_CHANGES, 0, false);
+        appendRecord(NO_DATE, 0);
+    }
 
-RecentFills getRecentFills() { return recentFills; }
+    RecentFills getRecentFills() {
+        return recentFills;
+    }
 
-/** Returns the latest trade date recorded since the previous call. */
+    /** Returns the latest trade date recorded since the previous call. */
     public int pollMaxEpochDay() {
         int epochDay = maxEpochDay;
         maxEpochDay = NO_DATE;
@@ -126,7 +128,8 @@ RecentFills getRecentFills() { return recentFills; }
     /** Records chain state under the key ({@code id}, {@code revision}), which no booking's key can equal. */
     void recordChain(FillId id, int revision, Consumer<ByteWriter> encoder) {
         recentFills.evictFill(hashWrittenKey(writeBookingKey(id)));
-int keyLength = writeChainKey(id, revision); encoder.accept(RecordKind.CHAIN.writeTag(record));
+        int keyLength = writeChainKey(id, revision);
+        encoder.accept(RecordKind.CHAIN.writeTag(record));
         appendRecord(id.getEpochDay(), keyLength);
     }
 
@@ -218,10 +221,10 @@ int keyLength = writeChainKey(id, revision); encoder.accept(RecordKind.CHAIN.wri
 
     private void writeEntryHead(Command command, Result result, String principal) {
         HistoryEntry.writeHead(record, log.getTimestampMicros(), truncatePrincipal(principal), command, result);
-}
+    }
 
-private static String truncatePrincipal(String principal) {
-return principal.substring(0, Math.min(principal.length(), MAX_PRINCIPAL_LENGTH));
+    private static String truncatePrincipal(String principal) {
+        return principal.substring(0, Math.min(principal.length(), MAX_PRINCIPAL_LENGTH));
     }
 
     private void appendRecord(int epochDay, int keyLength) {

@@ -106,16 +106,19 @@ public final class Ledger {
 
     /** Applies the command at {@code index} of a resolved batch if it has only fills and certainly succeeds. */
     public boolean tryApplyFills(PreparedBatch batch, int index) {
-        return fastPath.tryApplyCommand(batch, index); }
+        return fastPath.tryApplyCommand(batch, index);
+    }
 
-/** Does {@link #applyBookings} for the command at {@code index} if it is known to be a copy of a recent fill. */
-public boolean tryApplyCopy(PreparedBatch batch, int index, String principal) {
-long position = context.findRecentOriginal(batch, index);
-if (position == RecentFills.NO_POSITION) { return false; }
-batch.setDuplicate(index, position);
-context.recorder().recordEncodedFill(batch, batch.getFirstFill(index), Result.ofDuplicate(position), principal);
-return true;
-}
+    /** Does {@link #applyBookings} for the command at {@code index} if it is known to be a copy of a recent fill. */
+    public boolean tryApplyCopy(PreparedBatch batch, int index, String principal) {
+        long position = context.findRecentOriginal(batch, index);
+        if (position == RecentFills.NO_POSITION) {
+            return false;
+        }
+        batch.setDuplicate(index, position);
+        context.recorder().recordEncodedFill(batch, batch.getFirstFill(index), Result.ofDuplicate(position), principal);
+        return true;
+    }
 
     /**
      * Computes an action or a reversal on the shards and {@code workers}. If it is the next command and the future
@@ -143,8 +146,9 @@ return true;
         if (result == null) {
             return applyNewBookings(command, bookings, principal);
         }
-        if (result.status() == Status.DUPLICATE) { context.recordDuplicate(result.position());
-result = context.isVersion1() ? result : TradeRules.explainDuplicate(context, bookings, result.position());
+        if (result.status() == Status.DUPLICATE) {
+            context.recordDuplicate(result.position());
+            result = context.isVersion1() ? result : TradeRules.explainDuplicate(context, bookings, result.position());
         }
         context.recorder().recordCommand(command, result, principal);
         return result;

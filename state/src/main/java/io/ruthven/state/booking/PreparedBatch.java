@@ -61,18 +61,18 @@ public final class PreparedBatch {
     private long lowSingleApplyBits;
 
     private long highSingleApplyBits;
-    
-/** One bit for each command with an early result. */
-private long lowEarlyBits;
 
-private long highEarlyBits;
+    /** One bit for each command with an early result. */
+    private long lowEarlyBits;
 
-/** One bit for each duplicate whose result is only its element of {@link #originalPositions}. */
-private long lowDuplicateBits;
+    private long highEarlyBits;
 
-private long highDuplicateBits;
-private final long[] originalPositions = new long[MAX_COMMAND_COUNT];
-private boolean hasOnlyFills;
+    /** One bit for each duplicate whose result is only its element of {@link #originalPositions}. */
+    private long lowDuplicateBits;
+
+    private long highDuplicateBits;
+    private final long[] originalPositions = new long[MAX_COMMAND_COUNT];
+    private boolean hasOnlyFills;
     private @Nullable Detail @Nullable [] details;
     private long firstPosition;
 
@@ -83,7 +83,11 @@ private boolean hasOnlyFills;
         commandCount = 0;
         lowSingleApplyBits = 0;
         highSingleApplyBits = 0;
-        lowEarlyBits = 0; highEarlyBits = 0; lowDuplicateBits = 0; highDuplicateBits = 0; hasOnlyFills = true;
+        lowEarlyBits = 0;
+        highEarlyBits = 0;
+        lowDuplicateBits = 0;
+        highDuplicateBits = 0;
+        hasOnlyFills = true;
         fills.clear();
         effectCount = 0;
         details = null;
@@ -124,7 +128,8 @@ private boolean hasOnlyFills;
     }
 
     void markForSingleApply(int index) {
-        lowSingleApplyBits |= getLowBit(index); highSingleApplyBits |= getHighBit(index);
+        lowSingleApplyBits |= getLowBit(index);
+        highSingleApplyBits |= getHighBit(index);
     }
 
     /** Returns whether a resolved batch seems to repeat old fills, judging by its first and last. Affects only speed. */
@@ -164,17 +169,23 @@ private boolean hasOnlyFills;
 
     /** Answers a command that is then neither logged nor applied. */
     public void setEarlyResult(int index, Result result) {
-        setResult(index, result); markEarly(index); }
+        setResult(index, result);
+        markEarly(index);
+    }
 
-/** Does {@link #setEarlyResult} for a duplicate that has no reason, without allocation. */
-void setEarlyDuplicate(int index, long originalPosition) { setDuplicate(index, originalPosition); markEarly(index); }
+    /** Does {@link #setEarlyResult} for a duplicate that has no reason, without allocation. */
+    void setEarlyDuplicate(int index, long originalPosition) {
+        setDuplicate(index, originalPosition);
+        markEarly(index);
+    }
 
-/** Does {@link #setResult} for a duplicate that has no reason, without allocation. */
-void setDuplicate(int index, long originalPosition) {
-originalPositions[index] = originalPosition;
-lowDuplicateBits |= getLowBit(index); highDuplicateBits |= getHighBit(index);
-markForSingleApply(index);
-}
+    /** Does {@link #setResult} for a duplicate that has no reason, without allocation. */
+    void setDuplicate(int index, long originalPosition) {
+        originalPositions[index] = originalPosition;
+        lowDuplicateBits |= getLowBit(index);
+        highDuplicateBits |= getHighBit(index);
+        markForSingleApply(index);
+    }
 
     /** Keeps the commands out of the log that a replica of {@code activeVersion} could not decode. */
     public void rejectCommandsAbove(int activeVersion) {
@@ -217,8 +228,11 @@ markForSingleApply(index);
 
     /** Requires that the batch has been applied. */
     public Status getStatus(int index) {
-        if (isDuplicate(index)) { return Status.DUPLICATE; }
-Result result = findResult(index); return result == null ? Status.APPLIED : result.status();
+        if (isDuplicate(index)) {
+            return Status.DUPLICATE;
+        }
+        Result result = findResult(index);
+        return result == null ? Status.APPLIED : result.status();
     }
 
     /** Passes the result of every command to {@code sink}, in order. Requires that the batch has been applied. */
@@ -226,10 +240,14 @@ Result result = findResult(index); return result == null ? Status.APPLIED : resu
         long position = firstPosition;
         for (int index = 0; index < commandCount; index++) {
             Result result = findResult(index);
-            if (isDuplicate(index)) { sink.onResult(Status.DUPLICATE, originalPositions[index], Reason.NONE); } else if (result == null) { sink.onResult(Status.APPLIED, position, Reason.NONE);
+            if (isDuplicate(index)) {
+                sink.onResult(Status.DUPLICATE, originalPositions[index], Reason.NONE);
+            } else if (result == null) {
+                sink.onResult(Status.APPLIED, position, Reason.NONE);
             } else {
                 sink.onResult(result.status(), result.position(), result.reason());
-                } position += hasEarlyResult(index) ? 0 : 1;
+            }
+            position += hasEarlyResult(index) ? 0 : 1;
         }
     }
 
@@ -267,17 +285,28 @@ Result result = findResult(index); return result == null ? Status.APPLIED : resu
         }
     }
 
-    private void markEarly(int index) { lowEarlyBits |= getLowBit(index); highEarlyBits |= getHighBit(index); }
+    private void markEarly(int index) {
+        lowEarlyBits |= getLowBit(index);
+        highEarlyBits |= getHighBit(index);
+    }
 
-private boolean isDuplicate(int index) { return hasBit(lowDuplicateBits, highDuplicateBits, index); }
+    private boolean isDuplicate(int index) {
+        return hasBit(lowDuplicateBits, highDuplicateBits, index);
+    }
 
-private static long getLowBit(int index) { return index < Long.SIZE ? 1L << index : 0; }
+    private static long getLowBit(int index) {
+        return index < Long.SIZE ? 1L << index : 0;
+    }
 
-private static long getHighBit(int index) { return index < Long.SIZE ? 0 : 1L << index; }
+    private static long getHighBit(int index) {
+        return index < Long.SIZE ? 0 : 1L << index;
+    }
 
-private static boolean hasBit(long lowBits, long highBits, int index) { return ((index < Long.SIZE ? lowBits : highBits) & (1L << index)) != 0; }
+    private static boolean hasBit(long lowBits, long highBits, int index) {
+        return ((index < Long.SIZE ? lowBits : highBits) & (1L << index)) != 0;
+    }
 
-private int getOffset(int index) {
+    private int getOffset(int index) {
         return starts[2 * index];
     }
 

@@ -48,7 +48,12 @@ final class RecentFills {
         for (int index = start; index < end; index++) {
             int offset = (int) endOffset & (RING_BYTES - 1);
             Bytes.putLong(ring, offset, firstPosition + index - start);
-            System.arraycopy(batch.getBuffer(), fills.getKeyOffset(index), ring, offset + Long.BYTES, fills.getBodyLength(index));
+            System.arraycopy(
+                    batch.getBuffer(),
+                    fills.getKeyOffset(index),
+                    ring,
+                    offset + Long.BYTES,
+                    fills.getBodyLength(index));
             slots[getSlot(fills.getHash(index))] = endOffset;
             endOffset += Long.BYTES + fills.getBodyLength(index);
         }

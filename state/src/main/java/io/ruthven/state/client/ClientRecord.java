@@ -32,7 +32,7 @@ final class ClientRecord {
 
     private final NavigableMap<Long, ResultRange> ranges = new TreeMap<>();
     private final SkippedRanges skipped = new SkippedRanges();
-private long firstRetainedSequence;
+    private long firstRetainedSequence;
     private long nextSequence;
     private long lastPosition;
 
@@ -83,7 +83,7 @@ private long firstRetainedSequence;
     void discardResultsBefore(long sequence) {
         firstRetainedSequence = Math.max(firstRetainedSequence, sequence);
         skipped.discardRangesBefore(sequence);
-while (!ranges.isEmpty() && ranges.firstEntry().getValue().getEndSequence() <= sequence) {
+        while (!ranges.isEmpty() && ranges.firstEntry().getValue().getEndSequence() <= sequence) {
             ranges.pollFirstEntry();
         }
     }
@@ -93,13 +93,15 @@ while (!ranges.isEmpty() && ranges.firstEntry().getValue().getEndSequence() <= s
         copy.firstRetainedSequence = firstRetainedSequence;
         copy.nextSequence = nextSequence;
         copy.lastPosition = lastPosition;
-        copy.ranges.putAll(ranges); skipped.copyTo(copy.skipped);
+        copy.ranges.putAll(ranges);
+        skipped.copyTo(copy.skipped);
         return copy;
     }
 
     void encode(ByteWriter writer) {
         writer.writeVarLong(firstRetainedSequence).writeVarLong(nextSequence).writeVarLong(lastPosition);
-        writer.writeList(ranges.values(), ResultRange::encode); skipped.encode(writer);
+        writer.writeList(ranges.values(), ResultRange::encode);
+        skipped.encode(writer);
     }
 
     static ClientRecord decode(ByteReader reader) {
@@ -108,7 +110,8 @@ while (!ranges.isEmpty() && ranges.firstEntry().getValue().getEndSequence() <= s
         client.nextSequence = reader.readVarLong();
         client.lastPosition = reader.readVarLong();
         reader.readList(input -> new ResultRange(input.readVarLong(), input.readVarLong(), Result.decode(input)))
-                .forEach(client::addRange); client.skipped.decode(reader);
+                .forEach(client::addRange);
+        client.skipped.decode(reader);
         return client;
     }
 

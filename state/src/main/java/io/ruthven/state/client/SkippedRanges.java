@@ -18,7 +18,9 @@ final class SkippedRanges {
     private int head;
     private int tail;
 
-    int getCount() { return (tail - head) / 2; }
+    int getCount() {
+        return (tail - head) / 2;
+    }
 
     /** Requires that {@code start} exceeds the end of every range. */
     void addRange(long start, long end) {
@@ -38,22 +40,32 @@ final class SkippedRanges {
 
     /** Removes the ranges that lie wholly before {@code sequence}. */
     void discardRangesBefore(long sequence) {
-        while (head < tail && bounds[head + 1] <= sequence) { head += 2; }
-        if (bounds.length > MAX_IDLE_CAPACITY && tail - head < MAX_IDLE_CAPACITY / 2) { moveBounds(new long[MAX_IDLE_CAPACITY]); }
+        while (head < tail && bounds[head + 1] <= sequence) {
+            head += 2;
+        }
+        if (bounds.length > MAX_IDLE_CAPACITY && tail - head < MAX_IDLE_CAPACITY / 2) {
+            moveBounds(new long[MAX_IDLE_CAPACITY]);
+        }
     }
 
     void copyTo(SkippedRanges target) {
-        for (int index = head; index < tail; index += 2) { target.addRange(bounds[index], bounds[index + 1]); }
+        for (int index = head; index < tail; index += 2) {
+            target.addRange(bounds[index], bounds[index + 1]);
+        }
     }
 
     void encode(ByteWriter writer) {
         writer.writeVarLong(getCount());
-        for (int index = head; index < tail; index++) { writer.writeVarLong(bounds[index]); }
+        for (int index = head; index < tail; index++) {
+            writer.writeVarLong(bounds[index]);
+        }
     }
 
     /** Loads this empty instance. */
     void decode(ByteReader reader) {
-        for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) { addRange(reader.readVarLong(), reader.readVarLong()); }
+        for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
+            addRange(reader.readVarLong(), reader.readVarLong());
+        }
     }
 
     private void moveBounds(long[] target) {

@@ -19,6 +19,7 @@ class SkippedRangesTest {
 
         ranges.discardRangesBefore(49_981);
 
-        assertThat(LongStream.range(0, 50_010).filter(ranges::containsSequence)).containsExactly(49_980L, 49_981L, 49_990L, 49_991L);
+        assertThat(LongStream.range(0, 50_010).filter(ranges::containsSequence))
+                .containsExactly(49_980L, 49_981L, 49_990L, 49_991L);
     }
 }
