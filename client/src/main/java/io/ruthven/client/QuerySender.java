@@ -29,7 +29,9 @@ final class QuerySender {
     /** How long queries stay on the leader after a failure has moved them there. */
     private static final long LEADER_FALLBACK_NS = 2_000_000_000;
 
-    private final Clock clock;
+    private static final long STREAM_READ_INDEX_INTERVAL_NS = 250_000_000;
+
+private final Clock clock;
     private final ClusterSessions sessions;
     private final long timeoutNs;
     private final Set<PendingQuery> unanswered = new LinkedHashSet<>();
@@ -40,6 +42,7 @@ final class QuerySender {
     private int sessionIndex;
     private int avoidedLeaderId;
     private long lastFailureNs;
+private long lastStreamReadIndexNs;
     private long lastReadPosition;
 
     /** Whether the watermark is known to cover everything that was acknowledged before this client started. */
@@ -86,6 +89,7 @@ final class QuerySender {
     QuerySender(Platform platform, ClusterSessions sessions, ClientSettings settings) {
         this.clock = platform.getClock();
         this.sessions = sessions;
+this.lastStreamReadIndexNs = clock.getMonotonicNs();
         this.timeoutNs = settings.timeout().toNanos();
         this.sessionIndex = platform.getRandom().nextInt(sessions.getSessions().size());
     }
@@ -172,11 +176,24 @@ final class QuerySender {
 
     private void sendRead(Attempt attempt, RequestConnection connection, Watermark minimum) {
         Query query = attempt.pending.query;
-        ReadBarrier barrier = new ReadBarrier(minimum, !hasReadIndex || !(query instanceof Query.Positions));
+        ReadBarrier barrier = new ReadBarrier(minimum, !hasReadIndex || claimReadIndex(query));
         connection.send(new Request.Read(barrier, query), response -> onResponse(attempt, response));
     }
 
-    /** Prefers a replica that knows a leader, because another may be partitioned, and then one that is not slow. */
+    /** A change stream needs a read index only to detect that its replica is isolated or behind. */
+private boolean claimReadIndex(Query query) {
+if (!(query instanceof Query.Changes)) {
+return !(query instanceof Query.Positions);
+}
+long nowNs = clock.getMonotonicNs();
+boolean isDue = nowNs - lastStreamReadIndexNs >= STREAM_READ_INDEX_INTERVAL_NS;
+if (isDue) {
+lastStreamReadIndexNs = nowNs;
+}
+return isDue;
+}
+
+/** Prefers a replica that knows a leader, because another may be partitioned, and then one that is not slow. */
     private @Nullable ReplicaSession selectSession() {
         List<ReplicaSession> candidates = sessions.getSessions();
         ReplicaSession fallback = null;
@@ -245,6 +262,7 @@ final class QuerySender {
         attempt.pending.attempt = null;
         sessionIndex = sessions.getSessions().indexOf(attempt.session) + 1;
         lastFailureNs = clock.getMonotonicNs();
+lastStreamReadIndexNs = lastFailureNs - STREAM_READ_INDEX_INTERVAL_NS;
     }
 
     private void failQuery(PendingQuery pending, Failure failure) {

@@ -81,6 +81,28 @@ paths:
           description: The rows, in key order. An undefined account, desk or instrument gets 404 instead.
           content: {application/json: {schema: {$ref: "#/components/schemas/Positions"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/changes:
+    get:
+      summary: The next batch of the change stream
+      description: At the end of the log, it waits up to 100 ms for a commit. Repeat it with Ruthven-Position as `after`.
+      parameters:
+        - {name: after, in: query, required: true, description: Exclusive., schema: {type: integer, minimum: 0}}
+        - {name: until, in: query, description: Inclusive and above `after`., schema: {type: integer}}
+        - {name: account_name, in: query, description: Replaces account_id., schema: {type: string}}
+        - {name: symbol, in: query, description: Replaces instrument_id., schema: {type: string}}
+        - {name: account_id, in: query, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: instrument_id, in: query, schema: {$ref: "#/components/schemas/Id"}}
+        - $ref: "#/components/parameters/ClusterId"
+        - $ref: "#/components/parameters/MinPosition"
+        - $ref: "#/components/parameters/MinTerm"
+      responses:
+        "200":
+          description: One JSON line per position with selected changes, possibly none. Deleted history gets 404 instead.
+          headers:
+            Ruthven-Position: {description: The body has every selected change up to it., schema: {type: integer}}
+            Ruthven-History-Token: {description: "CLUSTER_ID:POSITION:TERM", schema: {type: string}}
+          content: {application/x-ndjson: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/fills:
     post:
       summary: Submits fills, cancels and corrections, which apply in order

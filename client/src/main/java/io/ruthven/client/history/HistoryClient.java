@@ -1,5 +1,7 @@
 package io.ruthven.client.history;
 
+import io.ruthven.client.changes.ChangeSubscription;
+import io.ruthven.client.changes.ChangeStream;
 import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.ByteReader;
@@ -109,7 +111,12 @@ public final class HistoryClient {
                 .readVarLong();
     }
 
-    private <T> Iterator<T> startScan(
+    /** Returns a stream of the row changes that {@code subscription} selects. */
+public ChangeStream openChangeStream(ChangeSubscription subscription) {
+return new ChangeStream(client, executor, subscription);
+}
+
+private <T> Iterator<T> startScan(
             long firstPosition, long lastPosition, HistoryFilter filter, Function<List<HistoryEntry>, T> mapper) {
         return new HistoryScan<>(
                 new Query.History(firstPosition, lastPosition, filter),

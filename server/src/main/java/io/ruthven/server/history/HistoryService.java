@@ -1,5 +1,7 @@
 package io.ruthven.server.history;
 
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -15,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 
-/** Answers {@link Query.Fill} and {@link Query.History} with a {@link io.ruthven.protocol.history.HistoryPage}. */
+/** Answers {@link Query.Fill}, {@link Query.History} and {@link Query.Changes} with a {@link HistoryPage}. */
 public final class HistoryService {
     private static final int SCAN_THREAD_COUNT = 2;
     private static final int MAX_PENDING_SCANS = 32;
@@ -31,7 +33,10 @@ public final class HistoryService {
 
     /** Runs on the sequencer. */
     public CompletableFuture<byte[]> answer(Query query, StateMachine state, FillHistory history) {
-        return query instanceof Query.Fill fill
+        if (query instanceof Query.Changes changes) {
+return scanChanges(changes, state, history);
+}
+return query instanceof Query.Fill fill
                 ? findFill(fill, state, history)
                 : startScan((Query.History) query, state, history);
     }
@@ -55,7 +60,17 @@ public final class HistoryService {
                 });
     }
 
-    private CompletableFuture<byte[]> startScan(Query.History query, StateMachine state, FillHistory history) {
+    private CompletableFuture<byte[]> scanChanges(Query.Changes query, StateMachine state, FillHistory history) {
+if (query.fromPosition() == state.getPosition() + 1) {
+ByteWriter emptyPage = new ByteWriter();
+HistoryPage.writeEnd(emptyPage, query.fromPosition(), query.fromRecordIndex());
+return CompletableFuture.completedFuture(emptyPage.toByteArray());
+}
+Query.History range = new Query.History(query.fromPosition(), Math.min(query.toPosition(), state.getPosition()), query.filter());
+return startScan(range.resumeAt(query.fromPosition(), query.fromRecordIndex()), state, history);
+}
+
+private CompletableFuture<byte[]> startScan(Query.History query, StateMachine state, FillHistory history) {
         long appliedPosition = state.getPosition();
         if (query.fromPosition() < 1
                 || query.fromPosition() > query.toPosition()

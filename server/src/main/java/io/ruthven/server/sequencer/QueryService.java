@@ -1,5 +1,7 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BookedAction;
@@ -54,6 +56,7 @@ final class QueryService {
     private final ReadBarriers barriers;
     private final Executor workers;
     private final HistoryService history;
+private final TailWaiters tailWaiters = new TailWaiters();
     private int inlineRowBudget = INLINE_ROWS_PER_POLL;
 
     QueryService(Applier applier, ReadBarriers barriers, Executor workers, HistoryService history) {
@@ -64,6 +67,29 @@ final class QueryService {
     }
 
     void answerRead(Request.Read read, Responder responder) {
+if (read.query() instanceof Query.Changes changes) {
+barriers.runAfter(read.barrier(), ErrorCode.UNAVAILABLE, () -> awaitChanges(changes, responder), responder::respond);
+} else {
+answerAfterBarrier(read, responder);
+}
+}
+
+void handleTimeouts(long nowNs) {
+tailWaiters.handleTimeouts(nowNs);
+}
+
+private void awaitChanges(Query.Changes query, Responder responder) {
+Watermark applied = applier.getWatermark();
+if (query.fromPosition() == applied.position() + 1) {
+// The second barrier fails the read if the replica has stopped serving in the meantime.
+Request.Read read = new Request.Read(new ReadBarrier(applied, false), query);
+tailWaiters.addWaiter(applied.position(), () -> answerAfterBarrier(read, responder));
+} else {
+answerQuery(query, responder);
+}
+}
+
+private void answerAfterBarrier(Request.Read read, Responder responder) {
         barriers.runAfter(
                 read.barrier(), ErrorCode.UNAVAILABLE, () -> answerQuery(read.query(), responder), responder::respond);
     }
@@ -71,6 +97,7 @@ final class QueryService {
     /** Answers the reads whose barrier has been reached. Called once per poll of the sequencer. */
     void releaseReads() {
         barriers.releaseAppliedReads();
+tailWaiters.releaseWaiters(applier);
         inlineRowBudget = INLINE_ROWS_PER_POLL;
     }
 
