@@ -64,7 +64,8 @@ class Transport:
         self.replica_index = (self.replica_index + 1) % len(self.config.addresses)
 
     def avoid_replica(self, replica_id: int) -> None:
-        if self.config.replica_names[self.config.addresses[self.replica_index]] == f"replica-{replica_id}":
+        addresses = self.config.addresses
+        if len(addresses) > 1 and self.config.replica_names[addresses[self.replica_index]] == f"replica-{replica_id}":
             self.select_next_replica()
 
     def abandon_connection(self) -> None:

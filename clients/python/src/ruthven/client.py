@@ -3,6 +3,7 @@
 import json
 import os
 import re
+from collections.abc import Iterator
 from datetime import datetime
 from decimal import Decimal
 from threading import RLock
@@ -13,6 +14,7 @@ from weakref import WeakSet
 
 from ruthven._config import find_config_file
 from ruthven._transport import Response, Transport
+from ruthven.changes import ChangeBatch, parse_changes
 from ruthven.cut import Cut
 from ruthven.errors import CorruptCutError
 
@@ -74,12 +76,7 @@ class Client:
 
         A ``str`` is an account's name or a symbol. An undefined account or instrument is an error, not an empty result.
         """
-        parameters: dict[str, object] = {
-            "account_name" if isinstance(account_id, str) else "account_id": account_id,
-            "symbol" if isinstance(instrument_id, str) else "instrument_id": instrument_id,
-            "desk": desk,
-        }
-        answer = self._request_json("/v1/positions", parameters)
+        answer = self._request_json("/v1/positions", {**_format_row_filter(account_id, instrument_id), "desk": desk})
         rows = [
             PositionRow(row["account_id"], row["instrument_id"], Decimal(row["quantity"]), Decimal(row["cash"]))
             for row in answer["rows"]
@@ -120,6 +117,28 @@ class Client:
         with self._lock:
             return self._bulk.send_request(self._format_url(f"/v1/cuts/{position:d}", {}), None, verify_cut)
 
+    def stream_changes(
+        self,
+        after: int,
+        *,
+        until: int | None = None,
+        account_id: int | str | None = None,
+        instrument_id: int | str | None = None,
+    ) -> Iterator[ChangeBatch]:
+        """Yields the committed row changes above position ``after``, up to and including ``until``.
+
+        A position is never divided between batches. An idle stream yields an empty batch about every 100 ms.
+        """
+        if after < 0 or (until is not None and until < after):
+            raise ValueError(f"after={after} must be neither negative nor above until={until}")
+        parameters = {"until": until, **_format_row_filter(account_id, instrument_id)}
+        while after != until:
+            with self._lock:
+                url = self._format_url("/v1/changes", {"after": after, **parameters})
+                batch = self._bulk.send_request(url, None, self._parse_batch)
+            after = batch.position
+            yield batch
+
     def close(self) -> None:
         with self._lock:
             self._session.close()
@@ -142,6 +161,11 @@ class Client:
         self._bulk.avoid_replica(int(response.headers.get("Ruthven-Leader-Id", 0)))
         return answer
 
+    def _parse_batch(self, response: Response) -> ChangeBatch:
+        self._extend_history(*_parse_history_token(response.headers["Ruthven-History-Token"]))
+        self._bulk.avoid_replica(int(response.headers["Ruthven-Leader-Id"]))
+        return ChangeBatch(int(response.headers["Ruthven-Position"]), parse_changes(response.body))
+
     def _extend_history(self, cluster_id: str, position: int, term: int) -> None:
         """Ignores a position without a term, which identifies no history."""
         self._cluster_id = cluster_id
@@ -157,6 +181,13 @@ class Client:
     def _format_url(self, path: str, parameters: dict[str, object]) -> str:
         values = {"cluster_id": self._cluster_id, **self._watermark, **parameters}
         return f"{path}?{urlencode({name: value for name, value in values.items() if value is not None})}"
+
+
+def _format_row_filter(account_id: int | str | None, instrument_id: int | str | None) -> dict[str, object]:
+    return {
+        "account_name" if isinstance(account_id, str) else "account_id": account_id,
+        "symbol" if isinstance(instrument_id, str) else "instrument_id": instrument_id,
+    }
 
 
 def _parse_history_token(token: str) -> tuple[str, int, int]:

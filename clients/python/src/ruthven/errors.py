@@ -13,6 +13,10 @@ class CorruptCutError(RuthvenError):
     """The bytes are not a complete, intact cut of a supported format version."""
 
 
+class DivergenceError(RuthvenError):
+    """A live book does not match the cluster's history."""
+
+
 class UnavailableError(RuthvenError):
     """No replica gave a valid answer before the timeout."""
 
