@@ -13,7 +13,7 @@ final class BulkStream implements CutStream {
     private final EventLoop loop;
     private final BulkConnector connector;
     private final int replicaId;
-    private @Nullable RequestConnection connection;
+    private volatile @Nullable RequestConnection connection;
     private boolean isClosed;
 
     BulkStream(EventLoop loop, BulkConnector connector, int replicaId) {
@@ -39,7 +39,13 @@ final class BulkStream implements CutStream {
         }));
     }
 
-    /** That a cut does not exist may also be the answer of another history. */
+    @Override
+public int getPartialByteCount() {
+RequestConnection current = connection;
+return current == null ? 0 : current.getPartialByteCount();
+}
+
+/** That a cut does not exist may also be the answer of another history. */
     private void verifyManifest(RequestConnection source, Response response, Consumer<Response> callback) {
         if (response instanceof Response.Failure failure && failure.code().isRetryable()) {
             callback.accept(response);

@@ -1,5 +1,6 @@
 package io.ruthven.client.cut;
 
+import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.ByteReader;
@@ -105,30 +106,32 @@ public final class CutClient implements AutoCloseable {
     /** Does the same for the highest position whose log time is not after {@code time}, which must have passed. */
     public CompletableFuture<Cut> createCutAt(String requestId, Instant time) {
         Query query = new Query.PositionAt(EpochMicros.fromInstant(time));
-        return client.submit(new AdvanceLogTime())
-                .thenCompose(result -> {
-                    if (!result.isSuccess()) {
-                        throw createRefusal(requestId, result);
-                    }
-                    return client.query(query);
-                })
-                .thenCompose(answer -> createCutAt(requestId, new ByteReader(answer.value()).readVarLong()));
-    }
+        return submitCommand(requestId, new AdvanceLogTime()).thenCompose(result -> client.query(query))
+.thenCompose(answer -> createCutAt(requestId, new ByteReader(answer.value()).readVarLong()));
+}
 
-    private CompletableFuture<Cut> requestCut(String requestId, Command command) {
-        return client.submit(command).thenCompose(result -> {
-            if (!result.isSuccess()) {
-                throw createRefusal(requestId, result);
-            }
-            return result.status() == Status.APPLIED
-                    ? startDownload(result.position(), countFastFollowers(), NEW_CUT_ROUND_TIMEOUT_NS)
-                    : getCut(result.position());
-        });
-    }
+/** Places a cut in the log without downloading it, and returns its position. */
+public CompletableFuture<Long> placeCut(String requestId, String marksVersion) {
+return submitCommand(requestId, new CreateCut(requestId, marksVersion)).thenApply(Result::position);
+}
+
+/** Internal: downloads a new cut, except for those of {@code knownParts} that its manifest lists. */
+public CompletableFuture<Cut> completeCut(long position, List<CutPart> knownParts) {
+return startDownload(position, countFastFollowers(), NEW_CUT_ROUND_TIMEOUT_NS, knownParts);
+}
+
+private CompletableFuture<Cut> requestCut(String requestId, Command command) {
+return submitCommand(requestId, command).thenCompose(result -> result.status() == Status.APPLIED ? completeCut(result.position(), List.of()) : getCut(result.position()));
+}
+
+private CompletableFuture<Result> submitCommand(String requestId, Command command) {
+return client.submit(command).thenApply(result -> { if (!result.isSuccess()) { throw createRefusal(requestId, result); }
+return result; });
+}
 
     /** Downloads the retained cut at {@code position}. */
     public CompletableFuture<Cut> getCut(long position) {
-        return startDownload(position, 1, OLD_CUT_ROUND_TIMEOUT_NS);
+        return startDownload(position, 1, OLD_CUT_ROUND_TIMEOUT_NS, List.of());
     }
 
     /** Fails the downloads in progress and closes the connections. Cuts already delivered stay valid. */
@@ -148,14 +151,15 @@ public final class CutClient implements AutoCloseable {
         return started;
     }
 
-    private CompletableFuture<Cut> startDownload(long position, int replicaCount, long roundTimeoutNs) {
+    private CompletableFuture<Cut> startDownload(long position, int replicaCount, long roundTimeoutNs, List<CutPart> knownParts) {
         CutDownload download = new CutDownload(
                 position,
                 orderReplicas(position),
                 pool,
                 client.getSettings().timeout().toNanos());
         download.setProgressListener(progressListener);
-        downloads.add(download);
+        download.setKnownParts(knownParts);
+downloads.add(download);
         if (isClosed) {
             failDownloads();
         }

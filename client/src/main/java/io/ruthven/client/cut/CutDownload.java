@@ -27,7 +27,8 @@ import java.util.stream.Collectors;
  * window of part requests open, so a faster replica sends more and a paused one nothing. A replica that fails or sends
  * a wrong byte is dropped, and the next one is asked. When progress stops, a new round forgets all open requests and
  * asks one more replica than the last round did. Parts are kept across rounds. At the end, an idle stream repeats a
- * request that is still open at another replica, so that the slower link does not determine the time.
+ * request that is still open at another replica, so that the slower link does not determine the time. No request is
+ * repeated while the {@link LinkMonitor} finds the client's own link slow.
  */
 final class CutDownload {
     /** Requests per stream: about 1 MB, which covers the bandwidth-delay product of a data center link. */
@@ -60,7 +61,12 @@ final class CutDownload {
     private final Map<Integer, Attempt> attempts = new LinkedHashMap<>();
     private final Map<Integer, Response.Failure> failures = new TreeMap<>();
     private final BitSet openIndexes = new BitSet();
-    private final BitSet hedgedIndexes = new BitSet();
+    
+/** Unlike {@link #openIndexes}, it includes the requests of earlier rounds. */
+private final BitSet unansweredIndexes = new BitSet();
+
+private final LinkMonitor link;
+private final BitSet hedgedIndexes = new BitSet();
     private final CompletableFuture<Cut> result = new CompletableFuture<>();
     private Consumer<DownloadProgress> progressListener = progress -> {};
     private int askedCount;
@@ -80,7 +86,10 @@ final class CutDownload {
         this.pool = pool;
         this.timeoutNs = timeoutNs;
         received = new ReceivedParts(pool);
-    }
+link = new LinkMonitor(replicas.stream().flatMap(replica -> replica.streams.stream()).toList());
+}
+
+synchronized void setKnownParts(List<CutPart> parts) { received.setKnownParts(parts); }
 
     CompletableFuture<Cut> getResult() {
         return result;
@@ -102,13 +111,20 @@ final class CutDownload {
 
     synchronized void start(long nowNs, int replicaCount, long firstRoundTimeoutNs) {
         lastProgressNs = nowNs;
-        startRound(nowNs, replicaCount, firstRoundTimeoutNs);
+link.pollProgress(nowNs);
+startRound(nowNs, replicaCount, firstRoundTimeoutNs);
     }
 
     /** Checks the timeouts; called periodically until the result is done. */
     synchronized void onTick(long nowNs) {
         reportProgress();
-        if (!mayHedge && received.getManifest() != null) {
+        if (link.pollProgress(nowNs)) {
+lastProgressNs = nowNs;
+}
+if (link.isSlow() && !attempts.isEmpty()) {
+roundProgressNs = nowNs;
+}
+if (!mayHedge && received.getManifest() != null) {
             mayHedge = true;
             attempts.values().forEach(this::hedgeOpenRequests);
         }
@@ -156,12 +172,14 @@ final class CutDownload {
 
     private void requestPart(Attempt attempt, int streamIndex, int partIndex) {
         attempt.openCounts[streamIndex]++;
+unansweredIndexes.set(partIndex);
+long requestNs = link.getTickNs();
         attempt.openIndexes.set(partIndex);
         openIndexes.set(partIndex);
         attempt.replica.streams.get(streamIndex).sendRequest(new GetCutPart(position, partIndex), response -> {
             if (response instanceof Response.Data data) {
                 CutPart part = pool.copyPart(data.array(), data.offset(), data.length());
-                if (!handleEvent(attempt, () -> onPart(attempt, streamIndex, partIndex, part))) {
+                if (!handleEvent(attempt, () -> onPart(attempt, streamIndex, partIndex, part, requestNs))) {
                     pool.recyclePart(part);
                 }
             } else {
@@ -192,7 +210,9 @@ final class CutDownload {
         return true;
     }
 
-    private void onPart(Attempt attempt, int streamIndex, int partIndex, CutPart part) {
+    private void onPart(Attempt attempt, int streamIndex, int partIndex, CutPart part, long requestNs) {
+unansweredIndexes.clear(partIndex);
+link.recordPart(part.length(), requestNs);
         if (isCurrent(attempt) && attempt.openIndexes.get(partIndex)) {
             attempt.openCounts[streamIndex]--;
             attempt.openIndexes.clear(partIndex);
@@ -259,13 +279,17 @@ final class CutDownload {
         Attempt attempt = attempts.remove(replicaId);
         if (attempt != null) {
             openIndexes.andNot(attempt.openIndexes);
+unansweredIndexes.andNot(attempt.openIndexes);
             askNextReplica();
         }
     }
 
     /** Deals the lowest missing indexes to the streams in turn, because replicas render in index order. */
     private void fillWindows() {
-        int partIndex = findUnrequestedIndex(0);
+        if (received.needsManifest()) {
+return;
+}
+int partIndex = findUnrequestedIndex(0);
         for (int depth = 1; depth <= WINDOW; depth++) {
             for (Attempt attempt : attempts.values()) {
                 for (int streamIndex = 0; streamIndex < attempt.openCounts.length; streamIndex++) {
@@ -281,7 +305,7 @@ final class CutDownload {
     /** Gives each idle stream the missing part that another replica will send last. No part is hedged twice. */
     private void hedgeOpenRequests(Attempt attempt) {
         for (int streamIndex = 0; streamIndex < attempt.openCounts.length; streamIndex++) {
-            int partIndex = attempt.openCounts[streamIndex] == 0 ? findHedgeIndex(attempt) : -1;
+            int partIndex = attempt.openCounts[streamIndex] == 0 && !link.isSlow() ? findHedgeIndex(attempt) : -1;
             if (partIndex >= 0) {
                 hedgedIndexes.set(partIndex);
                 requestPart(attempt, streamIndex, partIndex);
@@ -299,8 +323,8 @@ final class CutDownload {
 
     private int findUnrequestedIndex(int fromIndex) {
         int index = received.findMissingIndex(fromIndex);
-        while (openIndexes.get(index)) {
-            index = received.findMissingIndex(openIndexes.nextClearBit(index));
+        while (openIndexes.get(index) || (link.isSlow() && unansweredIndexes.get(index))) {
+index = received.findMissingIndex(index + 1);
         }
         return index;
     }

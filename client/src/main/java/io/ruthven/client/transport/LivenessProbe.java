@@ -14,6 +14,7 @@ public final class LivenessProbe {
     private final EventLoop loop;
     private final RequestConnection connection;
     private long observedFrameCount;
+private int observedByteCount;
 
     /** Positive while a probe is unanswered. */
     private int remainingIntervalCount;
@@ -32,7 +33,8 @@ public final class LivenessProbe {
         if (connection.isClosed()) {
             return;
         }
-        if (connection.getReceivedFrameCount() != observedFrameCount) {
+        if (connection.getReceivedFrameCount() != observedFrameCount || connection.getPartialByteCount() != observedByteCount) {
+observedByteCount = connection.getPartialByteCount();
             observedFrameCount = connection.getReceivedFrameCount();
             remainingIntervalCount = 0;
         } else if (remainingIntervalCount == 0) {

@@ -51,7 +51,7 @@ public final class RequestConnection {
     private final List<QueuedFrame> framesBeforeWelcome = new ArrayList<>();
     private long lastRequestId;
     private long receivedFrameCount;
-    private @Nullable Connection connection;
+    private volatile @Nullable Connection connection;
     private int protocolVersion;
     private @Nullable UUID clusterId;
     private @Nullable Failure closeCause;
@@ -129,7 +129,13 @@ public final class RequestConnection {
         return receivedFrameCount;
     }
 
-    /** Returns the cluster that the replica named in the handshake, if any. */
+    /** Returns how many bytes of an incomplete frame have arrived. Any thread may call it. */
+public int getPartialByteCount() {
+Connection current = connection;
+return current == null ? 0 : current.getPartialByteCount();
+}
+
+/** Returns the cluster that the replica named in the handshake, if any. */
     public @Nullable UUID getClusterId() {
         return clusterId;
     }

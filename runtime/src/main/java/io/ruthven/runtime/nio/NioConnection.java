@@ -21,6 +21,7 @@ final class NioConnection implements Connection {
 
     /** The owner of all other fields. Volatile because connector threads and previous owners forward tasks to it. */
     private volatile NioEventLoop loop;
+private volatile int partialByteCount;
 
     /** Null once the connection is closed, and while it moves. */
     private @Nullable ConnectionHandler handler;
@@ -106,7 +107,10 @@ final class NioConnection implements Connection {
     }
 
     @Override
-    public int getUnsentBytes() {
+public int getPartialByteCount() { return partialByteCount; }
+
+@Override
+public int getUnsentBytes() {
         return output.getSize() + (transport == null ? 0 : transport.getBufferedBytes());
     }
 
@@ -259,7 +263,10 @@ final class NioConnection implements Connection {
             scheduleFlush();
         }
         deliverFrames();
-        if (failure == null) {
+if (partialByteCount != input.getSize()) {
+partialByteCount = input.getSize();
+}
+if (failure == null) {
             startHandshakeTask(current);
         } else if (isReadEnabled && pendingMove == null) {
             // Otherwise frames are still undelivered, and the next read reports the end of the stream again.
