@@ -1,5 +1,7 @@
 package io.ruthven.simulator;
 
+import io.ruthven.client.ClientSettings;
+import io.ruthven.simulator.cluster.SimulatedSubscriber;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
@@ -61,7 +63,8 @@ public final class Simulation {
         }
         FaultInjector faults = new FaultInjector(cluster, workload);
         workload.start(Duration.ofMillis(cluster.getRandom().nextInt(5, 20)));
-        for (Runnable setup : phaseSetups) {
+        SimulatedSubscriber subscriber = new SimulatedSubscriber(cluster, cluster.startClient(ClientSettings.DEFAULT), cluster.getRandom().nextInt(2), 0).start();
+for (Runnable setup : phaseSetups) {
             setup.run();
 
             faults.start();
@@ -78,6 +81,7 @@ public final class Simulation {
             operator.waitForRuns();
         }
         new FinalAudit(cluster, workload.getGenerator()).auditCluster();
+subscriber.awaitLogEnd();
         if (operator != null) {
             operator.auditArchives(workload.getGenerator().getTradeDate());
         }

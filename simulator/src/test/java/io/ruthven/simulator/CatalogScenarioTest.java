@@ -72,8 +72,8 @@ class CatalogScenarioTest extends ThreeReplicaFixture {
     void everyReplicaDeletesTheSameHistory() {
         LocalDate tradeDate = scenario.commitFills(5).get(0).id().tradeDate();
         long intradayCut = takeCuts("cut", 1).get(0);
-        long firstPin = runEndOfDay(tradeDate);
-        runEndOfDay(tradeDate.plusDays(1));
+        long firstPin = scenario.runEndOfDay(tradeDate);
+        scenario.runEndOfDay(tradeDate.plusDays(1));
         scenario.workload.getGenerator().advanceTradeDate();
         String segmentName = SealedFileNames.formatName(SealedFileNames.HISTORY, firstPin);
         scenario.submitCommand(new Checkpoint());
@@ -167,15 +167,7 @@ class CatalogScenarioTest extends ThreeReplicaFixture {
         scenario.commitFills(1);
     }
 
-    private long runEndOfDay(LocalDate tradeDate) {
-        long position = scenario.submitCommand(
-                        new PinEndOfDay(tradeDate, "eod-" + tradeDate, "", CreateCut.FORMAT_VERSION, false, true))
-                .position();
-        assertThat(scenario.submitCommand(new CloseDates(tradeDate, position, "", true))
-                        .isSuccess())
-                .isTrue();
-        return position;
-    }
+    
 
     private List<Long> takeCuts(String prefix, int cutCount) {
         return IntStream.range(0, cutCount)

@@ -71,7 +71,10 @@ public final class SimulatedClient {
         return process;
     }
 
-    public boolean isIdle() {
+    /** Returns the client itself, whose answers the caller checks. */
+public RuthvenClient getUncheckedClient() { return client; }
+
+public boolean isIdle() {
         return pendingCallCount == 0;
     }
 
