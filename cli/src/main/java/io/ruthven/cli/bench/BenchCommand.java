@@ -42,6 +42,10 @@ public final class BenchCommand extends BenchmarkCommand {
     @Option(names = "--keep", description = "Keep the temporary cluster's logs and data.")
     private boolean keepsFiles;
 
+/** Saves the download of each cut, but costs the stream's bandwidth and CPU. See journal/live-book.md. */
+@Option(names = "--live-book", description = "Follow the change stream and render each cut from a live book.")
+private boolean usesLiveBook;
+
     @Option(
             names = "--partitions",
             paramLabel = "N",
@@ -115,7 +119,10 @@ public final class BenchCommand extends BenchmarkCommand {
         try (RuthvenTarget target = new RuthvenTarget(client, replicas, partitionCount);
                 MainJob job = new MainJob(target, settings, this::printMessage)) {
             loadData(job, target);
-            BenchmarkResults figures = runScenario(job, target, configFile).put("machine", machine);
+if (usesLiveBook) {
+target.startLiveBook();
+}
+BenchmarkResults figures = runScenario(job, target, configFile).put("machine", machine);
             reportOptions.writeReports("ruthven bench: " + scenario, job.getChartData(), figures);
             return figures;
         }
