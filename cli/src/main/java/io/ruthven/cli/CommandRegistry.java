@@ -28,7 +28,7 @@ final class CommandRegistry {
             Map.entry("local", "local.LocalCommand"),
             Map.entry("pending", "query.PendingCommand"),
             Map.entry("positions", "query.PositionsCommand"),
-Map.entry("changes", "query.ChangesCommand"),
+            Map.entry("changes", "query.ChangesCommand"),
             Map.entry("reconcile", "cut.ReconcileCommand"),
             Map.entry("restore", "backup.RestoreCommand"),
             Map.entry("risk", "risk.RiskCommand"),

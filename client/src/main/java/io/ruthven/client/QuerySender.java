@@ -31,7 +31,7 @@ final class QuerySender {
 
     private static final long STREAM_READ_INDEX_INTERVAL_NS = 250_000_000;
 
-private final Clock clock;
+    private final Clock clock;
     private final ClusterSessions sessions;
     private final long timeoutNs;
     private final Set<PendingQuery> unanswered = new LinkedHashSet<>();
@@ -42,7 +42,7 @@ private final Clock clock;
     private int sessionIndex;
     private int avoidedLeaderId;
     private long lastFailureNs;
-private long lastStreamReadIndexNs;
+    private long lastStreamReadIndexNs;
     private long lastReadPosition;
 
     /** Whether the watermark is known to cover everything that was acknowledged before this client started. */
@@ -89,7 +89,7 @@ private long lastStreamReadIndexNs;
     QuerySender(Platform platform, ClusterSessions sessions, ClientSettings settings) {
         this.clock = platform.getClock();
         this.sessions = sessions;
-this.lastStreamReadIndexNs = clock.getMonotonicNs();
+        this.lastStreamReadIndexNs = clock.getMonotonicNs();
         this.timeoutNs = settings.timeout().toNanos();
         this.sessionIndex = platform.getRandom().nextInt(sessions.getSessions().size());
     }
@@ -181,19 +181,19 @@ this.lastStreamReadIndexNs = clock.getMonotonicNs();
     }
 
     /** A change stream needs a read index only to detect that its replica is isolated or behind. */
-private boolean claimReadIndex(Query query) {
-if (!(query instanceof Query.Changes)) {
-return !(query instanceof Query.Positions);
-}
-long nowNs = clock.getMonotonicNs();
-boolean isDue = nowNs - lastStreamReadIndexNs >= STREAM_READ_INDEX_INTERVAL_NS;
-if (isDue) {
-lastStreamReadIndexNs = nowNs;
-}
-return isDue;
-}
+    private boolean claimReadIndex(Query query) {
+        if (!(query instanceof Query.Changes)) {
+            return !(query instanceof Query.Positions);
+        }
+        long nowNs = clock.getMonotonicNs();
+        boolean isDue = nowNs - lastStreamReadIndexNs >= STREAM_READ_INDEX_INTERVAL_NS;
+        if (isDue) {
+            lastStreamReadIndexNs = nowNs;
+        }
+        return isDue;
+    }
 
-/** Prefers a replica that knows a leader, because another may be partitioned, and then one that is not slow. */
+    /** Prefers a replica that knows a leader, because another may be partitioned, and then one that is not slow. */
     private @Nullable ReplicaSession selectSession() {
         List<ReplicaSession> candidates = sessions.getSessions();
         ReplicaSession fallback = null;
@@ -262,7 +262,7 @@ return isDue;
         attempt.pending.attempt = null;
         sessionIndex = sessions.getSessions().indexOf(attempt.session) + 1;
         lastFailureNs = clock.getMonotonicNs();
-lastStreamReadIndexNs = lastFailureNs - STREAM_READ_INDEX_INTERVAL_NS;
+        lastStreamReadIndexNs = lastFailureNs - STREAM_READ_INDEX_INTERVAL_NS;
     }
 
     private void failQuery(PendingQuery pending, Failure failure) {

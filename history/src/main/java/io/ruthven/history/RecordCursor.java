@@ -94,11 +94,12 @@ final class RecordCursor implements HistoryCursor {
         byte[] block = new byte[BLOCK_BYTES];
         long low = nextRangeBlock;
         long high = segmentEndBlock - 1;
-        // A change stream reads near the end of the log, so the search starts there, in blocks that are still in memory.
-long maxStep = segmentEndBlock == logEndBlock ? 0 : high;
-while (low < high) {
-long middle = Math.max((low + high + 1) >>> 1, high - maxStep);
-maxStep = Math.min(high, 4 * maxStep + 1);
+        // A change stream reads near the end of the log, so the search starts there, in blocks that are still in
+        // memory.
+        long maxStep = segmentEndBlock == logEndBlock ? 0 : high;
+        while (low < high) {
+            long middle = Math.max((low + high + 1) >>> 1, high - maxStep);
+            maxStep = Math.min(high, 4 * maxStep + 1);
             readBlocks(middle, 1, block, segmentFirstPosition);
             if (BlockParser.getFirstPosition(block, 0) < position) {
                 low = middle;

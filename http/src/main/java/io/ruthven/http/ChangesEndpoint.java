@@ -1,9 +1,9 @@
 package io.ruthven.http;
 
+import io.ruthven.client.HistoryToken;
+import io.ruthven.client.changes.ChangeBatch;
 import io.ruthven.client.changes.ChangeCursor;
 import io.ruthven.client.changes.ChangeSubscription;
-import io.ruthven.client.changes.ChangeBatch;
-import io.ruthven.client.HistoryToken;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
 import java.io.IOException;
@@ -11,32 +11,41 @@ import java.nio.charset.StandardCharsets;
 
 /** Answers a long poll with the next batch of the change stream, as JSON lines. */
 final class ChangesEndpoint {
-private ChangesEndpoint() {}
+    private ChangesEndpoint() {}
 
-static void getChanges(ApiCall call) throws IOException {
-ChangeSubscription subscription = parseSubscription(call);
-ChangeCursor cursor = new ChangeCursor(subscription);
-Response.Answer answer;
-ChangeBatch batch;
-do {
-answer = call.runQuery(cursor.createQuery());
-batch = cursor.acceptPage(answer.fragment());
-} while (batch.position() == subscription.afterPosition() && cursor.isWithinPosition());
+    static void getChanges(ApiCall call) throws IOException {
+        ChangeSubscription subscription = parseSubscription(call);
+        ChangeCursor cursor = new ChangeCursor(subscription);
+        Response.Answer answer;
+        ChangeBatch batch;
+        do {
+            answer = call.runQuery(cursor.createQuery());
+            batch = cursor.acceptPage(answer.fragment());
+        } while (batch.position() == subscription.afterPosition() && cursor.isWithinPosition());
 
-StringBuilder lines = new StringBuilder();
-batch.events().forEach(event -> event.appendJsonLine(lines));
-Watermark watermark = answer.watermark();
-call.setHeader("Ruthven-Position", Long.toString(batch.position()));
-call.setHeader("Ruthven-History-Token", new HistoryToken(call.getClusterId(), watermark.position(), watermark.term()).toString());
-call.setHeader("Ruthven-Leader-Id", Integer.toString(call.getStatus().leaderId()));
-call.sendBytes("application/x-ndjson", lines.toString().getBytes(StandardCharsets.UTF_8));
-}
+        StringBuilder lines = new StringBuilder();
+        batch.events().forEach(event -> event.appendJsonLine(lines));
+        Watermark watermark = answer.watermark();
+        call.setHeader("Ruthven-Position", Long.toString(batch.position()));
+        call.setHeader(
+                "Ruthven-History-Token",
+                new HistoryToken(call.getClusterId(), watermark.position(), watermark.term()).toString());
+        call.setHeader("Ruthven-Leader-Id", Integer.toString(call.getStatus().leaderId()));
+        call.sendBytes("application/x-ndjson", lines.toString().getBytes(StandardCharsets.UTF_8));
+    }
 
-private static ChangeSubscription parseSubscription(ApiCall call) {
-long afterPosition = call.findParameter("after", 0, Long.MAX_VALUE).orElseThrow(() -> ApiException.ofBadRequest("parameter after is missing"));
-return ChangeSubscription.after(afterPosition)
-.until(call.findParameter("until", afterPosition + 1, Long.MAX_VALUE).orElse(ChangeSubscription.UNBOUNDED))
-.withRows(ReferenceLookup.resolveParameter(call, "account_id", "account_name", ReferenceLookup::indexAccounts).orElse(0),
-ReferenceLookup.resolveParameter(call, "instrument_id", "symbol", ReferenceLookup::indexInstruments).orElse(0));
-}
+    private static ChangeSubscription parseSubscription(ApiCall call) {
+        long afterPosition = call.findParameter("after", 0, Long.MAX_VALUE)
+                .orElseThrow(() -> ApiException.ofBadRequest("parameter after is missing"));
+        return ChangeSubscription.after(afterPosition)
+                .until(call.findParameter("until", afterPosition + 1, Long.MAX_VALUE)
+                        .orElse(ChangeSubscription.UNBOUNDED))
+                .withRows(
+                        ReferenceLookup.resolveParameter(
+                                        call, "account_id", "account_name", ReferenceLookup::indexAccounts)
+                                .orElse(0),
+                        ReferenceLookup.resolveParameter(
+                                        call, "instrument_id", "symbol", ReferenceLookup::indexInstruments)
+                                .orElse(0));
+    }
 }

@@ -17,8 +17,10 @@ public interface Connection {
     /** Returns the number of bytes that the socket has not accepted yet. Senders use it to bound their output. */
     int getUnsentBytes();
 
-/** Returns how many bytes of an incomplete frame have arrived. Any thread may call it. */
-default int getPartialByteCount() { return 0; }
+    /** Returns how many bytes of an incomplete frame have arrived. Any thread may call it. */
+    default int getPartialByteCount() {
+        return 0;
+    }
 
     /** Stops or resumes the delivery of frames, including frames that are already buffered. */
     void setReadEnabled(boolean enabled);

@@ -1,10 +1,10 @@
 package io.ruthven.simulator;
 
 import io.ruthven.client.ClientSettings;
-import io.ruthven.simulator.cluster.SimulatedSubscriber;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
+import io.ruthven.simulator.cluster.SimulatedSubscriber;
 import io.ruthven.simulator.fault.FaultInjector;
 import io.ruthven.simulator.platform.Scheduler;
 import io.ruthven.simulator.trace.Trace;
@@ -63,8 +63,13 @@ public final class Simulation {
         }
         FaultInjector faults = new FaultInjector(cluster, workload);
         workload.start(Duration.ofMillis(cluster.getRandom().nextInt(5, 20)));
-        SimulatedSubscriber subscriber = new SimulatedSubscriber(cluster, cluster.startClient(ClientSettings.DEFAULT), cluster.getRandom().nextInt(2), 0).start();
-for (Runnable setup : phaseSetups) {
+        SimulatedSubscriber subscriber = new SimulatedSubscriber(
+                        cluster,
+                        cluster.startClient(ClientSettings.DEFAULT),
+                        cluster.getRandom().nextInt(2),
+                        0)
+                .start();
+        for (Runnable setup : phaseSetups) {
             setup.run();
 
             faults.start();
@@ -81,7 +86,7 @@ for (Runnable setup : phaseSetups) {
             operator.waitForRuns();
         }
         new FinalAudit(cluster, workload.getGenerator()).auditCluster();
-subscriber.awaitLogEnd();
+        subscriber.awaitLogEnd();
         if (operator != null) {
             operator.auditArchives(workload.getGenerator().getTradeDate());
         }

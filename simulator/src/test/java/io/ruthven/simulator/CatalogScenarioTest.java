@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Checkpoint;
-import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
-import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
@@ -166,8 +164,6 @@ class CatalogScenarioTest extends ThreeReplicaFixture {
         cluster.getReplicas().forEach(replica -> replica.setMemoryLow(false));
         scenario.commitFills(1);
     }
-
-    
 
     private List<Long> takeCuts(String prefix, int cutCount) {
         return IntStream.range(0, cutCount)

@@ -1,154 +1,155 @@
 package io.ruthven.simulator;
 
-import io.ruthven.simulator.cluster.SimulatedClient;
-import io.ruthven.simulator.platform.FrameInterceptor;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.ruthven.client.changes.ChangeStream;
+
+import io.ruthven.client.ClientSettings;
 import io.ruthven.client.changes.ChangeBatch;
-import io.ruthven.client.changes.ChangeEvent;
-import io.ruthven.client.changes.ChangeSubscription;
 import io.ruthven.client.changes.LiveBook;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
-import io.ruthven.protocol.command.Execution;
-import io.ruthven.protocol.command.Correction;
-import io.ruthven.protocol.command.Cancel;
-import io.ruthven.protocol.command.Transfer;
 import io.ruthven.protocol.command.Group;
-import io.ruthven.protocol.command.Split;
-import io.ruthven.protocol.command.PutAccount;
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.PinEndOfDay;
-import io.ruthven.protocol.command.CloseDates;
-import io.ruthven.protocol.command.CreateCut;
-import io.ruthven.protocol.command.DeleteHistory;
-import io.ruthven.protocol.command.Checkpoint;
-import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Instrument;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import java.util.UUID;
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.simulator.cluster.SimulatedClient;
+import io.ruthven.simulator.fault.FaultInjector;
+import io.ruthven.simulator.model.Row;
+import io.ruthven.simulator.platform.FrameInterceptor;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
-import java.math.BigDecimal;
-import io.ruthven.client.RuthvenClient;
-import io.ruthven.client.HistoryToken;
-import io.ruthven.client.ClientSettings;
-import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.protocol.cut.Cut;
-import io.ruthven.simulator.cluster.SimulatedSubscriber;
-import io.ruthven.simulator.cluster.SimulatedReplica;
-import io.ruthven.simulator.model.Row;
-import io.ruthven.simulator.fault.FaultInjector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** A live book, each of whose states is compared with the model. */
 class LiveBookScenarioTest extends ThreeReplicaFixture implements LiveBook.Listener {
-private final List<Long> reloadPositions = new ArrayList<>();
-private final Cut firstCut = takeCut("first");
-private final SimulatedClient reader = cluster.startClient(ClientSettings.DEFAULT);
-private final LiveBook book = LiveBook.start(reader.getUncheckedClient(), firstCut, reader.getProcess().startWorkerPool("book", 2), this);
-private long lastPosition;
-private long receivedByteCount;
+    private final List<Long> reloadPositions = new ArrayList<>();
+    private final Cut firstCut = takeCut("first");
+    private final SimulatedClient reader = cluster.startClient(ClientSettings.DEFAULT);
+    private final LiveBook book = LiveBook.start(
+            reader.getUncheckedClient(), firstCut, reader.getProcess().startWorkerPool("book", 2), this);
+    private long lastPosition;
+    private long receivedByteCount;
 
-@Test
-void equalsTheModelAndEachCutThroughRandomFaults() {
-FaultInjector faults = new FaultInjector(cluster, scenario.workload);
-scenario.workload.start(Duration.ofMillis(10));
-for (int round = 0; round < 3; round++) {
-faults.start();
-cluster.runFor(Duration.ofSeconds(1));
-CompletableFuture<Cut> duringFaults = book.createCut("during-" + round, "");
-faults.stop();
-cluster.awaitHealthyReplicas();
-long position = cluster.awaitResult(book.createCut("after-" + round, "")).getPosition();
-assertThat(duringFaults).isDone();
-assertThat(book.getVerifiedPosition()).isEqualTo(position);
-}
-assertThat(reloadPositions).isEmpty();
-}
+    @Test
+    void equalsTheModelAndEachCutThroughRandomFaults() {
+        FaultInjector faults = new FaultInjector(cluster, scenario.workload);
+        scenario.workload.start(Duration.ofMillis(10));
+        for (int round = 0; round < 3; round++) {
+            faults.start();
+            cluster.runFor(Duration.ofSeconds(1));
+            CompletableFuture<Cut> duringFaults = book.createCut("during-" + round, "");
+            faults.stop();
+            cluster.awaitHealthyReplicas();
+            long position =
+                    cluster.awaitResult(book.createCut("after-" + round, "")).getPosition();
+            assertThat(duringFaults).isDone();
+            assertThat(book.getVerifiedPosition()).isEqualTo(position);
+        }
+        assertThat(reloadPositions).isEmpty();
+    }
 
-@Test
-void rendersACutWithNewInstrumentsAndThenDownloadsNoRows() {
-LocalDate tradeDate = scenario.workload.getGenerator().getTradeDate();
-IntStream.range(1000, 1170).forEach(id -> {
-scenario.submitCommand(new PutInstrument(new Instrument(id, "S" + id, BigDecimal.ONE)));
-scenario.submitCommand(new PutAccount(new Account(id, "account-" + id, "")));
-});
-IntStream.range(0, 20).forEach(group -> scenario.submitCommand(new Group(IntStream.range(0, 1000).map(index -> index * 20 + group)
-.mapToObj(row -> new Fill(new FillId(tradeDate, 1, "r" + row), new Execution(1000 + row / 170, 1000 + row % 170, BigDecimal.valueOf(row + 1), new BigDecimal("1.25"), 0))).toList())));
-assertThat(cluster.awaitResult(book.createCut("new-instruments", "")).getChunkCount()).isEqualTo(2);
+    @Test
+    void rendersACutWithNewInstrumentsAndThenDownloadsNoRows() {
+        LocalDate tradeDate = scenario.workload.getGenerator().getTradeDate();
+        IntStream.range(1000, 1170).forEach(id -> {
+            scenario.submitCommand(new PutInstrument(new Instrument(id, "S" + id, BigDecimal.ONE)));
+            scenario.submitCommand(new PutAccount(new Account(id, "account-" + id, "")));
+        });
+        IntStream.range(0, 20)
+                .forEach(group -> scenario.submitCommand(new Group(IntStream.range(0, 1000)
+                        .map(index -> index * 20 + group)
+                        .mapToObj(row -> new Fill(
+                                new FillId(tradeDate, 1, "r" + row),
+                                new Execution(
+                                        1000 + row / 170,
+                                        1000 + row % 170,
+                                        BigDecimal.valueOf(row + 1),
+                                        new BigDecimal("1.25"),
+                                        0)))
+                        .toList())));
+        assertThat(cluster.awaitResult(book.createCut("new-instruments", "")).getChunkCount())
+                .isEqualTo(2);
 
-commitAndAwaitFills();
-cluster.getNetwork().setInterceptor((frame, socket) -> {
-receivedByteCount += frame.bytes().length;
-FrameInterceptor.NONE.interceptFrame(frame, socket);
-});
-Cut cut = cluster.awaitResult(book.createCut("rendered", ""));
-assertThat(receivedByteCount).isLessThan(cut.getManifest().getFileLength() / 10);
-assertThat(cut.getChecksum()).isEqualTo(cluster.awaitResult(reader.getUncheckedClient().getCutClient().getCut(cut.getPosition())).getChecksum());
-assertThat(book.getVerifiedPosition()).isEqualTo(cut.getPosition());
-assertThat(reloadPositions).isEmpty();
-}
+        commitAndAwaitFills();
+        cluster.getNetwork().setInterceptor((frame, socket) -> {
+            receivedByteCount += frame.bytes().length;
+            FrameInterceptor.NONE.interceptFrame(frame, socket);
+        });
+        Cut cut = cluster.awaitResult(book.createCut("rendered", ""));
+        assertThat(receivedByteCount).isLessThan(cut.getManifest().getFileLength() / 10);
+        assertThat(cut.getChecksum())
+                .isEqualTo(cluster.awaitResult(
+                                reader.getUncheckedClient().getCutClient().getCut(cut.getPosition()))
+                        .getChecksum());
+        assertThat(book.getVerifiedPosition()).isEqualTo(cut.getPosition());
+        assertThat(reloadPositions).isEmpty();
+    }
 
-/** F43. */
-@Test
-void discardsAnOlderCutAndTheChangesBelowAnInstalledOne() {
-scenario.commitFills(3);
-disconnectReader();
-scenario.commitFills(3);
-Cut older = takeCut("older");
-scenario.commitFills(3);
-Cut newer = takeCut("newer");
-book.reload(newer);
-book.reload(older);
-cluster.getNetwork().healPartition();
-commitAndAwaitFills();
-assertThat(reloadPositions).containsExactly(newer.getPosition());
-assertThat(cluster.awaitResult(book.createCut("older", "")).getChecksum()).isEqualTo(older.getChecksum());
-commitAndAwaitFills();
-}
+    /** F43. */
+    @Test
+    void discardsAnOlderCutAndTheChangesBelowAnInstalledOne() {
+        scenario.commitFills(3);
+        disconnectReader();
+        scenario.commitFills(3);
+        Cut older = takeCut("older");
+        scenario.commitFills(3);
+        Cut newer = takeCut("newer");
+        book.reload(newer);
+        book.reload(older);
+        cluster.getNetwork().healPartition();
+        commitAndAwaitFills();
+        assertThat(reloadPositions).containsExactly(newer.getPosition());
+        assertThat(cluster.awaitResult(book.createCut("older", "")).getChecksum())
+                .isEqualTo(older.getChecksum());
+        commitAndAwaitFills();
+    }
 
-@Test
-void reloadsWhenItsHistoryIsDeleted() {
-disconnectReader();
-scenario.commitFills(3);
-scenario.deleteHistory();
-cluster.getNetwork().healPartition();
-commitAndAwaitFills();
-commitAndAwaitFills();
-assertThat(reloadPositions).hasSize(1);
-}
+    @Test
+    void reloadsWhenItsHistoryIsDeleted() {
+        disconnectReader();
+        scenario.commitFills(3);
+        scenario.deleteHistory();
+        cluster.getNetwork().healPartition();
+        commitAndAwaitFills();
+        commitAndAwaitFills();
+        assertThat(reloadPositions).hasSize(1);
+    }
 
-/** A failed assertion stops the book, whose next read throws it. */
-@Override
-public void onChanges(ChangeBatch batch) {
-List<Row> rows = new ArrayList<>();
-long position = book.forEachRow(row -> rows.add(new Row(row.accountId(), row.instrumentId(), row.quantity(), row.cash())));
-assertThat(position).isEqualTo(batch.position()).isGreaterThanOrEqualTo(lastPosition);
-assertThat(rows).isEqualTo(cluster.getModel().getRowsAt(position));
-lastPosition = position;
-}
+    /** A failed assertion stops the book, whose next read throws it. */
+    @Override
+    public void onChanges(ChangeBatch batch) {
+        List<Row> rows = new ArrayList<>();
+        long position = book.forEachRow(
+                row -> rows.add(new Row(row.accountId(), row.instrumentId(), row.quantity(), row.cash())));
+        assertThat(position).isEqualTo(batch.position()).isGreaterThanOrEqualTo(lastPosition);
+        assertThat(rows).isEqualTo(cluster.getModel().getRowsAt(position));
+        lastPosition = position;
+    }
 
-@Override
-public void onReload(long position) {
-reloadPositions.add(position);
-onChanges(new ChangeBatch(List.of(), position));
-}
+    @Override
+    public void onReload(long position) {
+        reloadPositions.add(position);
+        onChanges(new ChangeBatch(List.of(), position));
+    }
 
-private void disconnectReader() {
-cluster.getNetwork().setPartition((sender, recipient) -> recipient.equals(reader.getHost()));
-}
+    private void disconnectReader() {
+        cluster.getNetwork().setPartition((sender, recipient) -> recipient.equals(reader.getHost()));
+    }
 
-private void commitAndAwaitFills() {
-scenario.commitFills(3);
-cluster.runUntil("the last fill", () -> book.getPosition() == cluster.getModel().getPosition());
-}
+    private void commitAndAwaitFills() {
+        scenario.commitFills(3);
+        cluster.runUntil(
+                "the last fill", () -> book.getPosition() == cluster.getModel().getPosition());
+    }
 
-private Cut takeCut(String requestId) { return cluster.awaitResult(scenario.client.createCut(requestId)).orElseThrow(); }
+    private Cut takeCut(String requestId) {
+        return cluster.awaitResult(scenario.client.createCut(requestId)).orElseThrow();
+    }
 }

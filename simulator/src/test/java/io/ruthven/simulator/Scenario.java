@@ -1,17 +1,16 @@
 package io.ruthven.simulator;
 
-import java.time.LocalDate;
-import io.ruthven.protocol.command.Checkpoint;
-import io.ruthven.protocol.command.DeleteHistory;
-import io.ruthven.protocol.command.CloseDates;
-import io.ruthven.protocol.command.PinEndOfDay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.consensus.RaftSettings;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.simulator.cluster.SimulatedClient;
@@ -21,6 +20,7 @@ import io.ruthven.simulator.platform.FrameInterceptor;
 import io.ruthven.simulator.platform.Scheduler;
 import io.ruthven.simulator.workload.Workload;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -68,22 +68,28 @@ final class Scenario {
     }
 
     /** Pins and closes {@code tradeDate}, and returns the position of the pin. */
-long runEndOfDay(LocalDate tradeDate) { long position = submitCommand( new PinEndOfDay(tradeDate, "eod-" + tradeDate, "", CreateCut.FORMAT_VERSION, false, true)) .position();
-assertThat(submitCommand(new CloseDates(tradeDate, position, "", true)) .isSuccess()) .isTrue(); return position; }
+    long runEndOfDay(LocalDate tradeDate) {
+        long position = submitCommand(
+                        new PinEndOfDay(tradeDate, "eod-" + tradeDate, "", CreateCut.FORMAT_VERSION, false, true))
+                .position();
+        assertThat(submitCommand(new CloseDates(tradeDate, position, "", true)).isSuccess())
+                .isTrue();
+        return position;
+    }
 
-/** Closes two trade dates, deletes the history of the first and returns the last deleted position. */
-long deleteHistory() {
-long position = runEndOfDay(workload.getGenerator().getTradeDate());
-workload.getGenerator().advanceTradeDate();
-runEndOfDay(workload.getGenerator().getTradeDate());
-workload.getGenerator().advanceTradeDate();
-submitCommand(new Checkpoint());
-assertThat(submitCommand(new DeleteHistory(position)).isSuccess()).isTrue();
-cluster.runFor(Duration.ofSeconds(5));
-return position;
-}
+    /** Closes two trade dates, deletes the history of the first and returns the last deleted position. */
+    long deleteHistory() {
+        long position = runEndOfDay(workload.getGenerator().getTradeDate());
+        workload.getGenerator().advanceTradeDate();
+        runEndOfDay(workload.getGenerator().getTradeDate());
+        workload.getGenerator().advanceTradeDate();
+        submitCommand(new Checkpoint());
+        assertThat(submitCommand(new DeleteHistory(position)).isSuccess()).isTrue();
+        cluster.runFor(Duration.ofSeconds(5));
+        return position;
+    }
 
-void assertFillsAndCutsAreRefused() {
+    void assertFillsAndCutsAreRefused() {
         SimulatedClient probe = cluster.startClient(ClientSettings.DEFAULT.withTimeout(Duration.ofSeconds(3)));
         for (Command command : List.of(createFill(), new CreateCut("refused", ""))) {
             assertThat(cluster.awaitResult(probe.submitCommand(command)).status())

@@ -42,9 +42,9 @@ public final class BenchCommand extends BenchmarkCommand {
     @Option(names = "--keep", description = "Keep the temporary cluster's logs and data.")
     private boolean keepsFiles;
 
-/** Saves the download of each cut, but costs the stream's bandwidth and CPU. See journal/live-book.md. */
-@Option(names = "--live-book", description = "Follow the change stream and render each cut from a live book.")
-private boolean usesLiveBook;
+    /** Saves the download of each cut, but costs the stream's bandwidth and CPU. See journal/live-book.md. */
+    @Option(names = "--live-book", description = "Follow the change stream and render each cut from a live book.")
+    private boolean usesLiveBook;
 
     @Option(
             names = "--partitions",
@@ -119,10 +119,10 @@ private boolean usesLiveBook;
         try (RuthvenTarget target = new RuthvenTarget(client, replicas, partitionCount);
                 MainJob job = new MainJob(target, settings, this::printMessage)) {
             loadData(job, target);
-if (usesLiveBook) {
-target.startLiveBook();
-}
-BenchmarkResults figures = runScenario(job, target, configFile).put("machine", machine);
+            if (usesLiveBook) {
+                target.startLiveBook();
+            }
+            BenchmarkResults figures = runScenario(job, target, configFile).put("machine", machine);
             reportOptions.writeReports("ruthven bench: " + scenario, job.getChartData(), figures);
             return figures;
         }

@@ -47,13 +47,13 @@ public abstract class BaseCommand implements Callable<Integer> {
     }
 
     /** Prints and flushes a part of an unbounded output. */
-protected final void printLines(CharSequence lines) {
-if (getCommandLine().getOut().append(lines).checkError()) {
-throw new CommandFailedException("cannot write to standard output");
-}
-}
+    protected final void printLines(CharSequence lines) {
+        if (getCommandLine().getOut().append(lines).checkError()) {
+            throw new CommandFailedException("cannot write to standard output");
+        }
+    }
 
-/** Prints one line on standard error. Thread-safe. */
+    /** Prints one line on standard error. Thread-safe. */
     protected final void printMessage(String message) {
         getCommandLine().getErr().println(message);
     }

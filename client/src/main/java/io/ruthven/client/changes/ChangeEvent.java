@@ -1,8 +1,8 @@
 package io.ruthven.client.changes;
 
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.history.RowChange;
 import java.util.List;
-import io.ruthven.protocol.EpochMicros;
 
 /**
  * All selected row changes of one log position, in the order applied. One row can occur more than once.
@@ -10,19 +10,21 @@ import io.ruthven.protocol.EpochMicros;
  * @param timestampMicros the log time, in microseconds since the epoch
  */
 public record ChangeEvent(long position, long timestampMicros, List<RowChange> changes) {
-/** Appends the line that {@code ruthven changes} and the HTTP API print. No value needs escaping. */
-public void appendJsonLine(StringBuilder line) {
-line.append("{\"position\":").append(position);
-line.append(",\"time\":\"").append(EpochMicros.toInstant(timestampMicros)).append("\",\"changes\":[");
-String separator = "";
-for (RowChange change : changes) {
-line.append(separator).append("{\"account_id\":").append(change.accountId());
-line.append(",\"instrument_id\":").append(change.instrumentId());
-line.append(",\"quantity_change\":\"").append(change.quantity().toPlainString());
-line.append("\",\"cash_change\":\"").append(change.cash().toPlainString());
-line.append(change.removed() ? "\",\"removed\":true}" : "\"}");
-separator = ",";
-}
-line.append("]}\n");
-}
+    /** Appends the line that {@code ruthven changes} and the HTTP API print. No value needs escaping. */
+    public void appendJsonLine(StringBuilder line) {
+        line.append("{\"position\":").append(position);
+        line.append(",\"time\":\"")
+                .append(EpochMicros.toInstant(timestampMicros))
+                .append("\",\"changes\":[");
+        String separator = "";
+        for (RowChange change : changes) {
+            line.append(separator).append("{\"account_id\":").append(change.accountId());
+            line.append(",\"instrument_id\":").append(change.instrumentId());
+            line.append(",\"quantity_change\":\"").append(change.quantity().toPlainString());
+            line.append("\",\"cash_change\":\"").append(change.cash().toPlainString());
+            line.append(change.removed() ? "\",\"removed\":true}" : "\"}");
+            separator = ",";
+        }
+        line.append("]}\n");
+    }
 }

@@ -2,8 +2,8 @@ package io.ruthven.client.changes;
 
 import io.ruthven.client.HistoryToken;
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,62 +17,72 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * @see io.ruthven.client.history.HistoryClient#openChangeStream
  */
 public final class ChangeStream {
-/** Decoding a page of this size takes about as long as waking another thread. */
-private static final int MAX_INLINE_PAGE_BYTES = 16 << 10;
+    /** Decoding a page of this size takes about as long as waking another thread. */
+    private static final int MAX_INLINE_PAGE_BYTES = 16 << 10;
 
-private final RuthvenClient client;
-private final Executor executor;
-private final ChangeSubscription subscription;
-private final ChangeCursor cursor;
-private final AtomicBoolean isReading = new AtomicBoolean();
-private boolean isStartVerified;
+    private final RuthvenClient client;
+    private final Executor executor;
+    private final ChangeSubscription subscription;
+    private final ChangeCursor cursor;
+    private final AtomicBoolean isReading = new AtomicBoolean();
+    private boolean isStartVerified;
 
-/** Decodes large pages on {@code executor}. */
-public ChangeStream(RuthvenClient client, Executor executor, ChangeSubscription subscription) {
-this.client = client;
-this.executor = executor;
-this.subscription = subscription;
-cursor = new ChangeCursor(subscription);
-}
+    /** Decodes large pages on {@code executor}. */
+    public ChangeStream(RuthvenClient client, Executor executor, ChangeSubscription subscription) {
+        this.client = client;
+        this.executor = executor;
+        this.subscription = subscription;
+        cursor = new ChangeCursor(subscription);
+    }
 
-/**
- * Reads the next batch. At the end of the log it completes with the next commit, or without events after about 100 ms.
- * A failed read leaves the stream unchanged. The error code is {@link ErrorCode#UNAVAILABLE} after the client's timeout,
- * {@link ErrorCode#NOT_FOUND} for deleted history and {@link ErrorCode#HISTORY_CONFLICT} after a restore.
- *
- * @throws IllegalStateException if the previous read has not completed
- */
-public CompletableFuture<ChangeBatch> readBatch() {
-if (isReading.getAndSet(true)) {
-throw new IllegalStateException("the previous readBatch call has not completed");
-}
-CompletableFuture<ChangeBatch> batch = isStartVerified ? readPage() : verifyStart().thenCompose(unused -> readPage());
-return batch.whenComplete((result, failure) -> isReading.set(false));
-}
+    /**
+     * Reads the next batch. At the end of the log it completes with the next commit, or without events after about 100 ms.
+     * A failed read leaves the stream unchanged. The error code is {@link ErrorCode#UNAVAILABLE} after the client's timeout,
+     * {@link ErrorCode#NOT_FOUND} for deleted history and {@link ErrorCode#HISTORY_CONFLICT} after a restore.
+     *
+     * @throws IllegalStateException if the previous read has not completed
+     */
+    public CompletableFuture<ChangeBatch> readBatch() {
+        if (isReading.getAndSet(true)) {
+            throw new IllegalStateException("the previous readBatch call has not completed");
+        }
+        CompletableFuture<ChangeBatch> batch =
+                isStartVerified ? readPage() : verifyStart().thenCompose(unused -> readPage());
+        return batch.whenComplete((result, failure) -> isReading.set(false));
+    }
 
-/** Returns the position of the last batch, or the start position before the first. */
-public long getPosition() { return cursor.getPosition(); }
+    /** Returns the position of the last batch, or the start position before the first. */
+    public long getPosition() {
+        return cursor.getPosition();
+    }
 
-/** Returns whether the stream has reached {@link ChangeSubscription#lastPosition}. */
-public boolean isFinished() { return cursor.isFinished(); }
+    /** Returns whether the stream has reached {@link ChangeSubscription#lastPosition}. */
+    public boolean isFinished() {
+        return cursor.isFinished();
+    }
 
-/** Afterwards the client's watermark covers the start, so a replica that is behind it never answers. */
-private CompletableFuture<Void> verifyStart() {
-HistoryToken token = subscription.historyToken();
-CompletableFuture<?> barrier = token == null ? client.query(new Query.Empty()) : client.verifyHistory(token);
-return barrier.thenRun(() -> {
-if (getPosition() > client.getHighestPosition()) {
-throw new RequestFailedException(ErrorCode.FAILED_PRECONDITION, "position " + getPosition() + " is beyond the last log position " + client.getHighestPosition());
-}
-isStartVerified = true;
-});
-}
+    /** Afterwards the client's watermark covers the start, so a replica that is behind it never answers. */
+    private CompletableFuture<Void> verifyStart() {
+        HistoryToken token = subscription.historyToken();
+        CompletableFuture<?> barrier = token == null ? client.query(new Query.Empty()) : client.verifyHistory(token);
+        return barrier.thenRun(() -> {
+            if (getPosition() > client.getHighestPosition()) {
+                throw new RequestFailedException(
+                        ErrorCode.FAILED_PRECONDITION,
+                        "position " + getPosition() + " is beyond the last log position "
+                                + client.getHighestPosition());
+            }
+            isStartVerified = true;
+        });
+    }
 
-private CompletableFuture<ChangeBatch> readPage() {
-if (isFinished()) {
-return CompletableFuture.completedFuture(new ChangeBatch(List.of(), getPosition()));
-}
-return client.query(cursor.createQuery()).thenCompose(answer -> CompletableFuture.supplyAsync(
-() -> cursor.acceptPage(answer.value()), answer.value().length <= MAX_INLINE_PAGE_BYTES ? Runnable::run : executor));
-}
+    private CompletableFuture<ChangeBatch> readPage() {
+        if (isFinished()) {
+            return CompletableFuture.completedFuture(new ChangeBatch(List.of(), getPosition()));
+        }
+        return client.query(cursor.createQuery())
+                .thenCompose(answer -> CompletableFuture.supplyAsync(
+                        () -> cursor.acceptPage(answer.value()),
+                        answer.value().length <= MAX_INLINE_PAGE_BYTES ? Runnable::run : executor));
+    }
 }

@@ -12,36 +12,43 @@ import org.jspecify.annotations.Nullable;
  * @param instrumentId 0 for any
  * @param historyToken the history that the cluster must contain, or null for any
  */
-public record ChangeSubscription(long afterPosition, long lastPosition, int accountId, int instrumentId, @Nullable HistoryToken historyToken) {
-/** The last position of a stream that never ends. */
-public static final long UNBOUNDED = Long.MAX_VALUE;
+public record ChangeSubscription(
+        long afterPosition,
+        long lastPosition,
+        int accountId,
+        int instrumentId,
+        @Nullable HistoryToken historyToken) {
+    /** The last position of a stream that never ends. */
+    public static final long UNBOUNDED = Long.MAX_VALUE;
 
-public ChangeSubscription {
-if (afterPosition < 0 || lastPosition < afterPosition) {
-throw new IllegalArgumentException("afterPosition " + afterPosition + " must be from 0 to lastPosition " + lastPosition);
-}
-if (accountId < 0 || instrumentId < 0) {
-throw new IllegalArgumentException("accountId " + accountId + " and instrumentId " + instrumentId + " must not be negative");
-}
-}
+    public ChangeSubscription {
+        if (afterPosition < 0 || lastPosition < afterPosition) {
+            throw new IllegalArgumentException(
+                    "afterPosition " + afterPosition + " must be from 0 to lastPosition " + lastPosition);
+        }
+        if (accountId < 0 || instrumentId < 0) {
+            throw new IllegalArgumentException(
+                    "accountId " + accountId + " and instrumentId " + instrumentId + " must not be negative");
+        }
+    }
 
-/** Selects every change after {@code position}. */
-public static ChangeSubscription after(long position) {
-return new ChangeSubscription(position, UNBOUNDED, 0, 0, null);
-}
+    /** Selects every change after {@code position}. */
+    public static ChangeSubscription after(long position) {
+        return new ChangeSubscription(position, UNBOUNDED, 0, 0, null);
+    }
 
-/** Ends the stream at {@code position}, which the log need not have reached yet. */
-public ChangeSubscription until(long position) {
-return new ChangeSubscription(afterPosition, position, accountId, instrumentId, historyToken);
-}
+    /** Ends the stream at {@code position}, which the log need not have reached yet. */
+    public ChangeSubscription until(long position) {
+        return new ChangeSubscription(afterPosition, position, accountId, instrumentId, historyToken);
+    }
 
-/** Selects only the changes of matching rows. An ID of 0 matches any. */
-public ChangeSubscription withRows(int rowAccountId, int rowInstrumentId) {
-return new ChangeSubscription(afterPosition, lastPosition, rowAccountId, rowInstrumentId, historyToken);
-}
+    /** Selects only the changes of matching rows. An ID of 0 matches any. */
+    public ChangeSubscription withRows(int rowAccountId, int rowInstrumentId) {
+        return new ChangeSubscription(afterPosition, lastPosition, rowAccountId, rowInstrumentId, historyToken);
+    }
 
-/** Makes the stream fail if a restore has replaced the history of {@code token}, which was stored with the position. */
-public ChangeSubscription withHistory(@Nullable HistoryToken token) {
-return new ChangeSubscription(afterPosition, lastPosition, accountId, instrumentId, token);
-}
+    /** Makes the stream fail if a restore has replaced the history of {@code token}, which was stored with the position. */
+    public ChangeSubscription withHistory(@Nullable HistoryToken token) {
+        return new ChangeSubscription(afterPosition, lastPosition, accountId, instrumentId, token);
+    }
 }

@@ -40,12 +40,12 @@ final class BulkStream implements CutStream {
     }
 
     @Override
-public int getPartialByteCount() {
-RequestConnection current = connection;
-return current == null ? 0 : current.getPartialByteCount();
-}
+    public int getPartialByteCount() {
+        RequestConnection current = connection;
+        return current == null ? 0 : current.getPartialByteCount();
+    }
 
-/** That a cut does not exist may also be the answer of another history. */
+    /** That a cut does not exist may also be the answer of another history. */
     private void verifyManifest(RequestConnection source, Response response, Consumer<Response> callback) {
         if (response instanceof Response.Failure failure && failure.code().isRetryable()) {
             callback.accept(response);

@@ -1,6 +1,5 @@
 package io.ruthven.client.cut;
 
-import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.ByteReader;
@@ -12,6 +11,7 @@ import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
@@ -115,10 +115,10 @@ public CompletableFuture<Long> placeCut(String requestId, String marksVersion) {
 return submitCommand(requestId, new CreateCut(requestId, marksVersion)).thenApply(Result::position);
 }
 
-/** Internal: downloads a new cut, except for those of {@code knownParts} that its manifest lists. */
-public CompletableFuture<Cut> completeCut(long position, List<CutPart> knownParts) {
-return startDownload(position, countFastFollowers(), NEW_CUT_ROUND_TIMEOUT_NS, knownParts);
-}
+    /** Internal: downloads a new cut, except for those of {@code knownParts} that its manifest lists. */
+    public CompletableFuture<Cut> completeCut(long position, List<CutPart> knownParts) {
+        return startDownload(position, countFastFollowers(), NEW_CUT_ROUND_TIMEOUT_NS, knownParts);
+    }
 
 private CompletableFuture<Cut> requestCut(String requestId, Command command) {
 return submitCommand(requestId, command).thenCompose(result -> result.status() == Status.APPLIED ? completeCut(result.position(), List.of()) : getCut(result.position()));
@@ -151,7 +151,8 @@ return result; });
         return started;
     }
 
-    private CompletableFuture<Cut> startDownload(long position, int replicaCount, long roundTimeoutNs, List<CutPart> knownParts) {
+    private CompletableFuture<Cut> startDownload(
+            long position, int replicaCount, long roundTimeoutNs, List<CutPart> knownParts) {
         CutDownload download = new CutDownload(
                 position,
                 orderReplicas(position),
@@ -159,7 +160,7 @@ return result; });
                 client.getSettings().timeout().toNanos());
         download.setProgressListener(progressListener);
         download.setKnownParts(knownParts);
-downloads.add(download);
+        downloads.add(download);
         if (isClosed) {
             failDownloads();
         }

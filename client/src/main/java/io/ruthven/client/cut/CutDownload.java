@@ -61,12 +61,12 @@ final class CutDownload {
     private final Map<Integer, Attempt> attempts = new LinkedHashMap<>();
     private final Map<Integer, Response.Failure> failures = new TreeMap<>();
     private final BitSet openIndexes = new BitSet();
-    
-/** Unlike {@link #openIndexes}, it includes the requests of earlier rounds. */
-private final BitSet unansweredIndexes = new BitSet();
 
-private final LinkMonitor link;
-private final BitSet hedgedIndexes = new BitSet();
+    /** Unlike {@link #openIndexes}, it includes the requests of earlier rounds. */
+    private final BitSet unansweredIndexes = new BitSet();
+
+    private final LinkMonitor link;
+    private final BitSet hedgedIndexes = new BitSet();
     private final CompletableFuture<Cut> result = new CompletableFuture<>();
     private Consumer<DownloadProgress> progressListener = progress -> {};
     private int askedCount;
@@ -86,10 +86,13 @@ private final BitSet hedgedIndexes = new BitSet();
         this.pool = pool;
         this.timeoutNs = timeoutNs;
         received = new ReceivedParts(pool);
-link = new LinkMonitor(replicas.stream().flatMap(replica -> replica.streams.stream()).toList());
-}
+        link = new LinkMonitor(
+                replicas.stream().flatMap(replica -> replica.streams.stream()).toList());
+    }
 
-synchronized void setKnownParts(List<CutPart> parts) { received.setKnownParts(parts); }
+    synchronized void setKnownParts(List<CutPart> parts) {
+        received.setKnownParts(parts);
+    }
 
     CompletableFuture<Cut> getResult() {
         return result;
@@ -111,20 +114,20 @@ synchronized void setKnownParts(List<CutPart> parts) { received.setKnownParts(pa
 
     synchronized void start(long nowNs, int replicaCount, long firstRoundTimeoutNs) {
         lastProgressNs = nowNs;
-link.pollProgress(nowNs);
-startRound(nowNs, replicaCount, firstRoundTimeoutNs);
+        link.pollProgress(nowNs);
+        startRound(nowNs, replicaCount, firstRoundTimeoutNs);
     }
 
     /** Checks the timeouts; called periodically until the result is done. */
     synchronized void onTick(long nowNs) {
         reportProgress();
         if (link.pollProgress(nowNs)) {
-lastProgressNs = nowNs;
-}
-if (link.isSlow() && !attempts.isEmpty()) {
-roundProgressNs = nowNs;
-}
-if (!mayHedge && received.getManifest() != null) {
+            lastProgressNs = nowNs;
+        }
+        if (link.isSlow() && !attempts.isEmpty()) {
+            roundProgressNs = nowNs;
+        }
+        if (!mayHedge && received.getManifest() != null) {
             mayHedge = true;
             attempts.values().forEach(this::hedgeOpenRequests);
         }
@@ -172,8 +175,8 @@ if (!mayHedge && received.getManifest() != null) {
 
     private void requestPart(Attempt attempt, int streamIndex, int partIndex) {
         attempt.openCounts[streamIndex]++;
-unansweredIndexes.set(partIndex);
-long requestNs = link.getTickNs();
+        unansweredIndexes.set(partIndex);
+        long requestNs = link.getTickNs();
         attempt.openIndexes.set(partIndex);
         openIndexes.set(partIndex);
         attempt.replica.streams.get(streamIndex).sendRequest(new GetCutPart(position, partIndex), response -> {
@@ -211,8 +214,8 @@ long requestNs = link.getTickNs();
     }
 
     private void onPart(Attempt attempt, int streamIndex, int partIndex, CutPart part, long requestNs) {
-unansweredIndexes.clear(partIndex);
-link.recordPart(part.length(), requestNs);
+        unansweredIndexes.clear(partIndex);
+        link.recordPart(part.length(), requestNs);
         if (isCurrent(attempt) && attempt.openIndexes.get(partIndex)) {
             attempt.openCounts[streamIndex]--;
             attempt.openIndexes.clear(partIndex);
@@ -279,7 +282,7 @@ link.recordPart(part.length(), requestNs);
         Attempt attempt = attempts.remove(replicaId);
         if (attempt != null) {
             openIndexes.andNot(attempt.openIndexes);
-unansweredIndexes.andNot(attempt.openIndexes);
+            unansweredIndexes.andNot(attempt.openIndexes);
             askNextReplica();
         }
     }
@@ -287,9 +290,9 @@ unansweredIndexes.andNot(attempt.openIndexes);
     /** Deals the lowest missing indexes to the streams in turn, because replicas render in index order. */
     private void fillWindows() {
         if (received.needsManifest()) {
-return;
-}
-int partIndex = findUnrequestedIndex(0);
+            return;
+        }
+        int partIndex = findUnrequestedIndex(0);
         for (int depth = 1; depth <= WINDOW; depth++) {
             for (Attempt attempt : attempts.values()) {
                 for (int streamIndex = 0; streamIndex < attempt.openCounts.length; streamIndex++) {
@@ -324,7 +327,7 @@ int partIndex = findUnrequestedIndex(0);
     private int findUnrequestedIndex(int fromIndex) {
         int index = received.findMissingIndex(fromIndex);
         while (openIndexes.get(index) || (link.isSlow() && unansweredIndexes.get(index))) {
-index = received.findMissingIndex(index + 1);
+            index = received.findMissingIndex(index + 1);
         }
         return index;
     }

@@ -10,6 +10,8 @@ interface CutStream {
     /** Thread-safe. {@code callback} never runs inside this call, and its response is valid only while it runs. */
     void sendRequest(Request request, Consumer<Response> callback);
 
-/** Returns how many bytes of an incomplete response have arrived. Thread-safe. */
-default int getPartialByteCount() { return 0; }
+    /** Returns how many bytes of an incomplete response have arrived. Thread-safe. */
+    default int getPartialByteCount() {
+        return 0;
+    }
 }

@@ -7,47 +7,52 @@ import java.util.List;
  * takes bandwidth from the original. Not thread-safe.
  */
 final class LinkMonitor {
-private static final long SILENCE_TIMEOUT_NS = 1_000_000_000;
+    private static final long SILENCE_TIMEOUT_NS = 1_000_000_000;
 
-/** A part that arrives at 2.5 MB/s shows that the client's own link has room for repeats. */
-private static final long FAST_NS_PER_BYTE = 400;
+    /** A part that arrives at 2.5 MB/s shows that the client's own link has room for repeats. */
+    private static final long FAST_NS_PER_BYTE = 400;
 
-private static final int MIN_MEASURED_BYTES = 64 << 10;
+    private static final int MIN_MEASURED_BYTES = 64 << 10;
 
-private final List<? extends CutStream> streams;
-private final int[] partialByteCounts;
-private long tickNs;
-private long lastBytesNs;
-private boolean hasPartialBytes;
-private boolean isFast;
+    private final List<? extends CutStream> streams;
+    private final int[] partialByteCounts;
+    private long tickNs;
+    private long lastBytesNs;
+    private boolean hasPartialBytes;
+    private boolean isFast;
 
-LinkMonitor(List<? extends CutStream> streams) {
-this.streams = streams;
-partialByteCounts = streams.stream().mapToInt(CutStream::getPartialByteCount).toArray();
-}
+    LinkMonitor(List<? extends CutStream> streams) {
+        this.streams = streams;
+        partialByteCounts =
+                streams.stream().mapToInt(CutStream::getPartialByteCount).toArray();
+    }
 
-/** Returns whether an incomplete response has received bytes since the previous call. */
-boolean pollProgress(long nowNs) {
-tickNs = nowNs;
-boolean hasProgress = false;
-for (int index = 0; index < partialByteCounts.length; index++) {
-int byteCount = streams.get(index).getPartialByteCount();
-hasProgress |= byteCount > 0 && byteCount != partialByteCounts[index];
-partialByteCounts[index] = byteCount;
-}
-if (hasProgress) {
-hasPartialBytes = true;
-lastBytesNs = nowNs;
-}
-return hasProgress;
-}
+    /** Returns whether an incomplete response has received bytes since the previous call. */
+    boolean pollProgress(long nowNs) {
+        tickNs = nowNs;
+        boolean hasProgress = false;
+        for (int index = 0; index < partialByteCounts.length; index++) {
+            int byteCount = streams.get(index).getPartialByteCount();
+            hasProgress |= byteCount > 0 && byteCount != partialByteCounts[index];
+            partialByteCounts[index] = byteCount;
+        }
+        if (hasProgress) {
+            hasPartialBytes = true;
+            lastBytesNs = nowNs;
+        }
+        return hasProgress;
+    }
 
-/** Returns the time of the last {@link #pollProgress} call. */
-long getTickNs() { return tickNs; }
+    /** Returns the time of the last {@link #pollProgress} call. */
+    long getTickNs() {
+        return tickNs;
+    }
 
-void recordPart(int byteCount, long requestNs) {
-isFast |= byteCount >= MIN_MEASURED_BYTES && tickNs - requestNs <= byteCount * FAST_NS_PER_BYTE;
-}
+    void recordPart(int byteCount, long requestNs) {
+        isFast |= byteCount >= MIN_MEASURED_BYTES && tickNs - requestNs <= byteCount * FAST_NS_PER_BYTE;
+    }
 
-boolean isSlow() { return !isFast && hasPartialBytes && tickNs - lastBytesNs < SILENCE_TIMEOUT_NS; }
+    boolean isSlow() {
+        return !isFast && hasPartialBytes && tickNs - lastBytesNs < SILENCE_TIMEOUT_NS;
+    }
 }

@@ -1,7 +1,5 @@
 package io.ruthven.client.cut;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutManifest;
 import io.ruthven.protocol.cut.CutPart;
@@ -9,21 +7,23 @@ import io.ruthven.protocol.cut.PartPool;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of one download. Those that arrive before the manifest are checked when it arrives. Not thread-safe. */
 final class ReceivedParts {
     private static final int NO_REPLICA = 0;
 
-private record Entry(CutPart part, int replicaId) {}
+    private record Entry(CutPart part, int replicaId) {}
 
     private final PartPool pool;
     private final SortedMap<Integer, Entry> entries = new TreeMap<>();
     private final BitSet presentIndexes = new BitSet();
     private @Nullable CutManifest manifest;
-private Map<Integer, List<CutPart>> knownPartsByLength = Map.of();
+    private Map<Integer, List<CutPart>> knownPartsByLength = Map.of();
 
     ReceivedParts(PartPool pool) {
         this.pool = pool;
@@ -35,14 +35,16 @@ private Map<Integer, List<CutPart>> knownPartsByLength = Map.of();
     }
 
     /** Sets parts that the client already holds, of which the cut may contain any. */
-void setKnownParts(List<CutPart> parts) {
-knownPartsByLength = parts.stream().collect(Collectors.groupingBy(CutPart::length));
-}
+    void setKnownParts(List<CutPart> parts) {
+        knownPartsByLength = parts.stream().collect(Collectors.groupingBy(CutPart::length));
+    }
 
-/** Returns whether only the manifest can tell which parts are missing. */
-boolean needsManifest() { return manifest == null && !knownPartsByLength.isEmpty(); }
+    /** Returns whether only the manifest can tell which parts are missing. */
+    boolean needsManifest() {
+        return manifest == null && !knownPartsByLength.isEmpty();
+    }
 
-/** Counts the parts and the manifest. */
+    /** Counts the parts and the manifest. */
     int countReceived() {
         return entries.size() + (manifest == null ? 0 : 1);
     }
@@ -83,11 +85,11 @@ boolean needsManifest() { return manifest == null && !knownPartsByLength.isEmpty
             }
         });
         for (int index = 0; index < confirmed.getPartCount(); index++) {
-for (CutPart part : knownPartsByLength.getOrDefault(confirmed.getPartLength(index), List.of())) {
-addPart(index, part, NO_REPLICA);
-}
-}
-return faultyReplicaIds;
+            for (CutPart part : knownPartsByLength.getOrDefault(confirmed.getPartLength(index), List.of())) {
+                addPart(index, part, NO_REPLICA);
+            }
+        }
+        return faultyReplicaIds;
     }
 
     /** Returns the verified cut, which then owns the parts, or null if anything is missing. */

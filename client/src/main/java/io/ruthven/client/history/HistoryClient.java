@@ -1,9 +1,9 @@
 package io.ruthven.client.history;
 
-import io.ruthven.client.changes.ChangeSubscription;
-import io.ruthven.client.changes.ChangeStream;
 import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.changes.ChangeStream;
+import io.ruthven.client.changes.ChangeSubscription;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.FillId;
@@ -112,11 +112,11 @@ public final class HistoryClient {
     }
 
     /** Returns a stream of the row changes that {@code subscription} selects. */
-public ChangeStream openChangeStream(ChangeSubscription subscription) {
-return new ChangeStream(client, executor, subscription);
-}
+    public ChangeStream openChangeStream(ChangeSubscription subscription) {
+        return new ChangeStream(client, executor, subscription);
+    }
 
-private <T> Iterator<T> startScan(
+    private <T> Iterator<T> startScan(
             long firstPosition, long lastPosition, HistoryFilter filter, Function<List<HistoryEntry>, T> mapper) {
         return new HistoryScan<>(
                 new Query.History(firstPosition, lastPosition, filter),

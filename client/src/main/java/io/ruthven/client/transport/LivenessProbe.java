@@ -14,7 +14,7 @@ public final class LivenessProbe {
     private final EventLoop loop;
     private final RequestConnection connection;
     private long observedFrameCount;
-private int observedByteCount;
+    private int observedByteCount;
 
     /** Positive while a probe is unanswered. */
     private int remainingIntervalCount;
@@ -33,8 +33,9 @@ private int observedByteCount;
         if (connection.isClosed()) {
             return;
         }
-        if (connection.getReceivedFrameCount() != observedFrameCount || connection.getPartialByteCount() != observedByteCount) {
-observedByteCount = connection.getPartialByteCount();
+        if (connection.getReceivedFrameCount() != observedFrameCount
+                || connection.getPartialByteCount() != observedByteCount) {
+            observedByteCount = connection.getPartialByteCount();
             observedFrameCount = connection.getReceivedFrameCount();
             remainingIntervalCount = 0;
         } else if (remainingIntervalCount == 0) {

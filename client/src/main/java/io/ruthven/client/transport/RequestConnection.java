@@ -130,12 +130,12 @@ public final class RequestConnection {
     }
 
     /** Returns how many bytes of an incomplete frame have arrived. Any thread may call it. */
-public int getPartialByteCount() {
-Connection current = connection;
-return current == null ? 0 : current.getPartialByteCount();
-}
+    public int getPartialByteCount() {
+        Connection current = connection;
+        return current == null ? 0 : current.getPartialByteCount();
+    }
 
-/** Returns the cluster that the replica named in the handshake, if any. */
+    /** Returns the cluster that the replica named in the handshake, if any. */
     public @Nullable UUID getClusterId() {
         return clusterId;
     }

@@ -1,46 +1,49 @@
 package io.ruthven.client.changes;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.history.RowChange;
-import io.ruthven.protocol.command.Split;
-import io.ruthven.protocol.command.FillId;
-import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.number.Decimals;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class ChangeCursorTest {
-/** F42. */
-@Test
-void splitThatSpansPagesIsOneEvent() {
-ChangeCursor cursor = new ChangeCursor(ChangeSubscription.after(4));
-assertThat(cursor.acceptPage(createPage(1, 7, 1))).isEqualTo(new ChangeBatch(List.of(), 6));
-assertThat(cursor.acceptPage(createPage(2, 7, 2))).isEqualTo(new ChangeBatch(List.of(), 6));
-assertThat(cursor.createQuery().fromPosition()).isEqualTo(7);
-assertThat(cursor.createQuery().fromRecordIndex()).isEqualTo(2);
+    /** F42. */
+    @Test
+    void splitThatSpansPagesIsOneEvent() {
+        ChangeCursor cursor = new ChangeCursor(ChangeSubscription.after(4));
+        assertThat(cursor.acceptPage(createPage(1, 7, 1))).isEqualTo(new ChangeBatch(List.of(), 6));
+        assertThat(cursor.acceptPage(createPage(2, 7, 2))).isEqualTo(new ChangeBatch(List.of(), 6));
+        assertThat(cursor.createQuery().fromPosition()).isEqualTo(7);
+        assertThat(cursor.createQuery().fromRecordIndex()).isEqualTo(2);
 
-ChangeBatch batch = cursor.acceptPage(createPage(3, 9, 0));
-assertThat(batch.position()).isEqualTo(8);
-assertThat(batch.events()).extracting(ChangeEvent::position).containsExactly(7L);
-assertThat(batch.events().get(0).changes()).extracting(RowChange::accountId).containsExactly(1, 2, 3);
-}
+        ChangeBatch batch = cursor.acceptPage(createPage(3, 9, 0));
+        assertThat(batch.position()).isEqualTo(8);
+        assertThat(batch.events()).extracting(ChangeEvent::position).containsExactly(7L);
+        assertThat(batch.events().get(0).changes())
+                .extracting(RowChange::accountId)
+                .containsExactly(1, 2, 3);
+    }
 
-/** Returns a page with one change of a split at position 7. */
-private static byte[] createPage(int accountId, long nextPosition, int nextRecordIndex) {
-Split split = new Split(FillId.ofBackOffice(LocalDate.of(2027, 1, 4), "split"), 1, 2, 1, "test");
-ByteWriter value = new ByteWriter();
-HistoryEntry.writeHead(value, 0, "admin", split, Result.ofApplied(7));
-Decimals.writeDecimal(value.writeVarLong(1).writeVarLong(accountId).writeVarLong(1), BigDecimal.TEN);
-Decimals.writeCash(value, BigDecimal.ZERO);
-value.writeBoolean(accountId > 1);
-ByteWriter page = new ByteWriter();
-HistoryPage.writeRecord(page, 7, value.getArray(), 0, 0, value.getLength());
-HistoryPage.writeEnd(page, nextPosition, nextRecordIndex);
-return page.toByteArray();
-}
+    /** Returns a page with one change of a split at position 7. */
+    private static byte[] createPage(int accountId, long nextPosition, int nextRecordIndex) {
+        Split split = new Split(FillId.ofBackOffice(LocalDate.of(2027, 1, 4), "split"), 1, 2, 1, "test");
+        ByteWriter value = new ByteWriter();
+        HistoryEntry.writeHead(value, 0, "admin", split, Result.ofApplied(7));
+        Decimals.writeDecimal(value.writeVarLong(1).writeVarLong(accountId).writeVarLong(1), BigDecimal.TEN);
+        Decimals.writeCash(value, BigDecimal.ZERO);
+        value.writeBoolean(accountId > 1);
+        ByteWriter page = new ByteWriter();
+        HistoryPage.writeRecord(page, 7, value.getArray(), 0, 0, value.getLength());
+        HistoryPage.writeEnd(page, nextPosition, nextRecordIndex);
+        return page.toByteArray();
+    }
 }

@@ -1,8 +1,8 @@
 package io.ruthven.loadgen.cluster;
 
-import io.ruthven.client.changes.LiveBook;
 import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.changes.LiveBook;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.loadgen.measure.Resources;
@@ -38,7 +38,7 @@ public final class RuthvenTarget implements Target, AutoCloseable {
     private final CutClient cutClient;
     private final @Nullable LocalReplicas localReplicas;
     private final int partitionCount;
-private @Nullable LiveBook liveBook;
+    private @Nullable LiveBook liveBook;
 
     /**
      * Takes ownership of {@code client}.
@@ -106,7 +106,10 @@ private @Nullable LiveBook liveBook;
     @Override
     public DeliveredCut takeCut() {
         String requestId = UUID.randomUUID().toString();
-Cut cut = (liveBook == null ? cutClient.createCut(requestId, MARKS_VERSION) : liveBook.createCut(requestId, MARKS_VERSION)).join();
+        Cut cut = (liveBook == null
+                        ? cutClient.createCut(requestId, MARKS_VERSION)
+                        : liveBook.createCut(requestId, MARKS_VERSION))
+                .join();
         return new DeliveredCut(
                 cut.getPosition(), cut.getRowCount(), cut.getManifest().getFileLength(), cut.getChecksum(), model -> {
                     try (cut) {
@@ -116,13 +119,14 @@ Cut cut = (liveBook == null ? cutClient.createCut(requestId, MARKS_VERSION) : li
     }
 
     /** Makes {@link #takeCut} render each cut from a live book, which stops with the client. */
-public void startLiveBook() {
-try (Cut cut = cutClient.createCut(UUID.randomUUID().toString(), MARKS_VERSION).join()) {
-liveBook = LiveBook.start(client, cut);
-}
-}
+    public void startLiveBook() {
+        try (Cut cut =
+                cutClient.createCut(UUID.randomUUID().toString(), MARKS_VERSION).join()) {
+            liveBook = LiveBook.start(client, cut);
+        }
+    }
 
-/** Downloads and verifies every byte of a retained cut, and returns its root checksum. */
+    /** Downloads and verifies every byte of a retained cut, and returns its root checksum. */
     public String downloadCutChecksum(long position) {
         try (Cut cut = cutClient.getCut(position).join()) {
             return cut.getChecksum();

@@ -1,6 +1,5 @@
 package io.ruthven.protocol.cut;
 
-import java.util.Arrays;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
@@ -11,6 +10,7 @@ import io.ruthven.protocol.command.SourceStatistics;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -61,13 +61,19 @@ public final class Cut implements AutoCloseable {
         }
     }
 
-    public CutManifest getManifest() { return manifest; }
+    public CutManifest getManifest() {
+        return manifest;
+    }
 
-/** Returns a copy of one part, which stays valid after {@link #close}. */
-public CutPart copyPart(int index) {
-CutPart part = parts.get(index);
-return new CutPart(Arrays.copyOfRange(part.bytes(), part.offset(), part.offset() + part.length()), 0, part.length(), part.digest());
-}
+    /** Returns a copy of one part, which stays valid after {@link #close}. */
+    public CutPart copyPart(int index) {
+        CutPart part = parts.get(index);
+        return new CutPart(
+                Arrays.copyOfRange(part.bytes(), part.offset(), part.offset() + part.length()),
+                0,
+                part.length(),
+                part.digest());
+    }
 
     public CutHeader getHeader() {
         return header;

@@ -121,20 +121,25 @@ public sealed interface Query {
     }
 
     /**
- * Like {@link History}, but {@code toPosition} may be beyond the log. If {@code fromPosition} is the next position, the
- * replica waits briefly for it, and otherwise answers with an empty page.
- */
-record Changes(long fromPosition, int fromRecordIndex, long toPosition, HistoryFilter filter) implements Query {
-private static final int TYPE = 15;
+     * Like {@link History}, but {@code toPosition} may be beyond the log. If {@code fromPosition} is the next position, the
+     * replica waits briefly for it, and otherwise answers with an empty page.
+     */
+    record Changes(long fromPosition, int fromRecordIndex, long toPosition, HistoryFilter filter) implements Query {
+        private static final int TYPE = 15;
 
-@Override
-public void encode(ByteWriter writer) {
-writer.writeByte(TYPE).writeVarLong(fromPosition).writeVarLong(fromRecordIndex);
-filter.encode(writer.writeVarLong(toPosition));
-}
-}
+        @Override
+        public boolean isSupportedBy(int protocolVersion) {
+            return protocolVersion > 1;
+        }
 
-/** The statistics of each source that the principal may see, on each open trade date. */
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE).writeVarLong(fromPosition).writeVarLong(fromRecordIndex);
+            filter.encode(writer.writeVarLong(toPosition));
+        }
+    }
+
+    /** The statistics of each source that the principal may see, on each open trade date. */
     record Sources() implements Query {
         private static final int TYPE = 8;
 
@@ -209,8 +214,13 @@ filter.encode(writer.writeVarLong(toPosition));
         return switch (type) {
             case Positions.TYPE -> new Positions(readId(reader), readId(reader));
             case Sources.TYPE -> new Sources();
-            case Changes.TYPE -> new Changes(reader.readVarLong(), reader.readVarInt(Integer.MAX_VALUE), reader.readVarLong(), HistoryFilter.decode(reader));
-case Empty.TYPE -> new Empty();
+            case Changes.TYPE ->
+                new Changes(
+                        reader.readVarLong(),
+                        reader.readVarInt(Integer.MAX_VALUE),
+                        reader.readVarLong(),
+                        HistoryFilter.decode(reader));
+            case Empty.TYPE -> new Empty();
             case Table.TYPE -> reader.readEnum(Table.values());
             case Fill.TYPE -> new Fill(reader.readBytes());
             case Lookup.TYPE -> new Lookup(ReferenceFilter.decode(reader));

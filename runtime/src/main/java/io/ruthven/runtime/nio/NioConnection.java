@@ -21,7 +21,8 @@ final class NioConnection implements Connection {
 
     /** The owner of all other fields. Volatile because connector threads and previous owners forward tasks to it. */
     private volatile NioEventLoop loop;
-private volatile int partialByteCount;
+
+    private volatile int partialByteCount;
 
     /** Null once the connection is closed, and while it moves. */
     private @Nullable ConnectionHandler handler;
@@ -107,10 +108,12 @@ private volatile int partialByteCount;
     }
 
     @Override
-public int getPartialByteCount() { return partialByteCount; }
+    public int getPartialByteCount() {
+        return partialByteCount;
+    }
 
-@Override
-public int getUnsentBytes() {
+    @Override
+    public int getUnsentBytes() {
         return output.getSize() + (transport == null ? 0 : transport.getBufferedBytes());
     }
 
@@ -263,10 +266,10 @@ public int getUnsentBytes() {
             scheduleFlush();
         }
         deliverFrames();
-if (partialByteCount != input.getSize()) {
-partialByteCount = input.getSize();
-}
-if (failure == null) {
+        if (partialByteCount != input.getSize()) {
+            partialByteCount = input.getSize();
+        }
+        if (failure == null) {
             startHandshakeTask(current);
         } else if (isReadEnabled && pendingMove == null) {
             // Otherwise frames are still undelivered, and the next read reports the end of the stream again.

@@ -1,9 +1,9 @@
 package io.ruthven.server.history;
 
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.history.HistoryFilter;
+import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -34,9 +34,9 @@ public final class HistoryService {
     /** Runs on the sequencer. */
     public CompletableFuture<byte[]> answer(Query query, StateMachine state, FillHistory history) {
         if (query instanceof Query.Changes changes) {
-return scanChanges(changes, state, history);
-}
-return query instanceof Query.Fill fill
+            return scanChanges(changes, state, history);
+        }
+        return query instanceof Query.Fill fill
                 ? findFill(fill, state, history)
                 : startScan((Query.History) query, state, history);
     }
@@ -61,16 +61,17 @@ return query instanceof Query.Fill fill
     }
 
     private CompletableFuture<byte[]> scanChanges(Query.Changes query, StateMachine state, FillHistory history) {
-if (query.fromPosition() == state.getPosition() + 1) {
-ByteWriter emptyPage = new ByteWriter();
-HistoryPage.writeEnd(emptyPage, query.fromPosition(), query.fromRecordIndex());
-return CompletableFuture.completedFuture(emptyPage.toByteArray());
-}
-Query.History range = new Query.History(query.fromPosition(), Math.min(query.toPosition(), state.getPosition()), query.filter());
-return startScan(range.resumeAt(query.fromPosition(), query.fromRecordIndex()), state, history);
-}
+        if (query.fromPosition() == state.getPosition() + 1) {
+            ByteWriter emptyPage = new ByteWriter();
+            HistoryPage.writeEnd(emptyPage, query.fromPosition(), query.fromRecordIndex());
+            return CompletableFuture.completedFuture(emptyPage.toByteArray());
+        }
+        Query.History range = new Query.History(
+                query.fromPosition(), Math.min(query.toPosition(), state.getPosition()), query.filter());
+        return startScan(range.resumeAt(query.fromPosition(), query.fromRecordIndex()), state, history);
+    }
 
-private CompletableFuture<byte[]> startScan(Query.History query, StateMachine state, FillHistory history) {
+    private CompletableFuture<byte[]> startScan(Query.History query, StateMachine state, FillHistory history) {
         long appliedPosition = state.getPosition();
         if (query.fromPosition() < 1
                 || query.fromPosition() > query.toPosition()

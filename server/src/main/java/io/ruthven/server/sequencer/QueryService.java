@@ -1,7 +1,5 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.protocol.wire.ReadBarrier;
-import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BookedAction;
@@ -13,11 +11,13 @@ import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.server.cut.TimeSearch;
+import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.history.HistoryService;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ActionCatalog;
@@ -56,7 +56,7 @@ final class QueryService {
     private final ReadBarriers barriers;
     private final Executor workers;
     private final HistoryService history;
-private final TailWaiters tailWaiters = new TailWaiters();
+    private final TailWaiters tailWaiters = new TailWaiters();
     private int inlineRowBudget = INLINE_ROWS_PER_POLL;
 
     QueryService(Applier applier, ReadBarriers barriers, Executor workers, HistoryService history) {
@@ -67,29 +67,30 @@ private final TailWaiters tailWaiters = new TailWaiters();
     }
 
     void answerRead(Request.Read read, Responder responder) {
-if (read.query() instanceof Query.Changes changes) {
-barriers.runAfter(read.barrier(), ErrorCode.UNAVAILABLE, () -> awaitChanges(changes, responder), responder::respond);
-} else {
-answerAfterBarrier(read, responder);
-}
-}
+        if (read.query() instanceof Query.Changes changes) {
+            barriers.runAfter(
+                    read.barrier(), ErrorCode.UNAVAILABLE, () -> awaitChanges(changes, responder), responder::respond);
+        } else {
+            answerAfterBarrier(read, responder);
+        }
+    }
 
-void handleTimeouts(long nowNs) {
-tailWaiters.handleTimeouts(nowNs);
-}
+    void handleTimeouts(long nowNs) {
+        tailWaiters.handleTimeouts(nowNs);
+    }
 
-private void awaitChanges(Query.Changes query, Responder responder) {
-Watermark applied = applier.getWatermark();
-if (query.fromPosition() == applied.position() + 1) {
-// The second barrier fails the read if the replica has stopped serving in the meantime.
-Request.Read read = new Request.Read(new ReadBarrier(applied, false), query);
-tailWaiters.addWaiter(applied.position(), () -> answerAfterBarrier(read, responder));
-} else {
-answerQuery(query, responder);
-}
-}
+    private void awaitChanges(Query.Changes query, Responder responder) {
+        Watermark applied = applier.getWatermark();
+        if (query.fromPosition() == applied.position() + 1) {
+            // The second barrier fails the read if the replica has stopped serving in the meantime.
+            Request.Read read = new Request.Read(new ReadBarrier(applied, false), query);
+            tailWaiters.addWaiter(applied.position(), () -> answerAfterBarrier(read, responder));
+        } else {
+            answerQuery(query, responder);
+        }
+    }
 
-private void answerAfterBarrier(Request.Read read, Responder responder) {
+    private void answerAfterBarrier(Request.Read read, Responder responder) {
         barriers.runAfter(
                 read.barrier(), ErrorCode.UNAVAILABLE, () -> answerQuery(read.query(), responder), responder::respond);
     }
@@ -97,7 +98,7 @@ private void answerAfterBarrier(Request.Read read, Responder responder) {
     /** Answers the reads whose barrier has been reached. Called once per poll of the sequencer. */
     void releaseReads() {
         barriers.releaseAppliedReads();
-tailWaiters.releaseWaiters(applier);
+        tailWaiters.releaseWaiters(applier);
         inlineRowBudget = INLINE_ROWS_PER_POLL;
     }
 

@@ -239,7 +239,7 @@ public final class Sequencer {
     /** Also ensures that an idle loop polls often enough for Raft's timeouts. */
     private void tickPeriodically() {
         barriers.handleTimeouts(clock.getMonotonicNs());
-queries.handleTimeouts(clock.getMonotonicNs());
+        queries.handleTimeouts(clock.getMonotonicNs());
         long agreedMicros = peers.getClusterClock().advanceTime();
         internalCommands.proposeIfDue(peers.getCommonVersion());
         health.tick(clock.getMonotonicNs());

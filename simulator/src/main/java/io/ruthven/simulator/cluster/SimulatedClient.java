@@ -72,9 +72,11 @@ public final class SimulatedClient {
     }
 
     /** Returns the client itself, whose answers the caller checks. */
-public RuthvenClient getUncheckedClient() { return client; }
+    public RuthvenClient getUncheckedClient() {
+        return client;
+    }
 
-public boolean isIdle() {
+    public boolean isIdle() {
         return pendingCallCount == 0;
     }
 

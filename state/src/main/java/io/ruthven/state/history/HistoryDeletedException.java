@@ -8,7 +8,8 @@ public final class HistoryDeletedException extends RuntimeException {
 
     public HistoryDeletedException(long position, long nextRetainedPosition) {
         super("the fill history from position " + position + " to " + (nextRetainedPosition - 1)
-                + " was deleted after end of day archived it; the oldest available position is " + nextRetainedPosition);
+                + " was deleted after end of day archived it; the oldest available position is "
+                + nextRetainedPosition);
         this.nextRetainedPosition = nextRetainedPosition;
     }
 
