@@ -41,6 +41,18 @@ public final class HttpService implements AutoCloseable {
                 .addRoute("GET", "/v1/status", status::getClusterStatus)
                 .addRoute("GET", "/v1/activity", status::getActivity)
                 .addRoute("GET", "/v1/account", AccountEndpoint::getAccount, "account")
+                .addRoute(
+                        "GET",
+                        "/v1/changes",
+                        ChangesEndpoint::getChanges,
+                        "after",
+                        "until",
+                        "account_id",
+                        "account_name",
+                        "instrument_id",
+                        "symbol",
+                        "min_position",
+                        "min_term")
                 .addRoute("GET", "/v1/sources", ReadEndpoints::getSources)
                 .addRoute(
                         "GET",

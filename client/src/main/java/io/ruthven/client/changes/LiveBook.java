@@ -3,7 +3,6 @@ package io.ruthven.client.changes;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
-import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.CutSection;
@@ -126,7 +125,8 @@ public final class LiveBook implements AutoCloseable {
                                                 : client.getCutClient().getCut(cutPosition),
                                         executor),
                         executor);
-        lastCut = cut.handleAsync((result, cause) -> advanceTo(ChangeSubscription.UNBOUNDED), executor);
+        lastCut = cut.handle((result, cause) -> ChangeSubscription.UNBOUNDED)
+                .thenAcceptAsync(this::setMaxPosition, executor);
         return cut.copy();
     }
 
@@ -215,7 +215,7 @@ public final class LiveBook implements AutoCloseable {
 
     private void applyDeferredBatch() {
         ChangeBatch batch = deferredBatch;
-        if (batch != null && position < maxPosition) {
+        if (batch != null && failure == null && position < maxPosition) {
             long reachedPosition = Math.min(batch.position(), maxPosition);
             List<ChangeEvent> events = batch.events();
             int eventCount = (int) events.stream()
@@ -250,23 +250,26 @@ public final class LiveBook implements AutoCloseable {
         }
     }
 
-private CompletableFuture<Long> placeCut(String requestId, String marksVersion) {
-synchronized (this) {
-maxPosition = position;
-}
-return client.getCutClient().placeCut(requestId, marksVersion);
-}
+    private CompletableFuture<Long> placeCut(String requestId, String marksVersion) {
+        synchronized (this) {
+            maxPosition = position;
+        }
+        return client.getCutClient().placeCut(requestId, marksVersion);
+    }
 
     /** Completes with whether the book has stopped at exactly {@code targetPosition}. */
     private synchronized CompletableFuture<Boolean> advanceTo(long targetPosition) {
         if (failure != null) {
             return CompletableFuture.completedFuture(false);
         }
-        maxPosition = targetPosition;
         maxPositionReached = new CompletableFuture<>();
-        CompletableFuture<Boolean> reached = maxPositionReached;
+        setMaxPosition(targetPosition);
+        return maxPositionReached;
+    }
+
+    private synchronized void setMaxPosition(long targetPosition) {
+        maxPosition = targetPosition;
         applyDeferredBatch();
-        return reached;
     }
 
     private synchronized CompletableFuture<Cut> completeCut(long cutPosition) {

@@ -106,28 +106,36 @@ public final class CutClient implements AutoCloseable {
     /** Does the same for the highest position whose log time is not after {@code time}, which must have passed. */
     public CompletableFuture<Cut> createCutAt(String requestId, Instant time) {
         Query query = new Query.PositionAt(EpochMicros.fromInstant(time));
-        return submitCommand(requestId, new AdvanceLogTime()).thenCompose(result -> client.query(query))
-.thenCompose(answer -> createCutAt(requestId, new ByteReader(answer.value()).readVarLong()));
-}
+        return submitCommand(requestId, new AdvanceLogTime())
+                .thenCompose(result -> client.query(query))
+                .thenCompose(answer -> createCutAt(requestId, new ByteReader(answer.value()).readVarLong()));
+    }
 
-/** Places a cut in the log without downloading it, and returns its position. */
-public CompletableFuture<Long> placeCut(String requestId, String marksVersion) {
-return submitCommand(requestId, new CreateCut(requestId, marksVersion)).thenApply(Result::position);
-}
+    /** Places a cut in the log without downloading it, and returns its position. */
+    public CompletableFuture<Long> placeCut(String requestId, String marksVersion) {
+        return submitCommand(requestId, new CreateCut(requestId, marksVersion)).thenApply(Result::position);
+    }
 
     /** Internal: downloads a new cut, except for those of {@code knownParts} that its manifest lists. */
     public CompletableFuture<Cut> completeCut(long position, List<CutPart> knownParts) {
         return startDownload(position, countFastFollowers(), NEW_CUT_ROUND_TIMEOUT_NS, knownParts);
     }
 
-private CompletableFuture<Cut> requestCut(String requestId, Command command) {
-return submitCommand(requestId, command).thenCompose(result -> result.status() == Status.APPLIED ? completeCut(result.position(), List.of()) : getCut(result.position()));
-}
+    private CompletableFuture<Cut> requestCut(String requestId, Command command) {
+        return submitCommand(requestId, command)
+                .thenCompose(result -> result.status() == Status.APPLIED
+                        ? completeCut(result.position(), List.of())
+                        : getCut(result.position()));
+    }
 
-private CompletableFuture<Result> submitCommand(String requestId, Command command) {
-return client.submit(command).thenApply(result -> { if (!result.isSuccess()) { throw createRefusal(requestId, result); }
-return result; });
-}
+    private CompletableFuture<Result> submitCommand(String requestId, Command command) {
+        return client.submit(command).thenApply(result -> {
+            if (!result.isSuccess()) {
+                throw createRefusal(requestId, result);
+            }
+            return result;
+        });
+    }
 
     /** Downloads the retained cut at {@code position}. */
     public CompletableFuture<Cut> getCut(long position) {
