@@ -1,5 +1,8 @@
 package io.ruthven.server.store;
 
+import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.command.SetRetention;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static io.ruthven.server.store.StoreFixture.createAtIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -169,7 +172,53 @@ class FileRepairTest {
         assertThat(FileListing.decode(listing.join()).files()).hasSize(1);
     }
 
-    private static void closeTradeDate(StoreFixture replica) {
+    @Test
+void repairsFileThatFailsAReadBeforeAnyCheckpointListsIt() {
+StoreFixture replica = createAtIndex(39, peer); String name = historyNames.get(3);
+replica.applyCommands(StoreFixture.createCommands(40));
+replica.runTasksUntil(() -> replica.directory.hasFile(name));
+replica.directory.flipBit(name, 100);
+CompletableFuture<byte[]> chunk = replica.serveRequest(new Request.FetchFile(name, 0, DataFile.BLOCK_BYTES));
+replica.runTasks();
+assertThat(chunk).isCompletedExceptionally();
+assertSameAsPeer(replica); }
+
+/** F36: power fails after each file operation of a checkpoint that releases history. */
+@Test
+void interruptedDeletionKeepsEveryReferencedFile() {
+releaseHistory(peer, peer::runTasks);
+assertThat(peer.directory.hasFile(historyNames.get(0))).isFalse();
+for (int step = 0; ; step++) {
+StoreFixture replica = createAtIndex(40); int mutationCount = step;
+Throwable failure = catchThrowable(() -> releaseHistory(replica, () -> replica.directory.failAfterMutations(mutationCount)));
+replica.restart(); replica.fireTimers();
+assertThat(replica.damageCount).isZero();
+assertThat(replica.store.getStorageStatus().isComplete()).isTrue();
+if (replica.state.stateMachine().getPosition() == peer.state.stateMachine().getPosition()) {
+assertThat(peer.verifyRequiredFiles()).containsAll(replica.verifyRequiredFiles()); }
+if (failure == null) { break; }
+assertThat(failure).hasMessageContaining("(injected)"); } }
+
+/** F36. */
+@Test
+void unreadableCheckpointReleasesNothing() {
+List<String> names = peer.verifyRequiredFiles().stream().map(SealedFileInfo::name).toList();
+peer.directory.replaceBlock(CheckpointFiles.formatName(peer.checkpointChecksums.lastKey()), 0, null);
+peer.restart(); peer.fireTimers();
+assertThat(peer.state).isNull();
+assertThat(peer.directory.listAllFiles()).containsAll(names); }
+
+private static void releaseHistory(StoreFixture replica, Runnable beforeCheckpoint) {
+closeTradeDate(replica);
+replica.applyCommands(new SetRetention(1).toBytes());
+replica.elapsedMicros = 2_000_000;
+List.copyOf(replica.cutChecksums.keySet()).forEach(position -> { replica.applyCommands(new ReleaseCut(position).toBytes()); });
+beforeCheckpoint.run();
+replica.applyCommands(new CreateCut("last", "").toBytes());
+replica.applyCommands(new Checkpoint().toBytes());
+replica.runTasks(); }
+
+private static void closeTradeDate(StoreFixture replica) {
         replica.applyCommands(
                 new PinEndOfDay(LocalDate.of(2026, 3, 3), "next", "", CreateCut.FORMAT_VERSION, true, true).toBytes());
         replica.runTasks();

@@ -1,5 +1,6 @@
 package io.ruthven.server.store;
 
+import java.util.function.BooleanSupplier;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.EntryType;
 import io.ruthven.consensus.LogEntry;
@@ -67,7 +68,7 @@ final class StoreFixture implements StoreHost, StateListener {
     SegmentedLog log;
     StateStore store;
     LoadedState state;
-    long appliedIndex;
+    long appliedIndex; long elapsedMicros;
     boolean leader;
 
     int damageCount;
@@ -133,7 +134,7 @@ final class StoreFixture implements StoreHost, StateListener {
 
     List<Status> applyCommands(byte[] commands) {
         List<Status> statuses = new ArrayList<>();
-        state.stateMachine().beginEntry(1, START_MICROS + appliedIndex);
+        state.stateMachine().beginEntry(1, START_MICROS + elapsedMicros + appliedIndex);
         state.stateMachine()
                 .apply(commands, 0, commands.length, "test", (status, position, reason) -> statuses.add(status));
         return statuses;
@@ -197,7 +198,9 @@ final class StoreFixture implements StoreHost, StateListener {
         }
     }
 
-    /** Triggers a scrub pass and any pending retry. */
+    void runTasksUntil(BooleanSupplier condition) { while (!condition.getAsBoolean()) { if (!platform.runTask()) { throw new AssertionError("no task is left, and condition is false"); } } }
+
+/** Triggers a scrub pass and any pending retry. */
     void fireTimers() {
         platform.advanceTime(StoreSettings.TINY.scrubIntervalNs());
         runTasks();
