@@ -75,7 +75,10 @@ final class MaintenanceProbe {
         List<String> arguments = new ArrayList<>(
                 List.of("backup", "--config=" + cluster.getConfigFile(), "--output-directory=" + backup));
 
-        if (previousBackup != null) { arguments.add("--previous=" + previousBackup); } StringWriter output = new StringWriter();
+        if (previousBackup != null) {
+            arguments.add("--previous=" + previousBackup);
+        }
+        StringWriter output = new StringWriter();
         long startNs = System.nanoTime();
         if (Main.runCommand(new PrintWriter(output), new PrintWriter(output), arguments.toArray(String[]::new)) != 0) {
             throw new AssertionError("the backup failed: " + output);

@@ -69,14 +69,10 @@ record FileServer(
     }
 
     private Response readChunk(Request.FetchFile request) {
-        // A file that is absent now may have been downloaded by the time a report is handled.
-        boolean wasPresent = directory.hasFile(request.name());
         try {
             return new Response.Data(directory.readChunk(request.name(), request.offset(), request.length()));
         } catch (CorruptFileException | UncheckedIOException e) {
-            if (wasPresent) {
-                corruptionListener.accept(request.name());
-            }
+            corruptionListener.accept(request.name());
             return new Response.Failure(ErrorCode.NOT_FOUND, String.valueOf(e.getMessage()));
         }
     }

@@ -1,16 +1,18 @@
 package io.ruthven.server.store;
 
-import io.ruthven.protocol.command.ReleaseCut;
-import io.ruthven.protocol.command.SetRetention;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static io.ruthven.server.store.StoreFixture.createAtIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.ruthven.consensus.EntryType;
+import io.ruthven.consensus.LogEntry;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.PinEndOfDay;
+import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -173,52 +175,71 @@ class FileRepairTest {
     }
 
     @Test
-void repairsFileThatFailsAReadBeforeAnyCheckpointListsIt() {
-StoreFixture replica = createAtIndex(39, peer); String name = historyNames.get(3);
-replica.applyCommands(StoreFixture.createCommands(40));
-replica.runTasksUntil(() -> replica.directory.hasFile(name));
-replica.directory.flipBit(name, 100);
-CompletableFuture<byte[]> chunk = replica.serveRequest(new Request.FetchFile(name, 0, DataFile.BLOCK_BYTES));
-replica.runTasks();
-assertThat(chunk).isCompletedExceptionally();
-assertSameAsPeer(replica); }
+    void repairsFileThatFailsAReadBeforeAnyCheckpointListsIt() {
+        StoreFixture replica = createAtIndex(39, peer);
+        String name = historyNames.get(3);
+        byte[] commands = StoreFixture.createCommands(++replica.appliedIndex);
+        replica.log.append(new LogEntry(replica.appliedIndex, 1, EntryType.COMMAND, commands));
+        replica.applyCommands(commands);
+        replica.runTasksUntil(() -> replica.directory.hasFile(name));
+        replica.directory.flipBit(name, 100);
+        CompletableFuture<byte[]> chunk = replica.serveRequest(new Request.FetchFile(name, 0, DataFile.BLOCK_BYTES));
+        replica.runTasks();
+        assertThat(chunk).isCompletedExceptionally();
+        assertSameAsPeer(replica);
+    }
 
-/** F36: power fails after each file operation of a checkpoint that releases history. */
-@Test
-void interruptedDeletionKeepsEveryReferencedFile() {
-releaseHistory(peer, peer::runTasks);
-assertThat(peer.directory.hasFile(historyNames.get(0))).isFalse();
-for (int step = 0; ; step++) {
-StoreFixture replica = createAtIndex(40); int mutationCount = step;
-Throwable failure = catchThrowable(() -> releaseHistory(replica, () -> replica.directory.failAfterMutations(mutationCount)));
-replica.restart(); replica.fireTimers();
-assertThat(replica.damageCount).isZero();
-assertThat(replica.store.getStorageStatus().isComplete()).isTrue();
-if (replica.state.stateMachine().getPosition() == peer.state.stateMachine().getPosition()) {
-assertThat(peer.verifyRequiredFiles()).containsAll(replica.verifyRequiredFiles()); }
-if (failure == null) { break; }
-assertThat(failure).hasMessageContaining("(injected)"); } }
+    /** F36: power fails after each file operation of a checkpoint that releases history. */
+    @Test
+    void interruptedDeletionKeepsEveryReferencedFile() {
+        releaseHistory(peer, peer::runTasks);
+        assertThat(peer.directory.hasFile(historyNames.get(0))).isFalse();
+        for (int step = 0; ; step++) {
+            StoreFixture replica = createAtIndex(40);
+            int mutationCount = step;
+            Throwable failure = catchThrowable(
+                    () -> releaseHistory(replica, () -> replica.directory.failAfterMutations(mutationCount)));
+            replica.restart();
+            replica.fireTimers();
+            assertThat(replica.damageCount).isZero();
+            assertThat(replica.store.getStorageStatus().isComplete()).isTrue();
+            if (replica.state.stateMachine().getPosition()
+                    == peer.state.stateMachine().getPosition()) {
+                assertThat(peer.verifyRequiredFiles()).containsAll(replica.verifyRequiredFiles());
+            }
+            if (failure == null) {
+                break;
+            }
+            assertThat(failure).hasMessageContaining("(injected)");
+        }
+    }
 
-/** F36. */
-@Test
-void unreadableCheckpointReleasesNothing() {
-List<String> names = peer.verifyRequiredFiles().stream().map(SealedFileInfo::name).toList();
-peer.directory.replaceBlock(CheckpointFiles.formatName(peer.checkpointChecksums.lastKey()), 0, null);
-peer.restart(); peer.fireTimers();
-assertThat(peer.state).isNull();
-assertThat(peer.directory.listAllFiles()).containsAll(names); }
+    /** F36. */
+    @Test
+    void unreadableCheckpointReleasesNothing() {
+        List<String> names =
+                peer.verifyRequiredFiles().stream().map(SealedFileInfo::name).toList();
+        peer.directory.replaceBlock(CheckpointFiles.formatName(peer.checkpointChecksums.lastKey()), 0, null);
+        peer.restart();
+        peer.fireTimers();
+        assertThat(peer.state).isNull();
+        assertThat(peer.directory.listAllFiles()).containsAll(names);
+    }
 
-private static void releaseHistory(StoreFixture replica, Runnable beforeCheckpoint) {
-closeTradeDate(replica);
-replica.applyCommands(new SetRetention(1).toBytes());
-replica.elapsedMicros = 2_000_000;
-List.copyOf(replica.cutChecksums.keySet()).forEach(position -> { replica.applyCommands(new ReleaseCut(position).toBytes()); });
-beforeCheckpoint.run();
-replica.applyCommands(new CreateCut("last", "").toBytes());
-replica.applyCommands(new Checkpoint().toBytes());
-replica.runTasks(); }
+    private static void releaseHistory(StoreFixture replica, Runnable beforeCheckpoint) {
+        closeTradeDate(replica);
+        replica.applyCommands(new SetRetention(1).toBytes());
+        replica.elapsedMicros = 2_000_000;
+        List.copyOf(replica.cutChecksums.keySet()).forEach(position -> {
+            replica.applyCommands(new ReleaseCut(position).toBytes());
+        });
+        beforeCheckpoint.run();
+        replica.applyCommands(new CreateCut("last", "").toBytes());
+        replica.applyCommands(new Checkpoint().toBytes());
+        replica.runTasks();
+    }
 
-private static void closeTradeDate(StoreFixture replica) {
+    private static void closeTradeDate(StoreFixture replica) {
         replica.applyCommands(
                 new PinEndOfDay(LocalDate.of(2026, 3, 3), "next", "", CreateCut.FORMAT_VERSION, true, true).toBytes());
         replica.runTasks();

@@ -1,6 +1,5 @@
 package io.ruthven.server.store;
 
-import java.util.function.BooleanSupplier;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.EntryType;
 import io.ruthven.consensus.LogEntry;
@@ -46,6 +45,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** A state store with its log and state machine. In place of consensus, every fixture applies one fixed script. */
 final class StoreFixture implements StoreHost, StateListener {
@@ -68,7 +68,8 @@ final class StoreFixture implements StoreHost, StateListener {
     SegmentedLog log;
     StateStore store;
     LoadedState state;
-    long appliedIndex; long elapsedMicros;
+    long appliedIndex;
+    long elapsedMicros;
     boolean leader;
 
     int damageCount;
@@ -198,9 +199,15 @@ final class StoreFixture implements StoreHost, StateListener {
         }
     }
 
-    void runTasksUntil(BooleanSupplier condition) { while (!condition.getAsBoolean()) { if (!platform.runTask()) { throw new AssertionError("no task is left, and condition is false"); } } }
+    void runTasksUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            if (!platform.runTask()) {
+                throw new AssertionError("no task is left, and condition is false");
+            }
+        }
+    }
 
-/** Triggers a scrub pass and any pending retry. */
+    /** Triggers a scrub pass and any pending retry. */
     void fireTimers() {
         platform.advanceTime(StoreSettings.TINY.scrubIntervalNs());
         runTasks();
