@@ -61,6 +61,7 @@ class BrokerFileTest {
             Exec ID,Symbol,Action,Shares,T. Price / a,ACME,Sell to Close,4,$11.00 | | 1 -4 44
             fill_id,symbol,Way,Lots,price / a,ACME,S,4,1 | --column side=Way --column quantity=lots | 1 -4 4
             fill_id,symbol,qty / a,ACME,4 | --value side=sell --value price=1.5 | 1 -4 6
+            fill_id,symbol,Row,Code,qty,price / a,ACME,1,2,1,1 / b,ACME,2,3,1,1 | | 1 2 -2
             fill_id,symbol,Way,qty,price / a,ACME,sell,-4,1 | | 1 -4 4
             fill_id,symbol,Rating,qty,price / a,ACME,sell,4,1 | --ignore-column rating | 1 4 -4
             fill_id,symbol,Venue,qty,price / a,ACME,S,1,1 / b,ACME,N,1,1 / c,ACME,Q,1,1 | | 1 3 -3
@@ -81,6 +82,9 @@ class BrokerFileTest {
             fill_id,symbol,Way,qty,price / a,ACME,B,10,1 / b,ACME,S,4,1 | | --column side='Way'
             fill_id,symbol,Text,qty,price / a,ACME,You sold 4 ACME,4,1 | | --column side='Text'
             fill_id,symbol,Side Code,qty,price / a,ACME,2,4,1 | | --column side='Side Code'
+            fill_id,symbol,Code,qty,price / a,ACME,1,4,1 / b,ACME,2,4,1 | | --column side='Code'
+            fill_id,symbol,Way,qty,price / a,ACME,1,4,1 / b,ACME,-1,4,1 | | --column side='Way'
+            fill_id,symbol,Tag 54,qty,price / a,ACME,2,4,1 | | --column side='Tag 54'
             fill_id,symbol,Type,qty,price / a,ACME,S,4,1 | | --column side='Type'
             fill_id,symbol,side,Order,qty,price / a,ACME,Short,Buy,4,1 | | --column side='Order'
             fill_id,symbol,side,Effect,qty,price / a,ACME,Long,Close,4,1 | | --column side='Effect'
