@@ -10,12 +10,17 @@ years counted as a day. In the other direction, one holiday row or one new listi
 | --- | --- |
 | A new section in the cut | Rejected: 0.1.0 readers check the part count and the end of the header |
 | Splits disguised as exchange rates or sources | Rejected: old readers would list them, and the rates select the report's currency |
-| `risk var` asks the cluster | Rejected: the figures would depend on whether the cluster answers |
+| `risk var` asks the cluster | Only without the file. Whether there is a figure then depends on the cluster, but never its value |
 | Guess from the prices alone | Cannot tell a crash from a split, and misses a 5-for-4 |
 | A file beside the cut, tied to it by the cut's checksum | Chosen. It is written even when empty, so that its absence means unknown |
 
-Without the file, the guess remains as a refusal, never as a conversion. The Python client and HTTP do not write the
-file; the next cut format should hold the splits.
+The Python client and HTTP do not write the file. At first the guess remained for their cuts, as a refusal of changes near
+3:2 or beyond 2:1. That read a 5-for-4 split as a loss of 20% with status `ok`, so unknown splits now give no figure. A cut
+with no back-office source and no earlier end of day proves by itself that it has none. The next cut format should hold
+the splits.
+
+An upgraded cluster listed no split of a date that 0.1.0 had closed, and its file read as a complete list. Version 1 does keep
+which instruments had a split or an expiry, so the file now has a row without terms for each, and they get no figure.
 
 Vendors deliver adjusted and unadjusted histories under the same header. The ex-date's change has two readings, and the
 smaller is accepted only if the other is twice as large and exceeds every other day's move. A 101-for-100 split fails

@@ -21,6 +21,7 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.UnlistedAction;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
@@ -247,6 +248,11 @@ public final class RuthvenClient implements AutoCloseable {
     /** Lists the expiries of the instruments that are not yet retired. */
     public CompletableFuture<Versioned<List<BookedAction<Expiry>>>> listExpiries() {
         return readTable(Query.Table.EXPIRIES, reader -> BookedAction.decode(reader, Expiry.class));
+    }
+
+    /** Lists the splits and expiries from before state machine version 2 whose terms the cluster has not kept. */
+    public CompletableFuture<Versioned<List<UnlistedAction>>> findUnlistedActions() {
+        return readTable(Query.Table.UNLISTED_ACTIONS, UnlistedAction::decode);
     }
 
     /** Lists the IDs of the retired instruments; see {@link IdBlock#toPredicate}. */

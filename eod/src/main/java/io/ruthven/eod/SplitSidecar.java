@@ -6,24 +6,29 @@ import io.ruthven.client.file.OutputFile;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.UnlistedAction;
 import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 
 /** Saves the splits that precede a cut beside its file, so that an offline risk report can convert price histories. */
 public final class SplitSidecar {
     private SplitSidecar() {}
 
-    /** Returns {@link SplitHistory#UNKNOWN} if the replicas are too old to list their splits. */
+    /** Falls back to {@link SplitHistory#inferFromCut} if the replicas are too old to list their splits. */
     public static SplitHistory fetchSplits(RuthvenClient client, Awaiter awaiter, Cut cut) {
         try {
-            return SplitHistory.of(awaiter.await(client.listSplits()).value(), cut.getPosition());
+            // In this order, because activation of version 2 moves splits from the first list to the second.
+            List<UnlistedAction> unlisted =
+                    awaiter.await(client.findUnlistedActions()).value();
+            return SplitHistory.of(awaiter.await(client.listSplits()).value(), unlisted, cut.getPosition());
         } catch (CompletionException e) {
             if (RequestFailedException.fromCause(e).getCode() != ErrorCode.MALFORMED_REQUEST) {
                 throw e;
             }
-            return SplitHistory.UNKNOWN;
+            return SplitHistory.inferFromCut(cut);
         }
     }
 

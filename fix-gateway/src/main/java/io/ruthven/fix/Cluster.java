@@ -2,6 +2,7 @@ package io.ruthven.fix;
 
 import io.ruthven.client.HistoryToken;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
@@ -9,6 +10,7 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +25,9 @@ public interface Cluster {
     List<Account> fetchAccounts();
 
     List<Instrument> fetchInstruments();
+
+    /** Returns a position that changes whenever an account or instrument does, or 0 if the replicas are too old to say. */
+    long fetchReferencePosition();
 
     /** Returns the booking with this identity, or nothing if no open trade date has it or the cluster may not say. */
     CompletableFuture<Optional<Command>> findBooking(FillId id);
@@ -49,6 +54,14 @@ public interface Cluster {
             @Override
             public List<Instrument> fetchInstruments() {
                 return Futures.awaitResult(client.listInstruments()).value();
+            }
+
+            @Override
+            public long fetchReferencePosition() {
+                return Futures.awaitResult(client.query(Query.Table.REFERENCE_POSITION)
+                        .handle((answer, failure) -> hasFailedWith(failure, ErrorCode.MALFORMED_REQUEST)
+                                ? 0L
+                                : new ByteReader(answer.value()).readVarLong()));
             }
 
             @Override

@@ -1,7 +1,6 @@
 package io.ruthven.fix;
 
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -10,18 +9,38 @@ final class NameCache {
     private static final Logger LOG = LoggerFactory.getLogger(NameCache.class);
     private static final long MIN_RELOAD_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private final Supplier<NameDirectory> loader;
+    private final GatewaySettings settings;
+    private final Cluster cluster;
     private volatile NameDirectory names;
+
+    /** Read before {@link #names} was loaded, so the names are at least as new. */
+    private volatile long referencePosition;
+
+    private NameDirectory mappedNames;
     private long loadedNs;
 
     NameCache(GatewaySettings settings, Cluster cluster) {
-        loader = () -> NameDirectory.load(settings, cluster.fetchAccounts(), cluster.fetchInstruments());
-        names = loader.get();
+        this.settings = settings;
+        this.cluster = cluster;
+        referencePosition = cluster.fetchReferencePosition();
+        mappedNames = NameDirectory.readMapFiles(settings);
+        names = loadNames();
         loadedNs = System.nanoTime();
     }
 
     NameDirectory getNames() {
         return names;
+    }
+
+    /** Makes the names include every change that the cluster acknowledged before this call, or throws. */
+    void synchronizeNames() {
+        long position = cluster.fetchReferencePosition();
+        if (position != referencePosition) {
+            synchronized (this) {
+                names = loadNames();
+                referencePosition = position;
+            }
+        }
     }
 
     /** Reloads the reference data and the map files, at most once a second. A failure keeps the previous names. */
@@ -30,10 +49,15 @@ final class NameCache {
             return;
         }
         try {
-            names = loader.get();
+            mappedNames = NameDirectory.readMapFiles(settings);
+            names = loadNames();
         } catch (RuntimeException e) {
             LOG.warn("cannot reload account names and symbols; keeping the previous ones: {}", e.getMessage());
         }
         loadedNs = System.nanoTime();
+    }
+
+    private NameDirectory loadNames() {
+        return mappedNames.withReferenceData(cluster.fetchAccounts(), cluster.fetchInstruments());
     }
 }

@@ -5,12 +5,14 @@ import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.csv.KeyedRows;
+import io.ruthven.csv.booking.Currencies;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +22,26 @@ record NameDirectory(
     /** Stands for a name that several IDs share. */
     private static final int AMBIGUOUS = 0;
 
-    /** Takes the names of the cluster's reference data, overridden by the map files of {@code settings}. */
-    static NameDirectory load(GatewaySettings settings, List<Account> accounts, List<Instrument> instruments) {
+    static NameDirectory readMapFiles(GatewaySettings settings) {
+        return new NameDirectory(
+                settings.accountMapFile
+                        .map(file -> readMapFile(file, "account", "account_id"))
+                        .orElse(Map.of()),
+                settings.symbolMapFile
+                        .map(file -> readMapFile(file, "symbol", "instrument_id"))
+                        .orElse(Map.of()),
+                Map.of());
+    }
+
+    /** Returns the names of the cluster's reference data, overridden by those of this directory. */
+    NameDirectory withReferenceData(List<Account> accounts, List<Instrument> instruments) {
         Map<String, Integer> accountIds = new HashMap<>();
         Map<String, Integer> instrumentIds = new HashMap<>();
         accounts.forEach(account -> accountIds.merge(account.name(), account.id(), (first, second) -> AMBIGUOUS));
         instruments.forEach(
                 instrument -> instrumentIds.merge(instrument.symbol(), instrument.id(), (first, second) -> AMBIGUOUS));
-        settings.accountMapFile.ifPresent(file -> accountIds.putAll(readMapFile(file, "account", "account_id")));
-        settings.symbolMapFile.ifPresent(file -> instrumentIds.putAll(readMapFile(file, "symbol", "instrument_id")));
+        accountIds.putAll(this.accountIds);
+        instrumentIds.putAll(this.instrumentIds);
         return new NameDirectory(
                 accountIds,
                 instrumentIds,
@@ -55,14 +68,38 @@ record NameDirectory(
         return id;
     }
 
-    /** Refuses a price in another currency than the instrument's, such as pence for pounds. */
-    void checkCurrency(FieldList fields, int tag, int instrumentId) {
+    /**
+     * Refuses a price in another currency than the instrument's, such as pence for pounds. For a currency pair, {@code tag}
+     * is the currency that the quantity and the side refer to, which must be the pair's first.
+     */
+    void checkCurrency(FieldList fields, int tag, String symbol, int instrumentId) {
         String stated = fields.findText(tag);
-        if (!stated.isEmpty() && !stated.equals(currencies.getOrDefault(instrumentId, stated))) {
+        if (stated.isEmpty()) {
+            return;
+        }
+        String currency = currencies.getOrDefault(instrumentId, stated);
+        if (isCurrencyPair(symbol, currency) && !isDerivative(fields)) {
+            if (!symbol.startsWith(stated)) {
+                throw fields.createError(
+                        tag, "is not the first currency of " + symbol + ", in which positions are kept");
+            }
+        } else if (!stated.equals(currency)) {
             throw fields.createError(
                     tag,
                     "is not the instrument's currency " + currencies.get(instrumentId) + "; see RuthvenCheckCurrency");
         }
+    }
+
+    /** Matches EUR/USD and EURUSD. */
+    private static boolean isCurrencyPair(String symbol, String priceCurrency) {
+        return symbol.endsWith(priceCurrency)
+                && Currencies.isKnownCode(symbol.substring(0, symbol.length() - priceCurrency.length())
+                        .replace("/", ""));
+    }
+
+    /** The quantity of a future or an option on a currency pair counts contracts. */
+    private static boolean isDerivative(FieldList fields) {
+        return Set.of("FUT", "OPT").contains(fields.findText(Tags.SECURITY_TYPE));
     }
 
     private static String describeFailure(@Nullable Integer id, String kind) {

@@ -65,12 +65,13 @@ final class ReportBooker {
 
     /** Books fills before amendments, whose originals are looked up. Positions do not depend on that order. */
     Remainder bookReports(List<String> messages) {
+        synchronizeNames();
         Remainder remainder = new Remainder(new ArrayList<>(), new ArrayList<>());
         List<Submission> submissions = new ArrayList<>(messages.size());
         List<MappedReport> amendments = new ArrayList<>();
         List<StoredReport> unmapped = mapReports(messages, submissions, amendments);
         if (!unmapped.isEmpty()) {
-            // They may name an instrument or account that was defined after the last load.
+            // A map file may have gained their names since the last load.
             names.reloadNames();
             remainder.unbooked().addAll(mapReports(GatewayStore.listMessages(unmapped), submissions, amendments));
         }
@@ -81,6 +82,18 @@ final class ReportBooker {
         unbookedCount.addAndGet(
                 remainder.unbooked().size() + (long) remainder.pending().size());
         return remainder;
+    }
+
+    private void synchronizeNames() {
+        while (true) {
+            try {
+                names.synchronizeNames();
+                return;
+            } catch (RequestFailedException e) {
+                awaitRetry(
+                        "cannot read the reference data: " + e.getMessage(), e.getCode() != ErrorCode.HISTORY_CONFLICT);
+            }
+        }
     }
 
     /** Submits the fills, collects the amendments and returns the reports that cannot be mapped. */

@@ -243,7 +243,11 @@ final class ReportMapper {
         FieldList terms = trade.terms();
         int instrumentId = getInstrumentId(trade);
         if (settings.checksCurrency) {
-            names.checkCurrency(terms, trade.isLeg() ? Tags.LEG_CURRENCY : Tags.CURRENCY, instrumentId);
+            names.checkCurrency(
+                    terms,
+                    trade.isLeg() ? Tags.LEG_CURRENCY : Tags.CURRENCY,
+                    terms.findText(trade.isLeg() ? Tags.LEG_SYMBOL : Tags.SYMBOL),
+                    instrumentId);
         }
         if (!PRICE_TYPES.contains(body.findText(Tags.PRICE_TYPE))) {
             throw body.createError(Tags.PRICE_TYPE, "is neither a price per unit nor a percentage");

@@ -190,6 +190,22 @@ class FixSessionTest {
                 .isEqualTo(11);
     }
 
+    @Test
+    void firstReportAfterAReassignmentUsesTheNewInstrument() throws Exception {
+        try (ScriptedVenue venue = startSession(1)) {
+            venue.sendFill(2, "E1");
+            awaitBookings("E1:1");
+            cluster.instruments = List.of(new Instrument(11, "IBM", BigDecimal.ONE));
+            venue.sendFill(3, "E2");
+            awaitBookings("E1:1", "E2:1");
+        }
+        assertThat(List.of("E1:1", "E2:1"))
+                .map(id -> ((Fill) cluster.bookings.get(GatewayFixture.createId(id)))
+                        .execution()
+                        .instrumentId())
+                .containsExactly(10, 11);
+    }
+
     private ScriptedVenue startSession(int logonNumber) throws IOException {
         return new ScriptedVenue(directory, cluster).acceptLogon(logonNumber);
     }

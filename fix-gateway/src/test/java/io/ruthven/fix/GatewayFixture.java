@@ -103,6 +103,11 @@ final class GatewayFixture implements Cluster {
     }
 
     @Override
+    public long fetchReferencePosition() {
+        return 1;
+    }
+
+    @Override
     public HistoryToken getHistoryToken() {
         return null;
     }
@@ -119,6 +124,9 @@ final class GatewayFixture implements Cluster {
 
     @Override
     public List<Instrument> fetchInstruments() {
-        return List.of(new Instrument(10, "IBM", BigDecimal.ONE), new Instrument(11, "KO", BigDecimal.ONE));
+        return List.of(
+                new Instrument(10, "IBM", BigDecimal.ONE),
+                new Instrument(11, "KO", BigDecimal.ONE),
+                new Instrument(12, "EUR/USD", BigDecimal.ONE));
     }
 }

@@ -59,6 +59,11 @@ final class ModelCluster implements Cluster {
     }
 
     @Override
+    public long fetchReferencePosition() {
+        return instruments.hashCode();
+    }
+
+    @Override
     public HistoryToken getHistoryToken() {
         return new HistoryToken(pinnedClusterId, 1, 1);
     }

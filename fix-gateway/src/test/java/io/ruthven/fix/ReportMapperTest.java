@@ -138,6 +138,13 @@ class ReportMapperTest {
         assertThat(mapReport(option, "RuthvenInstrumentTags=none")).isEqualTo(mapReport(fill));
     }
 
+    @Test
+    void booksACurrencyPairOnlyInItsFirstCurrency() throws Exception {
+        String fill = "17=E1|150=F|" + PURCHASE.replace("IBM", "EUR/USD");
+        assertThat(mapReport(fill + "15=EUR|")).isEqualTo(mapReport(fill));
+        assertThatThrownBy(() -> mapReport(fill + "15=USD|")).hasMessageContaining("first currency of EUR/USD");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"15=GBp", "423=9", "32=1E3"})
     void refusesOtherUnits(String field) {

@@ -6,9 +6,11 @@ import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
+import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.eod.Extract;
+import io.ruthven.eod.SplitSidecar;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
 import io.ruthven.risk.report.MissingInput;
@@ -23,6 +25,7 @@ import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,8 +53,13 @@ final class VarCommand extends BaseCommand {
             names = "--splits",
             paramLabel = "FILE",
             description =
-                    "The splits before the cut, with the columns of 'load splits' (default: those saved beside the cut).")
+                    "The splits before the cut, with the columns of 'load splits' (default: those saved beside the cut, else the cluster's).")
     private @Nullable Path splitsFile;
+
+    @Option(
+            names = "--no-splits",
+            description = "State that no split precedes a cut that has no list of splits beside it.")
+    private boolean hasNoSplits;
 
     @Mixin
     private ClientOptions clientOptions;
@@ -68,7 +76,7 @@ final class VarCommand extends BaseCommand {
         MarketDataFiles marketDataFiles = riskOptions.toMarketDataFiles();
         Cut cut = CutFile.readCut(cutFile);
         SplitHistory splits = splitsFile == null
-                ? SplitHistory.readSidecar(cutFile, cut)
+                ? findSplits(cut)
                 : SplitHistory.readFile(splitsFile, marketDataFiles.options(), cut);
         RiskReport report = RiskCalculator.computeReport(cut, splits, new MarketData(marketDataFiles), settings);
         EndOfDayBaseline baseline = readBaseline(cut, report);
@@ -87,6 +95,31 @@ final class VarCommand extends BaseCommand {
             printMessage("ruthven: the report is incomplete: " + MissingInput.summarizeInputs(report.missingInputs()));
         }
         return ExitStatus.fromSuccess(report.isComplete());
+    }
+
+    /** Returns the splits from the file beside the cut, from the cut itself or from the cluster, and never assumes none. */
+    private SplitHistory findSplits(Cut cut) throws IOException {
+        SplitHistory saved = SplitHistory.readSidecar(cutFile, cut);
+        if (saved.isKnown()) {
+            return saved;
+        }
+        if (hasNoSplits || SplitHistory.inferFromCut(cut).isKnown()) {
+            return SplitHistory.EMPTY;
+        }
+        if (clientOptions.hasConfigFile()) {
+            try (RuthvenClient client = clientOptions.openClient()) {
+                SplitHistory fetched = SplitSidecar.fetchSplits(client, Awaiter.BLOCKING, cut);
+                if (Objects.requireNonNull(client.getHistoryToken())
+                        .clusterId()
+                        .equals(cut.getHeader().clusterId())) {
+                    return fetched;
+                }
+                printMessage("ruthven: " + cutFile + " is not a cut of the configured cluster");
+            } catch (CompletionException e) {
+                printMessage("ruthven: cannot list the cluster's splits: " + ErrorReporter.describeFailure(e));
+            }
+        }
+        return SplitHistory.UNKNOWN;
     }
 
     private EndOfDayBaseline readBaseline(Cut cut, RiskReport report) throws IOException {

@@ -13,6 +13,7 @@ import io.ruthven.client.cut.CutClient;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.risk.report.RiskSettings;
 import io.ruthven.risk.scenario.MarketDataFiles;
+import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -141,8 +142,46 @@ class RiskCommandTest {
         }
     }
 
+    @Test
+    void splitOfVersion1GivesNoFigure() throws IOException {
+        try (ClusterFixture cluster = ClusterFixture.start(
+                directory,
+                LocalClusterSettings.DEFAULT.withReplicaCount(1).withServerSetting("max_state_machine_version", "1"))) {
+            Object[] arguments = prepareReportAfterSplit(cluster);
+            assertThat(cluster.runCommand(arguments).assertExitStatus(1).err()).contains("no list of splits", "ACME");
+        }
+    }
+
+    @Test
+    void cutWithoutItsSplitsFileUsesTheClusterOrHasNoFigure() throws IOException {
+        try (ClusterFixture cluster =
+                ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1))) {
+            Object[] arguments = prepareReportAfterSplit(cluster);
+            Files.delete(SplitHistory.getSidecarFile(directory.resolve("book.cut")));
+
+            JsonNode online = cluster.runCommand(arguments).assertExitStatus(0).getJson();
+            assertThat(online.at("/firm/var").doubleValue()).as("1% of 50").isCloseTo(0.5, within(1e-9));
+            CommandResult offline = runCommand(arguments).assertExitStatus(1);
+            assertThat(offline.err()).contains("no list of splits");
+            assertThat(offline.getJson().at("/firm/var").isNumber()).isFalse();
+        }
+    }
+
+    /** Returns the arguments of a report on unadjusted prices across a 5-for-4 split. */
+    private Object[] prepareReportAfterSplit(ClusterFixture cluster) {
+        bookFirstDay(cluster);
+        cluster.loadCsv(
+                        "splits",
+                        "trade_date,booking_id,instrument_id,numerator,denominator,reason\n2024-02-01,s,1,5,4,split\n")
+                .assertExitStatus(0);
+        Path cutFile = directory.resolve("book.cut");
+        cluster.runJson("cut", "create", "--output", cutFile);
+        Path prices = cluster.writeCsv("prices", "date,ACME\n2024-01-30,5\n2024-01-31,5\n2024-02-01,3.96\n");
+        return new Object[] {"risk", "var", "--json", "--window=2", "--prices=" + prices, "--cut=" + cutFile};
+    }
+
     private void bookFirstDay(ClusterFixture cluster) {
-        cluster.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,ACME,1\n2,UNMARKED,1\n")
+        cluster.loadCsv("instruments", "instrument_id,symbol,multiplier,quantity_scale\n1,ACME,1,1\n2,UNMARKED,1,0\n")
                 .assertExitStatus(0);
         cluster.loadCsv("accounts", "account_id,name,desk\n1,one,equities\n").assertExitStatus(0);
         cluster.loadCsv("marks", "instrument_id,mark\n1,5\n", "--marks-version", "close")

@@ -35,17 +35,17 @@ public final class ColumnChecks {
     private static final Set<String> OTHER_PURCHASE_KEYWORDS =
             Set.of("by", "p", "k", "a", "c", "kauf", "achat", "compra", "receive");
     /** The sales of FIX tag 54, and a sign. A purchase is 1 in both encodings. */
-private static final Set<String> SALE_CODES = Set.of("2", "5", "6", "-1");
+    private static final Set<String> SALE_CODES = Set.of("2", "5", "6", "-1");
 
-private static final Predicate<String> IS_PURCHASE_CODE = Set.of("1", "+1")::contains;
-private static final Predicate<String> IS_PLAIN_SALE_CODE = Set.of("2", "-1")::contains;
-private static final Predicate<String> IS_SIDE_CODE = IS_PURCHASE_CODE.or(SALE_CODES::contains);
+    private static final Predicate<String> IS_PURCHASE_CODE = Set.of("1", "+1")::contains;
+    private static final Predicate<String> IS_PLAIN_SALE_CODE = Set.of("2", "-1")::contains;
+    private static final Predicate<String> IS_SIDE_CODE = IS_PURCHASE_CODE.or(SALE_CODES::contains);
 
-/** Headers that explain small integers: counters, identifiers and amounts. */
-private static final Pattern NUMBER_HEADER = Pattern.compile(
-"^$|(id|no|leg|lots?)$|row|line|seq|num|index|unnamed|count|version|source|qty|quantity|price|amount|comm|fee|tax");
+    /** Headers that explain small integers: counters, identifiers and amounts. */
+    private static final Pattern NUMBER_HEADER = Pattern.compile(
+            "^$|(id|no|leg|lots?)$|row|line|seq|num|index|unnamed|count|version|source|qty|quantity|price|amount|comm|fee|tax");
 
-private static final Set<String> CLOSING_KEYWORDS = Set.of("close", "closing", "exit");
+    private static final Set<String> CLOSING_KEYWORDS = Set.of("close", "closing", "exit");
     private static final Predicate<String> MENTIONS_SIDE = ColumnChecks::mentionsSide;
     private static final Predicate<String> IS_NEGATIVE =
             Pattern.compile("[-(\u2212]").asPredicate();
@@ -92,7 +92,7 @@ private static final Set<String> CLOSING_KEYWORDS = Set.of("close", "closing", "
                 .filter(field -> field.getIndex() >= 0)
                 .orElse(null);
         BitSet sideHeaders = findHeaders(input, SIDE_HEADER.asMatchPredicate());
-BitSet numberHeaders = findHeaders(input, NUMBER_HEADER.asPredicate());
+        BitSet numberHeaders = findHeaders(input, NUMBER_HEADER.asPredicate());
         input.addIgnoredFieldCheck(field -> {
             if (quantity.isEmpty()) {
                 return;
@@ -100,8 +100,10 @@ BitSet numberHeaders = findHeaders(input, NUMBER_HEADER.asPredicate());
             boolean changesSign = side != null
                     ? contradictsPositionSide(field, side.getKeyword())
                     : (holdsSale(field)
-                                    || ((sideHeaders.get(field.getIndex()) ? !isPurchase(field) : !numberHeaders.get(field.getIndex()) && holdsSaleCode(field))
-&& quantity.computeShare(IS_NEGATIVE) == 0))
+                                    || ((sideHeaders.get(field.getIndex())
+                                                    ? !isPurchase(field)
+                                                    : !numberHeaders.get(field.getIndex()) && holdsSaleCode(field))
+                                            && quantity.computeShare(IS_NEGATIVE) == 0))
                             && quantity.getDecimal().signum() > 0;
             if (changesSign) {
                 throw createRefusal(field, "sides, which decide the sign of a quantity", "side");
@@ -219,13 +221,13 @@ BitSet numberHeaders = findHeaders(input, NUMBER_HEADER.asPredicate());
     }
 
     private static boolean holdsSaleCode(CsvField field) {
-return SALE_CODES.contains(field.getText())
-&& field.computeShare(IS_SIDE_CODE) == 1
-&& field.computeShare(IS_PURCHASE_CODE) > 0
-&& field.computeShare(IS_PLAIN_SALE_CODE) > 0;
-}
+        return SALE_CODES.contains(field.getText())
+                && field.computeShare(IS_SIDE_CODE) == 1
+                && field.computeShare(IS_PURCHASE_CODE) > 0
+                && field.computeShare(IS_PLAIN_SALE_CODE) > 0;
+    }
 
-private static boolean mentionsSide(String value) {
+    private static boolean mentionsSide(String value) {
         Stream<String> longWords = NON_LETTERS
                 .splitAsStream(value.toLowerCase(Locale.ROOT))
                 .filter(word -> word.length() >= MAX_ABBREVIATION_LENGTH);

@@ -41,7 +41,7 @@ public final class Currencies {
 
     private Currencies() {}
 
-    static boolean isKnownCode(String text) {
+    public static boolean isKnownCode(String text) {
         return (text.length() == 3 || text.length() == 4) && KNOWN_CODES.contains(text.toLowerCase(Locale.ROOT));
     }
 

@@ -42,7 +42,11 @@ public sealed interface Query {
         EXPIRIES,
         RETIRED_INSTRUMENTS,
         /** The position at which the active state machine version took effect. */
-        ACTIVATION_POSITION;
+        ACTIVATION_POSITION,
+        /** A position at which the instruments and accounts were as they are now. It changes when they do. */
+        REFERENCE_POSITION,
+        /** The splits and expiries of state machine version 1 that {@link #SPLITS} and {@link #EXPIRIES} lack. */
+        UNLISTED_ACTIONS;
 
         private static final int TYPE = 2;
 

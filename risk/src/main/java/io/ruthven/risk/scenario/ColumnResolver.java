@@ -20,29 +20,31 @@ final class ColumnResolver {
     private final MarketData marketData;
     private final Map<String, List<Instrument>> instrumentsBySymbol;
     private final Map<String, String> modelSymbolsIgnoringCase = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    private final boolean areSplitsKnown;
-    private final Map<Integer, List<SplitHistory.Entry>> splitsByInstrumentId;
+    private final SplitHistory defaultSplits;
+    private final Map<Integer, SplitHistory> splitsByInstrumentId = new HashMap<>();
 
     /** A column that serves as a proxy has the splits of the instrument that it is named after. */
-    private final Map<Integer, List<SplitHistory.Entry>> splitsByPriceColumn = new HashMap<>();
+    private final Map<Integer, SplitHistory> splitsByPriceColumn = new HashMap<>();
 
     /** Throws {@link MissingDataException} if an override names no instrument, since a misspelt one has no effect. */
     ColumnResolver(MarketData marketData, List<Instrument> instruments, SplitHistory splits) {
         this.marketData = marketData;
         instrumentsBySymbol = instruments.stream().collect(Collectors.groupingBy(Instrument::symbol));
-        areSplitsKnown = splits.isKnown();
-        splitsByInstrumentId = splits.groupByInstrumentId();
+        defaultSplits = splits.isKnown() ? SplitHistory.EMPTY : SplitHistory.UNKNOWN;
+        splits.groupByInstrumentId()
+                .forEach((id, entries) -> splitsByInstrumentId.put(id, new SplitHistory(true, entries)));
+        splits.unlistedIds().forEach(id -> splitsByInstrumentId.put(id, SplitHistory.UNKNOWN));
         marketData.models.bySymbol().keySet().forEach(symbol -> modelSymbolsIgnoringCase.put(symbol, symbol));
         Set<Integer> undefinedIds =
                 new TreeSet<>(marketData.models.byInstrumentId().keySet());
         for (Instrument instrument : instruments) {
             undefinedIds.remove(instrument.id());
-            List<SplitHistory.Entry> entries = splitsByInstrumentId.get(instrument.id());
-            if (entries != null) {
+            SplitHistory history = splitsByInstrumentId.get(instrument.id());
+            if (history != null) {
                 String columnName = hasSharedSymbol(instrument)
                         ? getColumnName(instrument, findModel(instrument))
                         : instrument.symbol();
-                findColumn(marketData.prices, columnName).ifPresent(column -> splitsByPriceColumn.put(column, entries));
+                findColumn(marketData.prices, columnName).ifPresent(column -> splitsByPriceColumn.put(column, history));
             }
         }
         if (!undefinedIds.isEmpty()) {
@@ -77,7 +79,7 @@ final class ColumnResolver {
                     Method.SUPPLIED,
                     profitsColumn.getAsInt(),
                     model,
-                    toHistory(splitsByInstrumentId.get(instrument.id())));
+                    splitsByInstrumentId.getOrDefault(instrument.id(), defaultSplits));
         }
         int column = findColumn(marketData.prices, columnName)
                 .orElseThrow(() -> marketData.prices.createError("no column " + columnName));
@@ -85,11 +87,7 @@ final class ColumnResolver {
                 model.absolute() ? Method.ABSOLUTE : Method.RELATIVE,
                 column,
                 model,
-                toHistory(splitsByPriceColumn.get(column)));
-    }
-
-    private SplitHistory toHistory(@Nullable List<SplitHistory.Entry> entries) {
-        return new SplitHistory(areSplitsKnown, entries == null ? List.of() : entries);
+                splitsByPriceColumn.getOrDefault(column, defaultSplits));
     }
 
     private static String getColumnName(Instrument instrument, InstrumentModel model) {

@@ -7,9 +7,6 @@ import java.util.stream.IntStream;
 
 /** One column's prices at the start and at the end of each scenario. Methods throw {@link MissingDataException}. */
 final class PriceSteps {
-    /** How far, as a log return, a change may be from a usual split ratio and still resemble it. */
-    private static final double SPLIT_TOLERANCE = 0.05;
-
     private final DateTable prices;
     private final ScenarioDates dates;
     private final double[] starts;
@@ -53,19 +50,6 @@ final class PriceSteps {
                     starts[s] /= dates.startDates().get(s).isBefore(split.exDate()) ? split.getRatio() : 1;
                     ends[s] /= dates.endDates().get(s).isBefore(split.exDate()) ? split.getRatio() : 1;
                 }
-            }
-        }
-    }
-
-    /** Refuses a change by about 3 to 2, or by about 2 to 1 or more, for a cut whose splits are unknown. */
-    void checkNoSplitLikeChange() {
-        for (int s = 0; s < ends.length; s++) {
-            double move = Math.abs(computeLogReturn(s));
-            if (move > Math.log(2) - SPLIT_TOLERANCE || Math.abs(move - Math.log(1.5)) < SPLIT_TOLERANCE) {
-                throw prices.createError(
-                        "the change from " + starts[s] + " to " + ends[s] + " on "
-                                + dates.endDates().get(s)
-                                + " may be a split, and the cut has no list of splits; download it with 'cut get', or pass --splits");
             }
         }
     }

@@ -88,19 +88,16 @@ public final class ScenarioSet {
     }
 
     private Series computeSeries(SeriesKey key) {
+        if (!key.splits().isKnown() && !Objects.equals(key.model().splitAdjusted(), true)) {
+            throw new MissingDataException(
+                    "no list of splits covers it; pass --splits FILE, or for a cut without its splits file --config or --no-splits");
+        }
         if (key.method() == Method.SUPPLIED) {
             return readSuppliedProfits(Objects.requireNonNull(marketData.scenarioProfits), key);
         }
         PriceSteps steps = new PriceSteps(marketData.prices, key.columnIndex(), dates);
         steps.convertUnits(key.splits().entries(), key.model());
-        if (key.method() == Method.ABSOLUTE) {
-            return new Series(steps.computeDifferences());
-        }
-        double[] returns = steps.computeReturns();
-        if (!key.splits().isKnown() && key.model().splitAdjusted() == null) {
-            steps.checkNoSplitLikeChange();
-        }
-        return new Series(returns);
+        return new Series(key.method() == Method.ABSOLUTE ? steps.computeDifferences() : steps.computeReturns());
     }
 
     /** A pricer values the unit of the day on which it runs, which is unknown if a split follows the last scenario. */

@@ -9,9 +9,11 @@ import io.ruthven.csv.CsvOutput;
 import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.wire.UnlistedAction;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,8 +32,9 @@ import java.util.stream.Collectors;
  * cut holds them, under a title line with the cut's checksum.
  *
  * @param isKnown false if the cut came without that file, so that any instrument may have been split
+ * @param unlistedIds the instruments that may have a split of state machine version 1 that {@code entries} lacks
  */
-public record SplitHistory(boolean isKnown, List<Entry> entries) {
+public record SplitHistory(boolean isKnown, List<Entry> entries, Set<Integer> unlistedIds) {
     public static final SplitHistory UNKNOWN = new SplitHistory(false, List.of());
     public static final SplitHistory EMPTY = new SplitHistory(true, List.of());
 
@@ -48,7 +52,11 @@ public record SplitHistory(boolean isKnown, List<Entry> entries) {
         }
     }
 
-    public static SplitHistory of(List<BookedAction<Split>> splits, long cutPosition) {
+    public SplitHistory(boolean isKnown, List<Entry> entries) {
+        this(isKnown, entries, Set.of());
+    }
+
+    public static SplitHistory of(List<BookedAction<Split>> splits, List<UnlistedAction> unlisted, long cutPosition) {
         return new SplitHistory(
                 true,
                 splits.stream()
@@ -56,7 +64,20 @@ public record SplitHistory(boolean isKnown, List<Entry> entries) {
                         .map(BookedAction::action)
                         .map(split -> new Entry(
                                 split.instrumentId(), split.id().tradeDate(), split.numerator(), split.denominator()))
-                        .toList());
+                        .toList(),
+                unlisted.stream()
+                        .filter(action -> action.position() <= cutPosition)
+                        .map(UnlistedAction::instrumentId)
+                        .collect(Collectors.toSet()));
+    }
+
+    /** Returns {@link #EMPTY} if {@code cut} shows no back-office booking and no end of day, which could have closed the date of one; else {@link #UNKNOWN}. */
+    public static SplitHistory inferFromCut(Cut cut) {
+        return cut.getHeader().previousEndOfDayPosition() == 0
+                        && cut.decodeSources().stream()
+                                .noneMatch(source -> source.source() == FillId.BACK_OFFICE_SOURCE)
+                ? EMPTY
+                : UNKNOWN;
     }
 
     public static Path getSidecarFile(Path cutFile) {
@@ -72,7 +93,7 @@ public record SplitHistory(boolean isKnown, List<Entry> entries) {
                 : UNKNOWN;
     }
 
-    /** Reads the columns of {@code load splits}. */
+    /** Reads the columns of {@code load splits}. A row with only an instrument stands for an unlisted action. */
     public static SplitHistory readFile(Path file, CsvOptions options, Cut cut) {
         ReferenceIndex instruments = ReferenceIndex.ofInstruments(cut::decodeInstruments);
         try (CsvInput input = CsvInput.open(
@@ -82,20 +103,25 @@ public record SplitHistory(boolean isKnown, List<Entry> entries) {
             CsvField numerator = input.getField(NUMERATOR);
             CsvField denominator = input.getField(DENOMINATOR);
             List<Entry> entries = new ArrayList<>();
+            Set<Integer> unlistedIds = new HashSet<>();
             while (input.nextRow()) {
+                if (exDate.isEmpty() && numerator.isEmpty() && denominator.isEmpty()) {
+                    unlistedIds.add(instruments.getId(instrument));
+                    continue;
+                }
                 entries.add(new Entry(
                         instruments.getId(instrument),
                         exDate.getDate(),
                         numerator.getInt(1, Integer.MAX_VALUE),
                         denominator.getInt(1, Integer.MAX_VALUE)));
             }
-            return new SplitHistory(true, entries);
+            return new SplitHistory(true, entries, unlistedIds);
         }
     }
 
     /** Leaves out the splits of instruments that {@code cut} no longer defines. */
     public void writeSidecar(Cut cut, OutputStream output) throws IOException {
-        Set<Integer> definedIds = entries.isEmpty()
+        Set<Integer> definedIds = entries.isEmpty() && unlistedIds.isEmpty()
                 ? Set.of()
                 : cut.decodeInstruments().stream().map(Instrument::id).collect(Collectors.toSet());
         try (CsvWriter writer = CsvOutput.openWriter(output)) {
@@ -111,6 +137,10 @@ public record SplitHistory(boolean isKnown, List<Entry> entries) {
                         Integer.toString(entry.numerator()),
                         Integer.toString(entry.denominator()));
             }
+            unlistedIds.stream()
+                    .filter(definedIds::contains)
+                    .sorted()
+                    .forEach(id -> writer.writeRecord("", id.toString(), "", ""));
         }
     }
 

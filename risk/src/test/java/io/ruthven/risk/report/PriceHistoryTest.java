@@ -72,7 +72,7 @@ class PriceHistoryTest {
     @Test
     void refusesToGuessAtUnknownOrSmallSplits() throws IOException {
         splits = SplitHistory.UNKNOWN;
-        assertIncomplete(UNADJUSTED, "may be a split");
+        assertIncomplete("date,A\n2024-01-01,100\n2024-01-02,95\n2024-01-03,95\n", "no list of splits");
         splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, EX_DATE, 101, 100)));
         String prices = "date,A\n2024-01-01,100\n2024-01-02,98\n2024-01-03,98\n";
         assertIncomplete(prices, "101-for-100 split");

@@ -16,6 +16,7 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.UnlistedAction;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.cut.TimeSearch;
 import io.ruthven.server.history.HistoryService;
@@ -57,6 +58,7 @@ final class QueryService {
     private final Executor workers;
     private final HistoryService history;
     private final TailWaiters tailWaiters = new TailWaiters();
+    private final ReferenceTracker referenceTracker = new ReferenceTracker();
     private int inlineRowBudget = INLINE_ROWS_PER_POLL;
 
     QueryService(Applier applier, ReadBarriers barriers, Executor workers, HistoryService history) {
@@ -210,11 +212,22 @@ final class QueryService {
             case ACCOUNTS -> createListSender(state.getReferenceData().getAccounts(), Account::encode);
             case SPLITS -> createListSender(actions.getAllSplits(), BookedAction::encode);
             case EXPIRIES -> createListSender(actions.getAllExpiries(), BookedAction::encode);
+            case UNLISTED_ACTIONS -> {
+                ReferenceCatalog reference = state.getReferenceData().copy();
+                yield createValueSender(writer ->
+                        writer.writeList(ReferenceQueries.findUnlistedActions(reference), UnlistedAction::encode));
+            }
             case RETIRED_INSTRUMENTS ->
                 createListSender(state.getReferenceData().getRetiredIds(), IdBlock::encode);
             case ACTIVATION_POSITION -> {
                 long position = state.getActivationPosition();
                 yield createValueSender(writer -> writer.writeVarLong(position));
+            }
+            case REFERENCE_POSITION -> {
+                long position = referenceTracker.observeCatalog(
+                        state.getReferenceData(), applier.getWatermark().position());
+                yield channel -> channel.sendLastFragment(
+                        new ByteWriter().writeVarLong(position).toByteArray());
             }
             case SUMMARY -> createValueSender(state.getSummary()::encode);
         };

@@ -2,16 +2,20 @@ package io.ruthven.server.sequencer;
 
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.UnlistedAction;
+import io.ruthven.state.catalog.ActionCatalog;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of queries that concern only reference data. */
@@ -27,6 +31,17 @@ final class ReferenceQueries {
             return new Response.Failure(ErrorCode.NOT_FOUND, "instrument " + query.instrumentId() + " is not defined");
         }
         return null;
+    }
+
+    static List<UnlistedAction> findUnlistedActions(ReferenceCatalog reference) {
+        ActionCatalog actions = reference.getActions();
+        return reference.getVersion1Actions().stream()
+                .filter(action -> Stream.<BookedAction<?>>concat(
+                                actions.getSplits(action.instrumentId()).stream(),
+                                actions.getExpiries(action.instrumentId()).stream())
+                        .noneMatch(listed -> listed.position() == action.position()))
+                .map(action -> new UnlistedAction(action.instrumentId(), action.position()))
+                .toList();
     }
 
     /** Returns an encoder that scans an immutable view of the table, so that a worker can run it. */

@@ -69,6 +69,7 @@ public final class AccessRules {
                 || query instanceof Query.Sources
                 || query instanceof Query.Lookup
                 || query instanceof Query.Positions
+                || query == Query.Table.REFERENCE_POSITION
                 || query == Query.Table.INSTRUMENTS
                 || query == Query.Table.ACCOUNTS;
     }
