@@ -114,7 +114,7 @@ class ArchitectureTest {
                 // The facade creates its cut and history clients, whose public constructors take the facade.
                 .ignoreDependency(
                         JavaClass.Predicates.simpleName("RuthvenClient"),
-                        JavaClass.Predicates.simpleNameEndingWith("Client"))
+                        JavaClass.Predicates.simpleName("CutClient").or(JavaClass.Predicates.simpleName("HistoryClient")))
                 .check(CLASSES);
     }
 

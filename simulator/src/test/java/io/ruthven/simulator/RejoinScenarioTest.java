@@ -1,5 +1,7 @@
 package io.ruthven.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.RuthvenClient;
@@ -41,10 +43,7 @@ class RejoinScenarioTest extends ThreeReplicaFixture {
         restartReplica(c);
     }
 
-    @Test
-    void restartedReplicaCompletesAQuorumBeforeItHasReplayedItsLog() {
-        scenario.commitFills(20);
-        restartWithStalledReplay(b);
+    @ParameterizedTest @ValueSource(booleans = {false, true}) void restartedReplicaCompletesAQuorumBeforeItHasReplayedItsLog(boolean losesPower) { scenario.commitFills(20); restartWithStalledReplay(b, losesPower);
         cluster.awaitHealthyReplicas();
         a.kill();
 
@@ -54,12 +53,10 @@ class RejoinScenarioTest extends ThreeReplicaFixture {
         restartReplica(b);
     }
 
-    /** Only B can win the election, because C lacks the last entry. */
-    @Test
-    void replayingReplicaThatWinsAfterAForcedQuorumHandsOver() {
+    /** Only B can win the election, because C lacks the JOIN that follows its power loss. */
+    @Test void replayingReplicaThatWinsAfterAForcedQuorumHandsOver() {
         scenario.commitFills(20);
-        cluster.isolateReplicas(List.of(c));
-        restartWithStalledReplay(b);
+        cluster.isolateReplicas(List.of(c)); restartWithStalledReplay(b, true);
         cluster.runFor(Duration.ofMillis(500));
         a.kill();
         cluster.runFor(Duration.ofSeconds(5));
@@ -92,9 +89,9 @@ class RejoinScenarioTest extends ThreeReplicaFixture {
         replica.start();
     }
 
-    private static void restartWithStalledReplay(SimulatedReplica replica) {
+    private static void restartWithStalledReplay(SimulatedReplica replica, boolean losesPower) {
         replica.kill();
-        replica.losePower();
+        if (losesPower) { replica.losePower(); }
         replica.start();
         replica.getProcess().stallThreads("log-reader", PERMANENT_STALL_NS);
     }

@@ -28,11 +28,12 @@ final class OrderChecker {
                 && submissionCounts.getOrDefault(command, 0) == 1
                 && model.isValidResult(command, Result.ofApplied(result.position()));
         if ((result.status() == Status.APPLIED || isOwnRetry) && !model.wasRejectedInVersion1(command)) {
-            // A definition has no identity, so its retry applies again, after the commands that followed it.
+            // Version 1 retains no results, so the retry of a definition applies again, after later commands.
+
             long previous = lastPositionsByClient.getOrDefault(client, 0L);
             long position = Math.min(
                     result.position(),
-                    model.findAppliedPosition(command, previous).orElse(result.position()));
+                    model.findVersion1Position(command, previous).orElse(result.position()));
             lastPositionsByClient.put(client, position);
             if (previous >= position) {
                 throw new AssertionError("submission order: " + command + " of " + client + " has position " + position
