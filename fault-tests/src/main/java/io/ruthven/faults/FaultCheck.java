@@ -23,6 +23,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -62,19 +63,28 @@ public final class FaultCheck implements Callable<Integer> {
     @Option(names = "--cut-interval", description = "The time between cuts.")
     private Duration cutInterval = Duration.ofSeconds(2);
 
-    @Option(names = "--seed", description = "Selects the operations and faults. A cluster accepts each seed once.")
+    @Option(
+            names = "--administration-interval",
+            description = "The time between ends of day, between backups and between past cuts.")
+    private Duration administrationInterval = Duration.ofSeconds(15);
+
+    @Option(names = "--seed", description = "Selects the operations and faults.")
     private long seed = Instant.now().getEpochSecond();
 
     @Option(
             names = "--config",
             description = {
-                "Inject nothing, and load this running test cluster while something else injects faults.",
+                "Inject nothing, and load this new test cluster while something else injects faults.",
                 "A line of standard input names a replica ID that has no majority for the next 5 s, and probes it."
             })
     private @Nullable Path configFile;
 
     @Option(names = "--duration", description = "With --config, the duration of the load.")
     private Duration duration = Duration.ofMinutes(1);
+
+    private interface Recording {
+        History recordHistory(Path directory) throws IOException, InterruptedException;
+    }
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new FaultCheck())
@@ -86,27 +96,27 @@ public final class FaultCheck implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (configFile != null) {
-            return checkHistory(recordRemoteCluster(ClusterConfig.load(configFile))) ? 0 : 1;
+            return runCheck(directory -> recordRemoteCluster(directory, Objects.requireNonNull(configFile))) ? 0 : 1;
         }
         for (int firstIndex = 0; firstIndex < faultCount; firstIndex += faultsPerCluster) {
-            Path directory = Files.createTempDirectory("ruthven-faults");
-            printEvent("cluster in " + directory + ", which is kept if the check fails");
-            if (!checkHistory(recordLocalCluster(directory, firstIndex))) {
+            int firstFaultIndex = firstIndex;
+            if (!runCheck(directory -> recordLocalCluster(directory, firstFaultIndex))) {
                 return 1;
             }
-            TemporaryDirectory.deleteRecursively(directory);
         }
         return 0;
     }
 
-    private History recordRemoteCluster(ClusterConfig config) throws IOException, InterruptedException {
+    private History recordRemoteCluster(Path directory, Path remoteConfigFile)
+            throws IOException, InterruptedException {
         BufferedReader minorityIds = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
-        try (Workload workload = new Workload(config, createScript(seed))) {
+        try (Workload workload = new Workload(ClusterConfig.load(remoteConfigFile), createScript(seed))) {
             workload.startLoad(rate, cutInterval);
+            workload.startAdministration(remoteConfigFile, directory, administrationInterval);
             printEvent("load started with seed " + seed);
             for (long second = 0; second < duration.toSeconds(); second++) {
                 Thread.sleep(1000);
-                printEvent(workload.getEventCounts().toString());
+                printEvent(describeGap(workload) + " " + workload.getEventCounts());
                 if (minorityIds.ready()) {
                     workload.probeMinority(Integer.parseInt(minorityIds.readLine()));
                 }
@@ -122,7 +132,9 @@ public final class FaultCheck implements Callable<Integer> {
                         new FaultyCluster(directory, LocalClusterSettings.DEFAULT.withReplicaCount(replicaCount));
                 Workload workload = new Workload(cluster.startReplicas(), script)) {
             workload.startLoad(rate, cutInterval);
+            workload.startAdministration(cluster.getConfigFile(), directory, administrationInterval);
             printEvent("load started with seed " + script.seed());
+            workload.waitForProgress();
             List<Fault> round = new ArrayList<>();
             for (int index = firstIndex; index < Math.min(faultCount, firstIndex + faultsPerCluster); index++) {
                 if (round.isEmpty()) {
@@ -132,7 +144,6 @@ public final class FaultCheck implements Callable<Integer> {
                 Fault fault = round.remove(0);
                 int leaderOffset = random.nextBoolean() ? 0 : random.nextInt(1, replicaCount);
                 int durationMs = random.nextInt(MAX_FAULT_DURATION_MS);
-                workload.waitForProgress();
                 printEvent("fault %d: %s at %s for %d ms; %d applied"
                         .formatted(
                                 index + 1,
@@ -146,6 +157,8 @@ public final class FaultCheck implements Callable<Integer> {
                         Duration.ofMillis(durationMs),
                         workload::probeMinority,
                         workload::waitForProgress);
+                workload.waitForProgress();
+                printEvent(describeGap(workload));
             }
             return finishHistory(workload);
         }
@@ -162,10 +175,20 @@ public final class FaultCheck implements Callable<Integer> {
         return history;
     }
 
-    private static boolean checkHistory(History history) {
-        Violations violations = HistoryChecker.checkHistory(history);
+    private static boolean runCheck(Recording recording) throws IOException, InterruptedException {
+        Path directory = Files.createTempDirectory("ruthven-faults");
+        printEvent("files in " + directory + ", which is kept if the check fails");
+        Violations violations = HistoryChecker.checkHistory(recording.recordHistory(directory));
         printEvent(violations.toString());
-        return violations.getKinds().isEmpty();
+        if (!violations.getKinds().isEmpty()) {
+            return false;
+        }
+        TemporaryDirectory.deleteRecursively(directory);
+        return true;
+    }
+
+    private static String describeGap(Workload workload) {
+        return "longest acknowledgement gap " + workload.takeLongestGap().toMillis() + " ms";
     }
 
     private static void printEvent(String text) {

@@ -114,7 +114,8 @@ class ArchitectureTest {
                 // The facade creates its cut and history clients, whose public constructors take the facade.
                 .ignoreDependency(
                         JavaClass.Predicates.simpleName("RuthvenClient"),
-                        JavaClass.Predicates.simpleName("CutClient").or(JavaClass.Predicates.simpleName("HistoryClient")))
+                        JavaClass.Predicates.simpleName("CutClient")
+                                .or(JavaClass.Predicates.simpleName("HistoryClient")))
                 .check(CLASSES);
     }
 

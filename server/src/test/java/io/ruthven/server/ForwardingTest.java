@@ -16,8 +16,8 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.sequencer.ReplicaListener;
-import java.util.ArrayList;
 import io.ruthven.server.settings.ReplicaSettings;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -75,18 +75,24 @@ class ForwardingTest {
     }
 
     /** The leader may run release 0.1.0, which does not decode forwarded sessions. */
-@Test
-void followerRefusesSubmissionsUnderVersion1() {
- try (InProcessCluster cluster = new InProcessCluster(ReplicaListener.NONE, id -> ReplicaSettings.createSmall(InProcessCluster.RAFT_SETTINGS, id, 100_000).withMaxStateMachineVersion(1))) {
-  RawSession follower = cluster.openSession(GATEWAY, cluster.getFollowerIds().get(0));
+    @Test
+    void followerRefusesSubmissionsUnderVersion1() {
+        try (InProcessCluster cluster = new InProcessCluster(
+                ReplicaListener.NONE,
+                id -> ReplicaSettings.createSmall(InProcessCluster.RAFT_SETTINGS, id, 100_000)
+                        .withMaxStateMachineVersion(1))) {
+            RawSession follower =
+                    cluster.openSession(GATEWAY, cluster.getFollowerIds().get(0));
 
-  assertThat(follower.findError(follower.createSubmit(cluster.createFill(1).toBytes()))).isEqualTo(ErrorCode.NOT_LEADER);
- }
-}
+            assertThat(follower.findError(
+                            follower.createSubmit(cluster.createFill(1).toBytes())))
+                    .isEqualTo(ErrorCode.NOT_LEADER);
+        }
+    }
 
-/** F32. */
-@Test
-void leaderRefusesASupersededRoute() {
+    /** F32. */
+    @Test
+    void leaderRefusesASupersededRoute() {
         RawSession oldRoute = CLUSTER.openSession(GATEWAY, followerIds.get(0));
         RawSession newRoute = CLUSTER.openSession(GATEWAY, followerIds.get(1));
 

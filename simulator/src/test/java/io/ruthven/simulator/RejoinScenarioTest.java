@@ -1,7 +1,5 @@
 package io.ruthven.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.RuthvenClient;
@@ -10,6 +8,8 @@ import io.ruthven.simulator.cluster.SimulatedReplica;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that wait for a checkpoint or replay their log. A leads at first. Durations are in virtual time. */
 class RejoinScenarioTest extends ThreeReplicaFixture {
@@ -43,7 +43,11 @@ class RejoinScenarioTest extends ThreeReplicaFixture {
         restartReplica(c);
     }
 
-    @ParameterizedTest @ValueSource(booleans = {false, true}) void restartedReplicaCompletesAQuorumBeforeItHasReplayedItsLog(boolean losesPower) { scenario.commitFills(20); restartWithStalledReplay(b, losesPower);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedReplicaCompletesAQuorumBeforeItHasReplayedItsLog(boolean losesPower) {
+        scenario.commitFills(20);
+        restartWithStalledReplay(b, losesPower);
         cluster.awaitHealthyReplicas();
         a.kill();
 
@@ -54,9 +58,11 @@ class RejoinScenarioTest extends ThreeReplicaFixture {
     }
 
     /** Only B can win the election, because C lacks the JOIN that follows its power loss. */
-    @Test void replayingReplicaThatWinsAfterAForcedQuorumHandsOver() {
+    @Test
+    void replayingReplicaThatWinsAfterAForcedQuorumHandsOver() {
         scenario.commitFills(20);
-        cluster.isolateReplicas(List.of(c)); restartWithStalledReplay(b, true);
+        cluster.isolateReplicas(List.of(c));
+        restartWithStalledReplay(b, true);
         cluster.runFor(Duration.ofMillis(500));
         a.kill();
         cluster.runFor(Duration.ofSeconds(5));
@@ -91,7 +97,9 @@ class RejoinScenarioTest extends ThreeReplicaFixture {
 
     private static void restartWithStalledReplay(SimulatedReplica replica, boolean losesPower) {
         replica.kill();
-        if (losesPower) { replica.losePower(); }
+        if (losesPower) {
+            replica.losePower();
+        }
         replica.start();
         replica.getProcess().stallThreads("log-reader", PERMANENT_STALL_NS);
     }

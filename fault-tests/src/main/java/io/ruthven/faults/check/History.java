@@ -1,5 +1,6 @@
 package io.ruthven.faults.check;
 
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -17,7 +18,11 @@ public record History(
         List<Read> reads,
         List<Cut> cuts,
         List<Refetch> refetches,
-        List<MinorityRequest> minorityRequests) {
+        List<MinorityRequest> minorityRequests,
+        List<CutTime> cutTimes,
+        List<Extract> extracts,
+        List<Archive> archives,
+        List<ChangeLog> changeLogs) {
 
     /** Some client had seen {@code position} before any operation from {@code nextOperationId} on was sent. */
     public record Frontier(long position, int nextOperationId) {}
@@ -42,4 +47,13 @@ public record History(
 
     /** A new command whose result arrived while the replica that received it had no majority. */
     public record MinorityRequest(int replicaId, String commandName, boolean isAcknowledged) {}
+
+    /** A cut's log time, and the recorder's clock before the request and after the download. */
+    public record CutTime(long position, Instant requestTime, Instant logTime, Instant responseTime) {}
+
+    /** A cut file that must hold the rows at {@code position}: a past cut, or that of an end of day or a restored backup. */
+    public record Extract(String origin, long position, byte[] bytes) {}
+
+    /** The fill IDs that were booked for a closed date and those in its archive, both in log order. */
+    public record Archive(List<String> bookedIds, List<String> archivedIds) {}
 }

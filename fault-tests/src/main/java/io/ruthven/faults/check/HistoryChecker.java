@@ -1,6 +1,7 @@
 package io.ruthven.faults.check;
 
 import io.ruthven.faults.check.Violations.Kind;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,6 +16,9 @@ import java.util.stream.IntStream;
  */
 public final class HistoryChecker {
     private static final int NO_OPERATION = -1;
+
+    /** Covers the offset between the recorder's clock and a correct replica's. */
+    private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(2);
 
     private final History history;
     private final PortfolioModel model;
@@ -32,6 +36,8 @@ public final class HistoryChecker {
         checker.checkReadPositions();
         checker.checkRefetches();
         checker.checkMinorityRequests();
+        checker.checkCutTimes();
+        checker.checkArchives();
         checker.replayLog();
         return checker.violations;
     }
@@ -51,6 +57,8 @@ public final class HistoryChecker {
 
     private void checkRefetches() {
         Map<Long, String> digests = new HashMap<>();
+        history.extracts()
+                .forEach(extract -> digests.put(extract.position(), CutDecoder.computeDigest(extract.bytes())));
         history.cuts().forEach(cut -> digests.put(cut.position(), CutDecoder.computeDigest(cut.bytes())));
         for (History.Refetch refetch : history.refetches()) {
             String expectedDigest = digests.get(refetch.position());
@@ -66,6 +74,23 @@ public final class HistoryChecker {
                 .forEach(request -> violations.addViolation(Kind.MINORITY_ACKNOWLEDGED, request.toString()));
     }
 
+    private void checkCutTimes() {
+        history.cutTimes().stream()
+                .filter(time -> time.logTime().isBefore(time.requestTime().minus(CLOCK_TOLERANCE))
+                        || time.logTime().isAfter(time.responseTime().plus(CLOCK_TOLERANCE)))
+                .forEach(time -> violations.addViolation(Kind.WRONG_TIME, time.toString()));
+    }
+
+    private void checkArchives() {
+        for (History.Archive archive : history.archives()) {
+            int index = Arrays.mismatch(
+                    archive.bookedIds().toArray(), archive.archivedIds().toArray());
+            if (index >= 0) {
+                violations.addViolation(Kind.WRONG_ARCHIVE, "the archive differs from the bookings at index " + index);
+            }
+        }
+    }
+
     private void replayLog() {
         History.Cut initialCut = history.cuts().get(0);
         new CutDecoder(initialCut.bytes()).streamRows().forEach(model::addChange);
@@ -76,16 +101,23 @@ public final class HistoryChecker {
         List<Comparison> comparisons = new ArrayList<>();
         history.reads().forEach(read -> comparisons.add(new Comparison(read.position(), () -> compareRead(read))));
         history.cuts().forEach(cut -> comparisons.add(new Comparison(cut.position(), () -> checkCut(cut))));
+        history.extracts()
+                .forEach(extract -> comparisons.add(new Comparison(extract.position(), () -> checkExtract(extract))));
         comparisons.sort(Comparator.comparingLong(Comparison::position));
+        List<ChangeLog.Cursor> cursors = history.changeLogs().stream()
+                .map(changeLog -> changeLog.new Cursor(violations))
+                .toList();
         int index = 0;
         for (Comparison comparison : comparisons) {
             for (; index < log.length && initialCut.position() + index <= comparison.position(); index++) {
-                if (log[index] != NO_OPERATION) {
-                    model.applyOperation(log[index]);
+                long fingerprint = log[index] == NO_OPERATION ? 0 : model.applyOperation(log[index]);
+                for (ChangeLog.Cursor cursor : cursors) {
+                    cursor.comparePosition(initialCut.position() + index, fingerprint);
                 }
             }
             comparison.action().run();
         }
+        cursors.forEach(cursor -> cursor.rejectEntriesBelow(Long.MAX_VALUE));
     }
 
     /** Returns the operation ID at each position from {@code firstCutPosition}. */
@@ -128,21 +160,30 @@ public final class HistoryChecker {
             if (decoder.getPosition() != cut.position()) {
                 violations.addViolation(Kind.MALFORMED_CUT, name + " has the manifest of " + decoder.getPosition());
             }
-            compareRows(name, decoder);
+            compareRows(Kind.WRONG_CUT, name, decoder);
+        } catch (IllegalArgumentException e) {
+            violations.addViolation(Kind.MALFORMED_CUT, name + ": " + e.getMessage());
+        }
+    }
+
+    private void checkExtract(History.Extract extract) {
+        String name = extract.origin() + " at " + extract.position();
+        try {
+            compareRows(Kind.WRONG_EXTRACT, name, new CutDecoder(extract.bytes()));
         } catch (IllegalArgumentException e) {
             violations.addViolation(Kind.MALFORMED_CUT, name + ": " + e.getMessage());
         }
     }
 
     /** Distinct rows that each equal the model's, and are as many as the model's, are all of the model's. */
-    private void compareRows(String cutName, CutDecoder decoder) {
+    private void compareRows(Kind kind, String cutName, CutDecoder decoder) {
         long[] keys = decoder.streamRows()
                 .parallel()
                 .filter(row -> !row.isZero())
                 .mapToLong(row -> {
                     Row expected = model.getRow(row.accountId(), row.instrumentId());
                     if (!row.hasSameAmounts(expected)) {
-                        violations.addViolation(Kind.WRONG_CUT, cutName + " has " + row + ", expected " + expected);
+                        violations.addViolation(kind, cutName + " has " + row + ", expected " + expected);
                     }
                     return (long) row.accountId() << Integer.SIZE | row.instrumentId();
                 })
@@ -153,7 +194,7 @@ public final class HistoryChecker {
         long expectedRowCount = model.countNonZeroRows();
         if (keys.length != expectedRowCount) {
             violations.addViolation(
-                    Kind.WRONG_CUT, cutName + " has " + keys.length + " non-zero rows, expected " + expectedRowCount);
+                    kind, cutName + " has " + keys.length + " non-zero rows, expected " + expectedRowCount);
         }
     }
 }

@@ -20,12 +20,15 @@ final class PortfolioModel {
     private final Map<Integer, List<Integer>> amendmentIdsByOriginal = new HashMap<>();
     private final Map<Integer, BigDecimal> splitFactors = new HashMap<>();
     private final BitSet appliedIds = new BitSet();
+    private long changeFingerprint;
 
     PortfolioModel(Script script) {
         this.script = script;
     }
 
-    void applyOperation(int id) {
+    /** Returns the sum of {@link Row#computeFingerprint} over the operation's changes. */
+    long applyOperation(int id) {
+        changeFingerprint = 0;
         Operation operation = script.getOperation(id);
         appliedIds.set(id);
         if (operation instanceof Fill fill) {
@@ -58,12 +61,14 @@ final class PortfolioModel {
         } else {
             addChange(((Operation.Adjustment) operation).change());
         }
+        return changeFingerprint;
     }
 
     void addChange(Row change) {
         BigDecimal quantity =
                 change.quantity().multiply(splitFactors.getOrDefault(change.instrumentId(), BigDecimal.ONE));
         Row converted = new Row(change.accountId(), change.instrumentId(), quantity, change.cash());
+        changeFingerprint += converted.computeFingerprint();
         rowsByAccount
                 .computeIfAbsent(change.accountId(), accountId -> new HashMap<>())
                 .merge(change.instrumentId(), converted, Row::addAmounts);

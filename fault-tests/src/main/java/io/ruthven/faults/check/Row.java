@@ -1,6 +1,7 @@
 package io.ruthven.faults.check;
 
 import java.math.BigDecimal;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,6 +19,17 @@ public record Row(int accountId, int instrumentId, BigDecimal quantity, BigDecim
 
     boolean hasSameAmounts(Row other) {
         return quantity.compareTo(other.quantity) == 0 && cash.compareTo(other.cash) == 0;
+    }
+
+    /** Returns a hash that is linear in the amounts, so a sum over changes does not depend on how they are netted. */
+    long computeFingerprint() {
+        SplittableRandom weights = new SplittableRandom((long) accountId << Integer.SIZE | instrumentId);
+        return (weights.nextLong() | 1) * toUnits(quantity) + (weights.nextLong() | 1) * toUnits(cash);
+    }
+
+    /** Returns {@code amount} in units of the smallest scale, modulo 2^64. */
+    private static long toUnits(BigDecimal amount) {
+        return amount.setScale(Script.MAX_CASH_SCALE).unscaledValue().longValue();
     }
 
     Row addAmounts(Row change) {

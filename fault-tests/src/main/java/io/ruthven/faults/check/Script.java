@@ -15,6 +15,8 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
     public static final int PRICE_SCALE = 4;
     public static final int DELIVERED_INSTRUMENT_ID = 1;
 
+    static final int MAX_CASH_SCALE = 8;
+
     private static final int INSTRUMENTS_PER_ACCOUNT = 50;
     private static final List<BigDecimal> MULTIPLIERS =
             List.of(BigDecimal.ONE, new BigDecimal("100"), new BigDecimal("0.01"), new BigDecimal("12.5"));

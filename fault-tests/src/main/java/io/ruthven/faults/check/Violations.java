@@ -24,7 +24,11 @@ public final class Violations {
         STALE_READ,
         NON_MONOTONIC_READ,
         WRONG_READ,
-        MINORITY_ACKNOWLEDGED
+        MINORITY_ACKNOWLEDGED,
+        WRONG_TIME,
+        WRONG_EXTRACT,
+        WRONG_ARCHIVE,
+        WRONG_CHANGES
     }
 
     private final Map<Kind, List<String>> examples = new EnumMap<>(Kind.class);

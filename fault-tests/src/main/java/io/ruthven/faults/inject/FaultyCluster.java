@@ -49,6 +49,10 @@ public final class FaultyCluster implements AutoCloseable {
         return ClusterConfig.load(cluster.getConfigFile());
     }
 
+    public Path getConfigFile() {
+        return cluster.getConfigFile();
+    }
+
     /**
      * Injects {@code fault}, ends it, and waits until every replica is active. Throws if one has exited by itself.
      *

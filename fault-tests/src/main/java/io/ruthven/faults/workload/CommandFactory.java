@@ -22,13 +22,16 @@ import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.command.Transfer;
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Translates a script into the product's commands. */
 record CommandFactory(Script script) {
-    private static final LocalDate TRADE_DATE = LocalDate.of(2027, 1, 4);
+    static final LocalDate TRADE_DATE = LocalDate.of(2026, 3, 3);
+    static final LocalDate PREVIOUS_DATE = TRADE_DATE.minusDays(1);
+
     private static final long MIDNIGHT_MICROS = TRADE_DATE.toEpochDay() * 86_400_000_000L;
     private static final String REASON = "fault check";
 
@@ -44,6 +47,24 @@ record CommandFactory(Script script) {
                                 Script.getMultiplier(id),
                                 Script.PRICE_SCALE,
                                 Script.getQuantityScale(id)))));
+    }
+
+    List<String> getPreviousFillIds() {
+        return IntStream.range(0, 2 * script.accountCount())
+                .mapToObj(index -> "previous-" + index)
+                .toList();
+    }
+
+    /** Returns the fills that the end of day archives. They precede the initial cut, and their sum is zero. */
+    Stream<Command> createPreviousFills() {
+        List<String> ids = getPreviousFillIds();
+        return IntStream.range(0, ids.size())
+                .mapToObj(index -> Fill.of(
+                        new FillId(PREVIOUS_DATE, 1, ids.get(index)),
+                        1,
+                        1,
+                        BigDecimal.valueOf(index % 2 == 0 ? 1 : -1),
+                        BigDecimal.ONE));
     }
 
     Command createCommand(int id) {

@@ -9,6 +9,8 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 
@@ -16,9 +18,15 @@ import java.util.concurrent.CompletionException;
 record CutRequester(int replicaId, CutClient client, Recorder recorder) {
     boolean takeCut() {
         long observedPosition = recorder.observedPosition.get();
+        Instant requestTime = Instant.now();
         try (Cut cut = client.createCut(UUID.randomUUID().toString(), "").join()) {
             recorder.cuts.add(new History.Cut(observedPosition, cut.getPosition(), copyBytes(cut)));
             recorder.observedPosition.accumulate(cut.getPosition());
+            recorder.cutTimes.add(new History.CutTime(
+                    cut.getPosition(),
+                    requestTime,
+                    Instant.EPOCH.plus(cut.getHeader().timestampMicros(), ChronoUnit.MICROS),
+                    Instant.now()));
             recorder.countEvent("cut");
             return true;
         } catch (CompletionException e) {

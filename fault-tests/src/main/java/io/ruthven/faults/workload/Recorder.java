@@ -1,5 +1,6 @@
 package io.ruthven.faults.workload;
 
+import io.ruthven.faults.check.ChangeLog;
 import io.ruthven.faults.check.History;
 import io.ruthven.faults.check.Script;
 import java.util.List;
@@ -21,6 +22,13 @@ final class Recorder {
     final List<History.Cut> cuts = new CopyOnWriteArrayList<>();
     final Queue<History.Refetch> refetches = new ConcurrentLinkedQueue<>();
     final Queue<History.MinorityRequest> minorityRequests = new ConcurrentLinkedQueue<>();
+    final Queue<History.CutTime> cutTimes = new ConcurrentLinkedQueue<>();
+    final Queue<History.Extract> extracts = new ConcurrentLinkedQueue<>();
+    final Queue<History.Archive> archives = new ConcurrentLinkedQueue<>();
+    final Queue<ChangeLog> changeLogs = new ConcurrentLinkedQueue<>();
+
+    /** The longest time between two acknowledgements to one gateway. */
+    final LongAccumulator longestGapNs = new LongAccumulator(Math::max, 0);
 
     /** The highest position in any result, read or cut. */
     final LongAccumulator observedPosition = new LongAccumulator(Math::max, 0);
@@ -46,6 +54,10 @@ final class Recorder {
                 List.copyOf(reads),
                 List.copyOf(cuts),
                 List.copyOf(refetches),
-                List.copyOf(minorityRequests));
+                List.copyOf(minorityRequests),
+                List.copyOf(cutTimes),
+                List.copyOf(extracts),
+                List.copyOf(archives),
+                List.copyOf(changeLogs));
     }
 }

@@ -30,6 +30,7 @@ final class RecordingClient {
     private final Recorder recorder;
     private final AtomicLong acknowledgedPosition = new AtomicLong();
     private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READS);
+    private long lastAcknowledgementNs;
 
     RecordingClient(String name, RuthvenClient client, Recorder recorder) {
         this.name = name;
@@ -48,7 +49,11 @@ final class RecordingClient {
             Outcome outcome = new Outcome((int) token, isAltered, convertStatus(status, reason), position);
             recorder.outcomes.appendOutcome(outcome);
             if (outcome.isAcknowledged()) {
-                acknowledgedPosition.accumulateAndGet(position, Math::max);
+                long nowNs = System.nanoTime();
+                if (acknowledgedPosition.getAndAccumulate(position, Math::max) > 0) {
+                    recorder.longestGapNs.accumulate(nowNs - lastAcknowledgementNs);
+                }
+                lastAcknowledgementNs = nowNs;
                 recorder.observedPosition.accumulate(position);
             }
             recorder.countEvent(

@@ -2,18 +2,24 @@ package io.ruthven.faults.workload;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.changes.ChangeSubscription;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.cut.CutClient;
+import io.ruthven.faults.check.ChangeLog;
 import io.ruthven.faults.check.History;
 import io.ruthven.faults.check.Outcome;
 import io.ruthven.faults.check.Script;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -22,6 +28,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Gateways that submit and read, a client that takes cuts, and for each replica a reader and a cut downloader. */
 public final class Workload implements AutoCloseable {
@@ -36,8 +44,13 @@ public final class Workload implements AutoCloseable {
     /** The time in which a cluster without faults must complete each step. */
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
 
+    /** Longer than a run, so that only a wrong log time can release a cut. */
+    private static final Duration RETENTION = Duration.ofDays(1);
+
     private final ClusterConfig config;
     private final Script script;
+    private final CommandFactory commands;
+    private final List<Runnable> finalSteps = new ArrayList<>();
     private final Platform platform;
     private final Recorder recorder = new Recorder();
     private final List<EventLoop> loops = new ArrayList<>();
@@ -54,6 +67,7 @@ public final class Workload implements AutoCloseable {
     public Workload(ClusterConfig config, Script script) {
         this.config = config;
         this.script = script;
+        commands = new CommandFactory(script);
         platform = config.openPlatform(uncaughtFailure::completeExceptionally);
         for (int index = 0; index < EVENT_LOOP_COUNT; index++) {
             loops.add(platform.startEventLoop("workload-" + index, 0));
@@ -75,13 +89,16 @@ public final class Workload implements AutoCloseable {
     /** Loads the reference data, takes the initial cut and starts the load. After a stall, the load catches up. */
     public void startLoad(int operationsPerSecond, Duration cutInterval) {
         RuthvenClient loader = gateways.get(0).getClient();
-        for (var result : new CommandFactory(script)
-                .createReferenceData()
+        for (var result : Stream.of(
+                        commands.createReferenceData(),
+                        commands.createPreviousFills(),
+                        Stream.of(new SetRetention(RETENTION.toSeconds())))
+                .<Command>flatMap(Function.identity())
                 .map(loader::submit)
                 .toList()) {
             if (!result.join().isSuccess()) {
                 throw new IllegalStateException(
-                        "cannot load the reference data: " + result.join() + " " + loader.describeConnectionFailures());
+                        "cannot load the initial state: " + result.join() + " " + loader.describeConnectionFailures());
             }
         }
         waitUntil("the initial cut", cutTaker::takeCut);
@@ -91,6 +108,7 @@ public final class Workload implements AutoCloseable {
                 SEND_INTERVAL,
                 () -> sender.sendOperations((long) ((System.nanoTime() - startNs) / 1e9 * operationsPerSecond)));
         startActivity(cutInterval, cutTaker::takeCut);
+        startChangeStream();
         SplittableRandom random = new SplittableRandom(script.seed());
         for (CutRequester downloader : replicaDownloaders) {
             SplittableRandom cutRandom = random.split();
@@ -104,6 +122,36 @@ public final class Workload implements AutoCloseable {
             gateways.get(random.nextInt(gateways.size())).startRead(script.drawAccountId(random));
             replicaClients.forEach(client -> client.startRead(script.drawAccountId(random)));
         });
+    }
+
+    /** Adds ends of day, backups and past cuts to the running load. Their files go to {@code directory}. */
+    public void startAdministration(Path configFile, Path directory, Duration interval) {
+        Administrator administrator = new Administrator(configFile, directory, commands, recorder);
+        SplittableRandom random = new SplittableRandom(script.seed());
+        BooleanSupplier pastCut = () -> {
+            long position = random.nextLong(recorder.cuts.get(0).position(), recorder.observedPosition.get() + 1);
+            return administrator.takePastCut(position)
+                    && replicaDownloaders.stream().allMatch(downloader -> downloader.refetchCut(position));
+        };
+        Map.<String, BooleanSupplier>of(
+                        "an end of day",
+                        administrator::runEndOfDay,
+                        "a backup",
+                        administrator::takeBackup,
+                        "a past cut",
+                        pastCut)
+                .forEach((description, step) -> {
+                    startActivity(interval, () -> {
+                        boolean unused = step.getAsBoolean();
+                    });
+                    finalSteps.add(() -> waitUntil(description, step));
+                });
+        finalSteps.add(administrator::restoreLastBackup);
+    }
+
+    /** Returns the longest time between two acknowledgements to one gateway that ended since the previous call. */
+    public Duration takeLongestGap() {
+        return Duration.ofNanos(recorder.longestGapNs.getThenReset());
     }
 
     /** Sends an operation and a cut command to a replica that has no majority, and waits for their results. */
@@ -143,6 +191,7 @@ public final class Workload implements AutoCloseable {
             return sender.getPendingCount() == 0;
         });
         waitUntil("the last cut", cutTaker::takeCut);
+        finalSteps.forEach(Runnable::run);
         replicaDownloaders.parallelStream().forEach(downloader -> {
             for (int step = FINAL_REFETCH_COUNT; step > 0; step--) {
                 long position = recorder.cuts
@@ -174,6 +223,21 @@ public final class Workload implements AutoCloseable {
     private CutRequester connectCutRequester(int replicaId) {
         RuthvenClient client = connectClient(ClientSettings.DEFAULT.withReplica(replicaId));
         return new CutRequester(replicaId, new CutClient(client, 2), recorder);
+    }
+
+    private void startChangeStream() {
+        ChangeLog changeLog = new ChangeLog("the change stream");
+        recorder.changeLogs.add(changeLog);
+        ChangeSubscriber subscriber = new ChangeSubscriber(
+                connectClient(ClientSettings.DEFAULT)
+                        .getHistoryClient()
+                        .openChangeStream(
+                                ChangeSubscription.after(recorder.cuts.get(0).position())),
+                changeLog,
+                recorder);
+        startActivity(SEND_INTERVAL, () -> subscriber.readThrough(recorder.observedPosition.get()));
+        finalSteps.add(
+                () -> waitUntil("the change stream", () -> subscriber.readThrough(recorder.observedPosition.get())));
     }
 
     private void startActivity(Duration interval, Runnable step) {

@@ -8,6 +8,7 @@ import io.ruthven.faults.check.History.Read;
 import io.ruthven.faults.check.Outcome.Status;
 import io.ruthven.faults.check.Violations.Kind;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +33,10 @@ class HistoryCheckerTest {
     private final List<Cut> cuts = new ArrayList<>(recorded.cuts());
     private final List<History.Refetch> refetches = new ArrayList<>(recorded.refetches());
     private final List<History.MinorityRequest> minorityRequests = new ArrayList<>();
+    private final List<History.CutTime> cutTimes = new ArrayList<>(recorded.cutTimes());
+    private final List<History.Extract> extracts = new ArrayList<>();
+    private final List<History.Archive> archives = new ArrayList<>();
+    private final List<ChangeLog> changeLogs = new ArrayList<>(recorded.changeLogs());
     private final Cut cut = cuts.get(1);
     private final Read read = reads.stream()
             .filter(candidate -> !candidate.rows().isEmpty())
@@ -57,6 +62,33 @@ class HistoryCheckerTest {
     void detectsARetryAtAnotherPosition() {
         outcomes.add(new Outcome(FILL_ID, false, Status.DUPLICATE, findPosition(FILL_ID) + 1));
         assertThat(findViolations()).containsExactly(Kind.APPLIED_TWICE);
+    }
+
+    @Test
+    void detectsALogTimeInTheFuture() {
+        cutTimes.add(new History.CutTime(cut.position(), Instant.EPOCH, Instant.EPOCH.plusSeconds(3), Instant.EPOCH));
+        assertThat(findViolations()).containsExactly(Kind.WRONG_TIME);
+    }
+
+    @Test
+    void detectsAnExtractOfAnotherPosition() {
+        extracts.add(new History.Extract("backup", cut.position(), cut.bytes()));
+        assertThat(findViolations()).isEmpty();
+
+        extracts.add(new History.Extract("backup", cuts.get(0).position(), cut.bytes()));
+        assertThat(findViolations()).containsExactly(Kind.WRONG_EXTRACT);
+    }
+
+    @Test
+    void detectsAnArchiveThatLacksAFill() {
+        archives.add(new History.Archive(List.of("a", "b"), List.of("a")));
+        assertThat(findViolations()).containsExactly(Kind.WRONG_ARCHIVE);
+    }
+
+    @Test
+    void detectsAChangeStreamThatLacksChanges() {
+        changeLogs.add(new ChangeLog("empty"));
+        assertThat(findViolations()).containsExactly(Kind.WRONG_CHANGES);
     }
 
     @Test
@@ -201,7 +233,11 @@ class HistoryCheckerTest {
                 reads,
                 cuts,
                 refetches,
-                minorityRequests);
+                minorityRequests,
+                cutTimes,
+                extracts,
+                archives,
+                changeLogs);
         return HistoryChecker.checkHistory(history).getKinds();
     }
 }

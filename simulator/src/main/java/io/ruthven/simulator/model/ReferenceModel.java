@@ -53,13 +53,15 @@ public final class ReferenceModel {
     private final Set<String> stagedMarksVersions = new HashSet<>();
     private final Map<String, Long> marksPositions = new HashMap<>();
 
-    private final Map<Long, Command> commandsByPosition = new HashMap<>(); private final Set<Command> version1Rejections = new HashSet<>();
+    private final Map<Long, Command> commandsByPosition = new HashMap<>();
+    private final Set<Command> version1Rejections = new HashSet<>();
     private long position;
     private final NavigableMap<Long, String> liveMarksByPosition = new TreeMap<>(Map.of(0L, ""));
     private final Map<String, Long> entryCutsByMarks = new HashMap<>();
 
     private LocalDate firstUnarchivedDate = LocalDate.EPOCH;
-    private long closurePosition; private long lastVersion1Position;
+    private long closurePosition;
+    private long lastVersion1Position;
     private long archivedPosition;
     private String latestMarksVersion = "";
     private boolean hasUndatedMarks;
@@ -124,8 +126,12 @@ public final class ReferenceModel {
 
     /** Applies the command at the next log position. */
     public void applyCommand(Command command) {
-        book.position = ++position; if (book.isVersion1()) { lastVersion1Position = position; }
-        commandsByPosition.put(position, command); Result result = decideResult(command);
+        book.position = ++position;
+        if (book.isVersion1()) {
+            lastVersion1Position = position;
+        }
+        commandsByPosition.put(position, command);
+        Result result = decideResult(command);
         loggedResults.computeIfAbsent(command, key -> new ArrayList<>()).add(result);
         if (book.isVersion1() && result.equals(REJECTED)) {
             version1Rejections.add(command);
@@ -147,26 +153,38 @@ public final class ReferenceModel {
             return true; // A freeze lowers the archived position to a first booking, which the model does not track.
         }
         if (command instanceof CreatePastCut cut && result.reason() == Reason.HISTORY_DELETED) {
-            return cut.position() < getDeletablePosition(); }
-if (command instanceof ReleaseCut release && result.reason() == Reason.CUT_NOT_FOUND && uncertainCuts.contains(release.position())) { return true; }
+            return cut.position() < getDeletablePosition();
+        }
+        if (command instanceof ReleaseCut release
+                && result.reason() == Reason.CUT_NOT_FOUND
+                && uncertainCuts.contains(release.position())) {
+            return true;
+        }
         List<Result> candidates = new ArrayList<>(loggedResults.getOrDefault(command, List.of()));
         // The leader answers a repeated booking without logging it again.
         Optional.ofNullable(bookingModel.findRepeatResult(bookings)).ifPresent(candidates::add);
         return candidates.stream()
                 .anyMatch(candidate -> candidate.status() == result.status()
-                        && (candidate.position() == result.position() || (candidate.equals(REJECTED) && canExplainRejection(result.position(), command)))); }
+                        && (candidate.position() == result.position()
+                                || (candidate.equals(REJECTED) && canExplainRejection(result.position(), command))));
+    }
 
-/** A rejected booking may name its own entry or that of an applied booking. */
-private boolean canExplainRejection(long entryPosition, Command command) {
- Command entry = commandsByPosition.get(entryPosition);
- return entry != null && !getBookings(entry).isEmpty() && (entry.equals(command) || loggedResults.getOrDefault(entry, List.of()).contains(Result.ofApplied(entryPosition)));
-}
+    /** A rejected booking may name its own entry or that of an applied booking. */
+    private boolean canExplainRejection(long entryPosition, Command command) {
+        Command entry = commandsByPosition.get(entryPosition);
+        return entry != null
+                && !getBookings(entry).isEmpty()
+                && (entry.equals(command)
+                        || loggedResults.getOrDefault(entry, List.of()).contains(Result.ofApplied(entryPosition)));
+    }
 
     /** Returns the first position above {@code minPosition} at which {@code command} was applied under version 1. */
-public Optional<Long> findVersion1Position(Command command, long minPosition) {
+    public Optional<Long> findVersion1Position(Command command, long minPosition) {
         return loggedResults.getOrDefault(command, List.of()).stream()
                 .filter(result -> result.status() == Status.APPLIED && result.position() > minPosition)
-                .map(Result::position).filter(appliedPosition -> appliedPosition <= lastVersion1Position).findFirst();
+                .map(Result::position)
+                .filter(appliedPosition -> appliedPosition <= lastVersion1Position)
+                .findFirst();
     }
 
     /** Admission may reject a command of a later version without logging it. */

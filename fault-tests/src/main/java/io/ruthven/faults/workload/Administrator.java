@@ -1,0 +1,154 @@
+package io.ruthven.faults.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.CsvReader;
+import io.ruthven.cli.Main;
+import io.ruthven.cli.local.LocalCluster;
+import io.ruthven.faults.check.History;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Runs {@code ruthven} commands and records their files. Calls block, and return false on failure. Each kind of command may
+ * have its own thread.
+ */
+final class Administrator {
+    private final String configOption;
+    private final Path directory;
+    private final CommandFactory commands;
+    private final Recorder recorder;
+
+    private boolean isEndOfDayComplete;
+    private int backupCount;
+    private long backupPosition;
+
+    Administrator(Path configFile, Path directory, CommandFactory commands, Recorder recorder) {
+        configOption = "--config=" + configFile;
+        this.directory = directory;
+        this.commands = commands;
+        this.recorder = recorder;
+    }
+
+    /** Restates a complete end of day, and otherwise starts or continues one. */
+    boolean runEndOfDay() {
+        Path outputDirectory = directory.resolve("eod");
+        OptionalLong position = runCommand(
+                "eod",
+                List.of(
+                        "eod",
+                        configOption,
+                        "--trade-date=" + CommandFactory.TRADE_DATE,
+                        "--output-directory=" + outputDirectory,
+                        "--restate=" + isEndOfDayComplete));
+        isEndOfDayComplete = position.isPresent();
+        if (isEndOfDayComplete) {
+            recordExtract("end of day", position.getAsLong(), outputDirectory.resolve("positions.cut"));
+            recordArchive(outputDirectory.resolve("fills-" + CommandFactory.PREVIOUS_DATE + ".csv.gz"));
+        }
+        return isEndOfDayComplete;
+    }
+
+    boolean takePastCut(long position) {
+        Path file = directory.resolve("past-" + position + ".cut");
+        boolean isCreated = runCommand(
+                        "past_cut",
+                        List.of("cut", "create", configOption, "--at-position=" + position, "--output=" + file))
+                .isPresent();
+        if (isCreated) {
+            recordExtract("past cut", position, file);
+        }
+        return isCreated;
+    }
+
+    /** Continues a failed backup. Each one builds on the previous, so the last one has files of all. */
+    boolean takeBackup() {
+        List<String> arguments = new ArrayList<>(
+                List.of("backup", configOption, "--output-directory=" + getBackupDirectory(backupCount + 1)));
+        if (backupCount > 0) {
+            arguments.add("--previous=" + getBackupDirectory(backupCount));
+        }
+        OptionalLong position = runCommand("backup", arguments);
+        if (position.isPresent()) {
+            backupPosition = position.getAsLong();
+            backupCount++;
+        }
+        return position.isPresent();
+    }
+
+    /** Records a cut of a local replica that starts from the last backup. */
+    void restoreLastBackup() {
+        Path clusterDirectory = directory.resolve("restored");
+        Path file = directory.resolve("restored.cut");
+        runCommand(
+                        "restore",
+                        List.of(
+                                "restore",
+                                getBackupDirectory(backupCount).toString(),
+                                "--replicas=1",
+                                "--directory=" + clusterDirectory))
+                .orElseThrow();
+        try (LocalCluster cluster = LocalCluster.open(clusterDirectory)) {
+            cluster.start();
+            runCommand(
+                            "restored_cut",
+                            List.of("cut", "create", "--config=" + cluster.getConfigFile(), "--output=" + file))
+                    .orElseThrow();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        recordExtract("restored backup", backupPosition, file);
+    }
+
+    private Path getBackupDirectory(int number) {
+        return directory.resolve("backup-" + number);
+    }
+
+    /** Returns the position in the command's result, or prints its error. */
+    private OptionalLong runCommand(String eventName, List<String> arguments) {
+        StringWriter output = new StringWriter();
+        StringWriter errors = new StringWriter();
+        int exitStatus = Main.runCommand(
+                new PrintWriter(output),
+                new PrintWriter(errors),
+                Stream.concat(arguments.stream(), Stream.of("--json")).toArray(String[]::new));
+        if (exitStatus != 0) {
+            recorder.countEvent(eventName + "_failed:" + exitStatus);
+            System.err.print(eventName + " failed: " + output + errors);
+            return OptionalLong.empty();
+        }
+        recorder.countEvent(eventName);
+        return OptionalLong.of(
+                JsonMapper.shared().readTree(output.toString()).get("position").asLong());
+    }
+
+    private void recordExtract(String origin, long position, Path file) {
+        try {
+            recorder.extracts.add(new History.Extract(origin, position, Files.readAllBytes(file)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void recordArchive(Path file) {
+        try (var lines = CsvReader.builder()
+                .ofNamedCsvRecord(new InputStreamReader(new GZIPInputStream(Files.newInputStream(file)), UTF_8))) {
+            recorder.archives.add(new History.Archive(
+                    commands.getPreviousFillIds(),
+                    lines.stream().map(line -> line.getField("fill_id")).toList()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
