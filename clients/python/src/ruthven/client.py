@@ -4,6 +4,7 @@ import json
 import os
 import re
 from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import datetime
 from decimal import Decimal
 from threading import RLock
@@ -132,12 +133,14 @@ class Client:
         if after < 0 or (until is not None and until < after):
             raise ValueError(f"after={after} must be neither negative nor above until={until}")
         parameters = {"until": until, **_format_row_filter(account_id, instrument_id)}
-        while after != until:
-            with self._lock:
-                url = self._format_url("/v1/changes", {"after": after, **parameters})
-                batch = self._bulk.send_request(url, None, self._parse_batch)
-            after = batch.position
-            yield batch
+        with ThreadPoolExecutor(1) as executor:
+            prefetch: Future[tuple[int, bytes]] | None = None
+            while after != until:
+                after, lines = prefetch.result() if prefetch else self._fetch_changes(after, parameters)
+                # A stream that is behind fetches the next batch while this one is parsed and used.
+                is_behind = after != until and after < self._watermark["min_position"]
+                prefetch = executor.submit(self._fetch_changes, after, parameters) if is_behind else None
+                yield ChangeBatch(after, parse_changes(lines))
 
     def close(self) -> None:
         with self._lock:
@@ -161,10 +164,15 @@ class Client:
         self._bulk.avoid_replica(int(response.headers.get("Ruthven-Leader-Id", 0)))
         return answer
 
-    def _parse_batch(self, response: Response) -> ChangeBatch:
+    def _fetch_changes(self, after: int, parameters: dict[str, object]) -> tuple[int, bytes]:
+        with self._lock:
+            url = self._format_url("/v1/changes", {"after": after, **parameters})
+            return self._bulk.send_request(url, None, self._accept_changes)
+
+    def _accept_changes(self, response: Response) -> tuple[int, bytes]:
         self._extend_history(*_parse_history_token(response.headers["Ruthven-History-Token"]))
         self._bulk.avoid_replica(int(response.headers["Ruthven-Leader-Id"]))
-        return ChangeBatch(int(response.headers["Ruthven-Position"]), parse_changes(response.body))
+        return int(response.headers["Ruthven-Position"]), response.body
 
     def _extend_history(self, cluster_id: str, position: int, term: int) -> None:
         """Ignores a position without a term, which identifies no history."""

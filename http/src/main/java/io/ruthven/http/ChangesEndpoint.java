@@ -23,15 +23,14 @@ final class ChangesEndpoint {
             batch = cursor.acceptPage(answer.fragment());
         } while (batch.position() == subscription.afterPosition() && cursor.isWithinPosition());
 
-        StringBuilder lines = new StringBuilder();
-        batch.events().forEach(event -> event.appendJsonLine(lines));
+        
         Watermark watermark = answer.watermark();
         call.setHeader("Ruthven-Position", Long.toString(batch.position()));
         call.setHeader(
                 "Ruthven-History-Token",
                 new HistoryToken(call.getClusterId(), watermark.position(), watermark.term()).toString());
         call.setHeader("Ruthven-Leader-Id", Integer.toString(call.getStatus().leaderId()));
-        call.sendBytes("application/x-ndjson", lines.toString().getBytes(StandardCharsets.UTF_8));
+        call.sendBytes("application/x-ndjson", batch.formatJsonLines().getBytes(StandardCharsets.UTF_8));
     }
 
     private static ChangeSubscription parseSubscription(ApiCall call) {

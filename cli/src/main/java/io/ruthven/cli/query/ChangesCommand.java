@@ -46,14 +46,13 @@ public final class ChangesCommand extends ClientCommand {
         long nextProgressNs = System.nanoTime();
         do {
             ChangeBatch batch = stream.readBatch().join();
-            StringBuilder lines = new StringBuilder();
-            batch.events().forEach(event -> event.appendJsonLine(lines));
+            printLines(batch.formatJsonLines());
             if (printsProgress && (stream.isFinished() || System.nanoTime() - nextProgressNs >= 0)) {
                 nextProgressNs = System.nanoTime() + PROGRESS_INTERVAL_NS;
-                lines.append("{\"position\":" + batch.position() + ",\"time\":null,\"changes\":[],\"history_token\":\""
+                printLines("{\"position\":" + batch.position() + ",\"time\":null,\"changes\":[],\"history_token\":\""
                         + client.getHistoryToken() + "\"}\n");
             }
-            printLines(lines);
+            
         } while (!stream.isFinished());
         return ExitStatus.SUCCESS;
     }

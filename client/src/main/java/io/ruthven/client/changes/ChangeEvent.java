@@ -10,11 +10,11 @@ import java.util.List;
  * @param timestampMicros the log time, in microseconds since the epoch
  */
 public record ChangeEvent(long position, long timestampMicros, List<RowChange> changes) {
-    /** Appends the line that {@code ruthven changes} and the HTTP API print. No value needs escaping. */
-    public void appendJsonLine(StringBuilder line) {
+    /** No value needs escaping. */
+void appendJsonLine(StringBuilder line, String formattedTime) {
         line.append("{\"position\":").append(position);
         line.append(",\"time\":\"")
-                .append(EpochMicros.toInstant(timestampMicros))
+                .append(formattedTime)
                 .append("\",\"changes\":[");
         String separator = "";
         for (RowChange change : changes) {

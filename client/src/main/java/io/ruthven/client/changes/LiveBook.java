@@ -172,7 +172,11 @@ public final class LiveBook implements AutoCloseable {
     }
 
     private void readNextBatch(ChangeStream source) {
-        var unused = source.readBatch().whenCompleteAsync((batch, cause) -> onRead(source, batch, cause), executor);
+        awaitRead(source, source.readBatch());
+}
+
+private void awaitRead(ChangeStream source, CompletableFuture<ChangeBatch> read) {
+var unused = read.whenCompleteAsync((batch, cause) -> onRead(source, batch, cause), executor);
     }
 
     private synchronized void onRead(ChangeStream source, @Nullable ChangeBatch batch, @Nullable Throwable cause) {
@@ -225,10 +229,10 @@ public final class LiveBook implements AutoCloseable {
                     ? null
                     : new ChangeBatch(events.subList(eventCount, events.size()), batch.position());
             ChangeStream source = stream;
-            applyBatch(new ChangeBatch(events.subList(0, eventCount), reachedPosition));
-            if (deferredBatch == null && source == stream) {
-                readNextBatch(source);
-            }
+// The next batch is fetched and decoded while this one is applied.
+CompletableFuture<ChangeBatch> nextRead = deferredBatch == null ? source.readBatch() : null;
+applyBatch(new ChangeBatch(events.subList(0, eventCount), reachedPosition));
+if (nextRead != null) { awaitRead(source, nextRead); }
         }
         if (position >= maxPosition) {
             maxPositionReached.complete(position == maxPosition);

@@ -68,7 +68,12 @@ final class RowTable {
             return BigDecimal.valueOf(fields[offset + QUANTITY], getQuantityScale(fields[offset + SCALES]));
         }
 
-        BigDecimal getCash(int offset) {
+        /** May keep trailing zeros, because removing them costs a division each. */
+BigDecimal getCash(int offset) {
+long low = fields[offset + CASH_LOW];
+if (fields[offset + CASH_HIGH] == low >> 63) {
+return BigDecimal.valueOf(low, getCashScale(fields[offset + SCALES]));
+}
             return new Int128(fields[offset + CASH_HIGH], fields[offset + CASH_LOW])
                     .toBigDecimal(getCashScale(fields[offset + SCALES]));
         }
@@ -163,7 +168,7 @@ final class RowTable {
                         RowKey.getAccountId(key),
                         RowKey.getInstrumentId(key),
                         Decimals.normalize(page.getQuantity(offset)),
-                        page.getCash(offset)));
+                        Decimals.normalize(page.getCash(offset))));
             }
         }
     }
