@@ -23,7 +23,6 @@ final class ChangesEndpoint {
             batch = cursor.acceptPage(answer.fragment());
         } while (batch.position() == subscription.afterPosition() && cursor.isWithinPosition());
 
-        
         Watermark watermark = answer.watermark();
         call.setHeader("Ruthven-Position", Long.toString(batch.position()));
         call.setHeader(

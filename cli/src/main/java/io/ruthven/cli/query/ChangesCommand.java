@@ -52,7 +52,7 @@ public final class ChangesCommand extends ClientCommand {
                 printLines("{\"position\":" + batch.position() + ",\"time\":null,\"changes\":[],\"history_token\":\""
                         + client.getHistoryToken() + "\"}\n");
             }
-            
+
         } while (!stream.isFinished());
         return ExitStatus.SUCCESS;
     }

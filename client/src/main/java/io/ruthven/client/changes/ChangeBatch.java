@@ -9,20 +9,20 @@ import java.util.List;
  * @param position every selected change at or below it has now been delivered; resume after it
  */
 public record ChangeBatch(List<ChangeEvent> events, long position) {
-private static final int TYPICAL_LINE_LENGTH = 176;
+    private static final int TYPICAL_LINE_LENGTH = 176;
 
-/** Returns the lines that {@code ruthven changes} and the HTTP API print, one per event. */
-public String formatJsonLines() {
-StringBuilder lines = new StringBuilder(events.size() * TYPICAL_LINE_LENGTH);
-long timestampMicros = Long.MIN_VALUE;
-String formattedTime = "";
-for (ChangeEvent event : events) {
-if (event.timestampMicros() != timestampMicros) {
-timestampMicros = event.timestampMicros();
-formattedTime = EpochMicros.toInstant(timestampMicros).toString();
-}
-event.appendJsonLine(lines, formattedTime);
-}
-return lines.toString();
-}
+    /** Returns the lines that {@code ruthven changes} and the HTTP API print, one per event. */
+    public String formatJsonLines() {
+        StringBuilder lines = new StringBuilder(events.size() * TYPICAL_LINE_LENGTH);
+        long timestampMicros = Long.MIN_VALUE;
+        String formattedTime = "";
+        for (ChangeEvent event : events) {
+            if (event.timestampMicros() != timestampMicros) {
+                timestampMicros = event.timestampMicros();
+                formattedTime = EpochMicros.toInstant(timestampMicros).toString();
+            }
+            event.appendJsonLine(lines, formattedTime);
+        }
+        return lines.toString();
+    }
 }

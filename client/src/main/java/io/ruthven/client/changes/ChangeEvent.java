@@ -1,6 +1,5 @@
 package io.ruthven.client.changes;
 
-import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.history.RowChange;
 import java.util.List;
 
@@ -11,11 +10,9 @@ import java.util.List;
  */
 public record ChangeEvent(long position, long timestampMicros, List<RowChange> changes) {
     /** No value needs escaping. */
-void appendJsonLine(StringBuilder line, String formattedTime) {
+    void appendJsonLine(StringBuilder line, String formattedTime) {
         line.append("{\"position\":").append(position);
-        line.append(",\"time\":\"")
-                .append(formattedTime)
-                .append("\",\"changes\":[");
+        line.append(",\"time\":\"").append(formattedTime).append("\",\"changes\":[");
         String separator = "";
         for (RowChange change : changes) {
             line.append(separator).append("{\"account_id\":").append(change.accountId());

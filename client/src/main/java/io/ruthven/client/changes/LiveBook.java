@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -71,12 +70,7 @@ public final class LiveBook implements AutoCloseable {
         loadCut(cut);
     }
 
-    /** Starts from {@code cut}, which the caller may then close, and works on the common pool. */
-    public static LiveBook start(RuthvenClient client, Cut cut) {
-        return start(client, cut, ForkJoinPool.commonPool(), new Listener() {});
-    }
-
-    /** Starts from {@code cut}. {@code executor} applies changes and renders cuts. */
+    /** Starts from {@code cut}, which the caller may then close. {@code executor} applies changes and renders cuts. */
     public static LiveBook start(RuthvenClient client, Cut cut, Executor executor, Listener listener) {
         LiveBook book = new LiveBook(client, cut, executor, listener);
         book.readNextBatch(book.stream);
@@ -173,10 +167,10 @@ public final class LiveBook implements AutoCloseable {
 
     private void readNextBatch(ChangeStream source) {
         awaitRead(source, source.readBatch());
-}
+    }
 
-private void awaitRead(ChangeStream source, CompletableFuture<ChangeBatch> read) {
-var unused = read.whenCompleteAsync((batch, cause) -> onRead(source, batch, cause), executor);
+    private void awaitRead(ChangeStream source, CompletableFuture<ChangeBatch> read) {
+        var unused = read.whenCompleteAsync((batch, cause) -> onRead(source, batch, cause), executor);
     }
 
     private synchronized void onRead(ChangeStream source, @Nullable ChangeBatch batch, @Nullable Throwable cause) {
@@ -229,10 +223,12 @@ var unused = read.whenCompleteAsync((batch, cause) -> onRead(source, batch, caus
                     ? null
                     : new ChangeBatch(events.subList(eventCount, events.size()), batch.position());
             ChangeStream source = stream;
-// The next batch is fetched and decoded while this one is applied.
-CompletableFuture<ChangeBatch> nextRead = deferredBatch == null ? source.readBatch() : null;
-applyBatch(new ChangeBatch(events.subList(0, eventCount), reachedPosition));
-if (nextRead != null) { awaitRead(source, nextRead); }
+            // The next batch is fetched and decoded while this one is applied.
+            CompletableFuture<ChangeBatch> nextRead = deferredBatch == null ? source.readBatch() : null;
+            applyBatch(new ChangeBatch(events.subList(0, eventCount), reachedPosition));
+            if (nextRead != null) {
+                awaitRead(source, nextRead);
+            }
         }
         if (position >= maxPosition) {
             maxPositionReached.complete(position == maxPosition);

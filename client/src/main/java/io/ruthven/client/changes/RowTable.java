@@ -69,11 +69,11 @@ final class RowTable {
         }
 
         /** May keep trailing zeros, because removing them costs a division each. */
-BigDecimal getCash(int offset) {
-long low = fields[offset + CASH_LOW];
-if (fields[offset + CASH_HIGH] == low >> 63) {
-return BigDecimal.valueOf(low, getCashScale(fields[offset + SCALES]));
-}
+        BigDecimal getCash(int offset) {
+            long low = fields[offset + CASH_LOW];
+            if (fields[offset + CASH_HIGH] == low >> 63) {
+                return BigDecimal.valueOf(low, getCashScale(fields[offset + SCALES]));
+            }
             return new Int128(fields[offset + CASH_HIGH], fields[offset + CASH_LOW])
                     .toBigDecimal(getCashScale(fields[offset + SCALES]));
         }

@@ -4,9 +4,11 @@ import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.ChangeStream;
 import io.ruthven.client.changes.ChangeSubscription;
+import io.ruthven.client.changes.LiveBook;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.history.HistoryPage;
@@ -109,6 +111,11 @@ public final class HistoryClient {
         return new ByteReader(awaiter.await(client.query(Query.Table.ACTIVATION_POSITION))
                         .value())
                 .readVarLong();
+    }
+
+    /** Starts a live book without a listener from {@code cut}, which the caller may then close. */
+    public LiveBook startLiveBook(Cut cut) {
+        return LiveBook.start(client, cut, executor, new LiveBook.Listener() {});
     }
 
     /** Returns a stream of the row changes that {@code subscription} selects. */

@@ -16,12 +16,15 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +81,56 @@ class CutDownloadTest {
         assertThat(requestCounts[1]).isGreaterThan(2);
         assertThat(requestCounts[2]).isEqualTo(CHUNK_COUNT + 2);
         assertThat(requestCounts[3]).isZero();
+    }
+
+    @Test
+    void slowLinkCarriesEachPartOnce() {
+        SlowLink link = new SlowLink();
+        List<CutDownload.Replica> replicas = IntStream.rangeClosed(1, 3)
+                .mapToObj(replicaId -> new CutDownload.Replica(replicaId, List.of(link, link)))
+                .toList();
+        // One part takes longer than the timeout.
+        CutDownload download = new CutDownload(HEADER.position(), replicas, pool, TimeUnit.SECONDS.toNanos(2));
+        download.start(0, 2, TimeUnit.MILLISECONDS.toNanos(60));
+        for (long nowMs = 10; !download.getResult().isDone(); nowMs += 10) {
+            if (nowMs % 100 == 0) {
+                link.transferBytes(1000);
+            }
+            download.onTick(TimeUnit.MILLISECONDS.toNanos(nowMs));
+        }
+        assertThat(download.getResult().join().getChecksum()).isEqualTo(MANIFEST.getChecksum());
+        assertThat(link.requestedByteCount).isLessThan(MANIFEST.getFileLength() * 11 / 10);
+    }
+
+    /** One queue of responses that all streams share. */
+    private static final class SlowLink implements CutStream {
+        private record Delivery(Response.Data response, Consumer<Response> callback) {}
+
+        private final Queue<Delivery> deliveries = new ArrayDeque<>();
+        private int partialByteCount;
+        private long requestedByteCount;
+
+        @Override
+        public void sendRequest(Request request, Consumer<Response> callback) {
+            Response.Data response =
+                    createResponse(request instanceof Request.GetCutPart part ? part.partIndex() : MANIFEST_INDEX);
+            requestedByteCount += response.length();
+            deliveries.add(new Delivery(response, callback));
+        }
+
+        @Override
+        public int getPartialByteCount() {
+            return partialByteCount;
+        }
+
+        void transferBytes(int byteCount) {
+            partialByteCount += byteCount;
+            if (partialByteCount >= deliveries.element().response.length()) {
+                partialByteCount = 0;
+                Delivery delivery = deliveries.remove();
+                delivery.callback.accept(delivery.response);
+            }
+        }
     }
 
     @Test

@@ -122,7 +122,7 @@ public final class RuthvenTarget implements Target, AutoCloseable {
     public void startLiveBook() {
         try (Cut cut =
                 cutClient.createCut(UUID.randomUUID().toString(), MARKS_VERSION).join()) {
-            liveBook = LiveBook.start(client, cut);
+            liveBook = client.getHistoryClient().startLiveBook(cut);
         }
     }
 
