@@ -1,0 +1,18 @@
+# Telling a slow link from a stalled replica
+
+**Problem.** A cut of 1.7 MB timed out at 50 KB/s and took 3.4 times its size at 125 KB/s. A download saw progress only
+when a whole part arrived. A part takes seconds there, so each round timeout requested everything again, and the copies
+competed with the originals. The liveness probe also counted only whole frames.
+
+| Option | Verdict |
+| --- | --- |
+| Longer timeouts | Not built: a paused follower would delay every fast client |
+| A timeout scaled by the gaps seen so far | Not built: the first timeout of 60 ms passes before any gap is known |
+| Count the bytes of incomplete frames | Chosen. Counting all bytes would not do, since answers to probes would look like progress for ever |
+
+A download assumes a fast link. While incomplete frames keep growing, and no large part has arrived at 2.5 MB/s, it starts
+no round and repeats no request. One fast part, or one second of silence, restores the old behavior, so a client with one
+slow replica still hedges.
+
+Through a throttling proxy, one run each, the same cut now transfers 1,689,328 bytes at 50 KB/s, 1,677,556 at 125 KB/s and
+1,672,657 at 1.25 MB/s. With TLS, progress shows once per record of 16 KB; I have not measured that.
