@@ -167,6 +167,35 @@ class RiskCommandTest {
         }
     }
 
+    @Test
+    void reconcilesByTradeDateAndKeepsTheCashOfRetiredRows() throws IOException {
+        try (ClusterFixture cluster =
+                ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1))) {
+            bookFirstDay(cluster);
+            cluster.loadCsv(
+                            "fills",
+                            FILL_HEADER
+                                    + "2024-02-01,1,b,1,2,3,1\n2024-02-01,1,c,1,2,-3,2\n2024-02-02,1,night,1,1,7,5\n")
+                    .assertExitStatus(0);
+            Path extract = directory.resolve("second");
+            cluster.runJson("eod", "--trade-date=2024-02-01", "--output-directory", extract);
+            Path statement = cluster.writeCsv("statement", "account,symbol,quantity,cash\none,ACME,10,-40\n");
+            runCommand("reconcile", "--eod", extract, "--positions", statement).assertExitStatus(0);
+            runCommand("reconcile", "--cut", extract.resolve("positions.cut"), "--positions", statement)
+                    .assertExitStatus(1);
+
+            cluster.runJson(
+                    "eod",
+                    "--trade-date=2024-02-02",
+                    "--retire-flat-rows",
+                    "--output-directory",
+                    directory.resolve("third"));
+            assertThat(cluster.runJson("positions", "--account=1").get("rows").values())
+                    .map(row -> row.get("instrument_id") + " " + row.get("cash").stringValue())
+                    .containsExactly("1 -75", Integer.MAX_VALUE + " 3");
+        }
+    }
+
     /** Returns the arguments of a report on unadjusted prices across a 5-for-4 split. */
     private Object[] prepareReportAfterSplit(ClusterFixture cluster) {
         bookFirstDay(cluster);
