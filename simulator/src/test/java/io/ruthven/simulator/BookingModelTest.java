@@ -130,6 +130,7 @@ class BookingModelTest {
 
         private void applyCommand(Command command) {
             List<Row> previousRows = model.getRowsAt(model.getPosition());
+            model.beginEntry();
             model.applyCommand(command);
             Result result = continuous.applyCommand(command);
             Supplier<String> description = () -> "seed " + seed + ": " + result + " for " + command;
