@@ -43,3 +43,18 @@ what it has sent to nobody. I did not build the second connection to compare.
 A leader that ran for 10 of every 70 ms, by SIGSTOP and SIGCONT, had a successor 0.9 s after the fault began, with a
 longest gap of 80 ms. That is one run at 25,000 fills/s on a busy machine. Slow disks are covered only in the simulator,
 slow links only through proxies and in the simulator, and nothing was measured on separate machines.
+
+On one quiet machine with 32 cores, at 250,000 fills/s with cuts, with every answer verified:
+
+| Longest gap, ms | 0.1.0 | 2babd660 |
+| --- | --- | --- |
+| Leader killed | 62, 36, 34 | 53, 86, 68 |
+| Leader paused | 192, 187, 172 | 186, 195, 193 |
+
+The first row misses 50 ms and is worse than 0.1.0. Nine kills each just before and after this work (8216d75 and
+540bcc82, with other changes between them) had medians of 32 ms (29 to 49) and 39 ms (33 to 51). I suspect a new leader's
+initial window of 128 KiB for that part, but did not test it. The rest is unexplained.
+
+One run each had no election: 60 s of bursty traffic, the overload scenario with `--duration 15s`, and 40 s at 25,000
+fills/s on 2 cores. One rolling restart at 540bcc82 had a longest gap of 19 ms. Its replicas voted after 2.2 s, but served
+only after up to 6.6 s.
