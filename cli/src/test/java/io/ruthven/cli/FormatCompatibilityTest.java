@@ -12,41 +12,43 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Opens files that release 0.1.0 wrote. If this test fails, add a format version instead of regenerating the fixtures.
+ * Opens files that each release wrote. If this test fails, add a format version instead of regenerating the fixtures.
  *
  * <p>The data directory has one voter and one checkpoint. Its three cuts are recomputed from the fill history, the
  * checkpoint and the log respectively.
  */
 class FormatCompatibilityTest {
-    private static final Path FIXTURES = Path.of("src/test/fixtures/format-1");
 
     @TempDir
     Path directory;
 
-    @Test
-    void reproducesCutsAndDeduplicationOfFormatVersion1() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void reproducesCutsAndDeduplication(int formatVersion) throws IOException {
+        Path fixtures = Path.of("src/test/fixtures/format-" + formatVersion);
         try (LocalCluster cluster =
                 LocalCluster.create(directory.resolve("cluster"), LocalClusterSettings.DEFAULT.withReplicaCount(1))) {
             extractArchive(
-                    FIXTURES.resolve("data-directory.zip"),
+                    fixtures.resolve("data-directory.zip"),
                     cluster.getReplica(1).getDataDirectory());
             cluster.start();
             Path config = cluster.getConfigFile();
 
             for (String name : List.of("before-checkpoint.cut", "at-checkpoint.cut", "after-checkpoint.cut")) {
-                Path expected = FIXTURES.resolve(name);
+                Path expected = fixtures.resolve(name);
                 long position = runJson("cut", "verify", expected, "--json")
                         .get("position")
                         .asLong();
                 runJson("cut", "get", position, "--output", directory.resolve(name), "--config", config, "--json");
                 assertThat(directory.resolve(name)).hasSameBinaryContentAs(expected);
             }
-            JsonNode replay = runJson("load", "fills", FIXTURES.resolve("fills.csv"), "--config", config, "--json");
+            JsonNode replay = runJson("load", "fills", fixtures.resolve("fills.csv"), "--config", config, "--json");
             assertThat(replay.get("duplicate").asInt()).isEqualTo(8);
         }
     }
