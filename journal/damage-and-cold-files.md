@@ -39,8 +39,17 @@ history. The effect on its start time was not measured.
   and its report. A report now only causes the file to be read again.
 - The new fault that deletes a file stopped 2 of 300 seeds. The voter's log started above every checkpoint in the cluster, and
   the idle cluster wrote no new one. Such a voter now requests a checkpoint. After both changes 900 of 900 seeds passed.
+- In 1 of 3,000 further seeds the previous checkpoint, kept only for downloads, was corrupt and no peer had it, so the repair
+  never ended. Such a file is now deleted.
 - Keeping all hot files of the previous checkpoint, for downloads in progress, raised the ten-day test's disk use to
   3,710,976 bytes against a limit of 3,324,288. Expired history is deleted at once again.
+
+## Checks on real processes
+
+The power-loss check passed 100 losses in two runs of 50, and its control run without log syncs failed. With four dates of 300,000
+fills on a heavily loaded machine, an erased voter served after 4.7 s and every disk was safe to replace after 5.6 s; with an
+archive, after 4.3 s and 5.2 s, and each replica kept 10 of 40 MB of history. These are single runs, far below the 20 GB at which
+the tiers matter.
 
 ## The archive
 

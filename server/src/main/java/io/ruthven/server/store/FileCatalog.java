@@ -36,6 +36,9 @@ final class FileCatalog {
     private final AtomicLong repairCount = new AtomicLong();
     private List<String> hotNames = List.of();
 
+/** The files of the previous checkpoint that stay only for downloads in progress. */
+private List<String> supersededNames = List.of();
+
     FileCatalog(StoreEnvironment environment, Consumer<String> damageListener) {
         this.damageListener = damageListener;
         directory = environment.directory();
@@ -106,10 +109,10 @@ final class FileCatalog {
                         name.startsWith(SealedFileNames.CHECKPOINTS) && SealedFileNames.parseNumber(name) > position);
     }
 
-    /** An index file is deleted instead, because the next load rebuilds it. */
+    /** Deletes an index file instead, which the next load rebuilds, and a superseded file, which no peer may have. */
     void markCorrupt(CorruptFileException cause) {
         String name = cause.getFileName();
-        if (CheckpointHeader.isIndexFile(name)) {
+        if (CheckpointHeader.isIndexFile(name) || supersededNames.contains(name)) {
             deleteFile(name);
         } else if (corruptNames.add(name)) {
             LOG.error("The disk is damaged: {}", cause.getMessage());
@@ -147,9 +150,7 @@ final class FileCatalog {
                 && !retainedNames.contains(name);
         listCorruptFiles().stream().filter(isObsolete).forEach(this::deleteFile);
         retainedNames.addAll(checkpoint.listIndexNames());
-        hotNames.stream()
-                .filter(name -> !name.startsWith(SealedFileNames.HISTORY))
-                .forEach(retainedNames::add);
+        supersededNames = hotNames.stream().filter(isObsolete.and(name -> !name.startsWith(SealedFileNames.HISTORY))).toList(); retainedNames.addAll(supersededNames);
         hotNames = checkpoint.listHotNames();
         listing = FileListing.describeCheckpoint(checkpoint, directory);
         for (String subdirectory : SealedFileNames.SUBDIRECTORIES) {

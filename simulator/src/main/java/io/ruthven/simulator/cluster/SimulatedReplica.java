@@ -1,5 +1,7 @@
 package io.ruthven.simulator.cluster;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftNode;
@@ -48,7 +50,7 @@ public final class SimulatedReplica {
     private int maxStateMachineVersion = StateMachine.VERSION;
     private final List<CorruptBlock> corruptBlocks = new ArrayList<>();
 
-    private MemoryDirectory disk;
+    private final Set<String> corruptedNames = new HashSet<>(); private MemoryDirectory disk;
     private ByteBuffer resumeMemory = ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
     private SimulatedProcess process;
     private @Nullable RaftStatus status;
@@ -188,8 +190,7 @@ public final class SimulatedReplica {
 
     private void recordCorruption(String fileName, long blockIndex) {
         corruptBlocks.add(new CorruptBlock(disk.openFile(fileName), blockIndex * DataFile.BLOCK_BYTES));
-        allowReload();
-        expectRepair(fileName);
+        corruptedNames.add(fileName); allowReload(); expectRepair(fileName);
     }
 
     private void expectRepair(String fileName) {
@@ -300,8 +301,8 @@ public final class SimulatedReplica {
 
         @Override
         public void onFileDamaged(String name) {
-            if (pendingRecovery == null) {
-                throw new AssertionError("the intact file " + name + " of " + getHost() + " is reported as damaged");
+            // A slow sequencer may deliver the report after the repair.
+if (!corruptedNames.remove(name) && pendingRecovery == null) { throw new AssertionError("the intact file " + name + " of " + getHost() + " is reported as damaged");
             }
             damageDetected = true;
             if (isActive()) {
