@@ -36,8 +36,8 @@ final class FileCatalog {
     private final AtomicLong repairCount = new AtomicLong();
     private List<String> hotNames = List.of();
 
-/** The files of the previous checkpoint that stay only for downloads in progress. */
-private List<String> supersededNames = List.of();
+    /** The files of the previous checkpoint that stay only for downloads in progress. */
+    private List<String> supersededNames = List.of();
 
     FileCatalog(StoreEnvironment environment, Consumer<String> damageListener) {
         this.damageListener = damageListener;
@@ -150,7 +150,10 @@ private List<String> supersededNames = List.of();
                 && !retainedNames.contains(name);
         listCorruptFiles().stream().filter(isObsolete).forEach(this::deleteFile);
         retainedNames.addAll(checkpoint.listIndexNames());
-        supersededNames = hotNames.stream().filter(isObsolete.and(name -> !name.startsWith(SealedFileNames.HISTORY))).toList(); retainedNames.addAll(supersededNames);
+        supersededNames = hotNames.stream()
+                .filter(isObsolete.and(name -> !name.startsWith(SealedFileNames.HISTORY)))
+                .toList();
+        retainedNames.addAll(supersededNames);
         hotNames = checkpoint.listHotNames();
         listing = FileListing.describeCheckpoint(checkpoint, directory);
         for (String subdirectory : SealedFileNames.SUBDIRECTORIES) {

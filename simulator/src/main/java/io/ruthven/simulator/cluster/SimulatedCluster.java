@@ -128,6 +128,7 @@ public final class SimulatedCluster {
     public void awaitHealthyReplicas() {
         for (SimulatedReplica replica : replicas) {
             runUntil("every replica to be ACTIVE and repaired", replica::isHealthy);
+            replica.updateDiskCondition();
         }
     }
 

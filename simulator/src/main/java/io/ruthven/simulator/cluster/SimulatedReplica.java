@@ -1,7 +1,5 @@
 package io.ruthven.simulator.cluster;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftNode;
@@ -21,9 +19,11 @@ import io.ruthven.storage.file.MemoryDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,8 @@ public final class SimulatedReplica {
     private int maxStateMachineVersion = StateMachine.VERSION;
     private final List<CorruptBlock> corruptBlocks = new ArrayList<>();
 
-    private final Set<String> corruptedNames = new HashSet<>(); private MemoryDirectory disk;
+    private final Set<String> corruptedNames = new HashSet<>();
+    private MemoryDirectory disk;
     private ByteBuffer resumeMemory = ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
     private SimulatedProcess process;
     private @Nullable RaftStatus status;
@@ -190,7 +191,9 @@ public final class SimulatedReplica {
 
     private void recordCorruption(String fileName, long blockIndex) {
         corruptBlocks.add(new CorruptBlock(disk.openFile(fileName), blockIndex * DataFile.BLOCK_BYTES));
-        corruptedNames.add(fileName); allowReload(); expectRepair(fileName);
+        corruptedNames.add(fileName);
+        allowReload();
+        expectRepair(fileName);
     }
 
     private void expectRepair(String fileName) {
@@ -237,7 +240,7 @@ public final class SimulatedReplica {
         damageDetected = true;
     }
 
-    private void updateDiskCondition() {
+    void updateDiskCondition() {
         if (pendingRecovery == null || !isHealthy()) {
             return;
         }
@@ -302,7 +305,8 @@ public final class SimulatedReplica {
         @Override
         public void onFileDamaged(String name) {
             // A slow sequencer may deliver the report after the repair.
-if (!corruptedNames.remove(name) && pendingRecovery == null) { throw new AssertionError("the intact file " + name + " of " + getHost() + " is reported as damaged");
+            if (!corruptedNames.remove(name) && pendingRecovery == null) {
+                throw new AssertionError("the intact file " + name + " of " + getHost() + " is reported as damaged");
             }
             damageDetected = true;
             if (isActive()) {

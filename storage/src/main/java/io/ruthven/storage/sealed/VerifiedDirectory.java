@@ -69,14 +69,17 @@ public final class VerifiedDirectory implements DataDirectory {
         return Collections.unmodifiableNavigableSet(expectedFiles.navigableKeySet());
     }
 
-    /** Reads the whole file. */
+    /** Reads the whole file, and writes its table again if that is damaged. */
     public boolean isIntact(String name, IoPacer pacer) {
+        SealedFileInfo info;
         try (SealedFile file = SealedFile.open(this, name)) {
             file.verifyContents(pacer);
-            return true;
+            info = file.getInfo();
         } catch (CorruptFileException | UncheckedIOException e) {
             return false;
         }
+        repairTable(info);
+        return true;
     }
 
     public boolean isColdFile(String name) {
@@ -163,6 +166,15 @@ public final class VerifiedDirectory implements DataDirectory {
     @Override
     public void close() {
         disk.close();
+    }
+
+    private void repairTable(SealedFileInfo file) {
+        if (file.size() > maxScannedBytes && BlockChecksums.loadTable(disk, file) == null) {
+            CheckedFile.SealedBlocks cached = tables.get(file.name());
+            if (cached != null) {
+                saveTable(cached.info(), cached.table());
+            }
+        }
     }
 
     private DataFile openAnyCopy(SealedFileInfo file) {
