@@ -144,6 +144,11 @@ public final class Replica {
         sequencer.getStore().setHeapCheck(hasFreeBytes);
     }
 
+    /** Allocates {@code byteCount} bytes for the first cut. */
+    public void reserveCutMemory(long byteCount) {
+        sequencer.getCutService().reserveMemory(byteCount);
+    }
+
     /** Returns the loop and the handler for a connection that is already authenticated. */
     public synchronized Acceptor.Route routeConnection(Purpose purpose, Principal principal) {
         if (purpose == Purpose.CONSENSUS && peerIds.contains(principal.getReplicaId())) {

@@ -33,6 +33,13 @@ public final class PartPool {
         maxFreeSlabCount = maxFreeBytes / Slabs.BYTES;
     }
 
+    /** Allocates free slabs of up to {@code byteCount} bytes, so that the first cut does not wait for their page faults. */
+    public void reserveSlabs(long byteCount) {
+        for (long count = Math.min(maxFreeSlabCount, byteCount / Slabs.BYTES); count > 0; count--) {
+            addSlab(Slabs.allocateSlab());
+        }
+    }
+
     /** Copies and hashes a range of {@code source}. */
     public CutPart copyPart(byte[] source, int offset, int length) {
         if (length < MIN_POOLED_BYTES || length > CutPart.MAX_BYTES) {

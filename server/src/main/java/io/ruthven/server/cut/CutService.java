@@ -39,6 +39,7 @@ public final class CutService {
     private final Clock clock;
     private final EventLoop sequencer;
     private final CutHost host;
+    private final PartPool pool;
     private final CutRenderer renderer;
     private final CutCache cache;
 
@@ -60,14 +61,20 @@ public final class CutService {
         this.clock = platform.getClock();
         this.sequencer = sequencer;
         this.host = host;
+        pool = new PartPool(Math.min(PartPool.DEFAULT_MAX_FREE_BYTES, settings.maxCacheBytes()));
         renderer = new CutRenderer(
                 platform.startLowPriorityPool("render", settings.renderParallelism()),
                 settings.renderParallelism(),
-                new PartPool(Math.min(PartPool.DEFAULT_MAX_FREE_BYTES, settings.maxCacheBytes())),
+                pool,
                 platform::yieldCore);
         expectedCutBytes = settings.maxCacheBytes();
         cache = new CutCache(settings, clock);
         sequencer.execute(() -> sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts));
+    }
+
+    /** Allocates the buffers of the next render ahead of time. Thread-safe. */
+    public void reserveMemory(long byteCount) {
+        pool.reserveSlabs(byteCount);
     }
 
     /** Starts to render a cut whose command has just applied. Sequencer only. */

@@ -27,6 +27,10 @@ import org.slf4j.LoggerFactory;
 
 /** A {@link Replica} on real sockets and a real disk. */
 public final class ReplicaProcess {
+    /** Holds a cut of 3 million rows, unless that exceeds 1% of the heap. */
+    private static final long FIRST_CUT_BYTES =
+            Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 100);
+
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaProcess.class);
     private static final Executor AFTER_POLL_INTERVAL = CompletableFuture.delayedExecutor(2, TimeUnit.MILLISECONDS);
 
@@ -76,6 +80,7 @@ public final class ReplicaProcess {
             platform.startWorkerPool("disk-cpu", 1)
                     .execute(() -> DiskCpuTuner.tuneDisk(dataDirectory, replica::getActivity, () -> !isClosing));
         }
+        replica.reserveCutMemory(FIRST_CUT_BYTES);
         replica.setHeapCheck(HeapMonitor::hasFreeBytes);
         HeapMonitor monitor = new HeapMonitor(platform.startEventLoop("heap-monitor", 0), replica::setMemoryLow);
         monitor.loop().execute(monitor::samplePeriodically);

@@ -44,9 +44,9 @@ final class WarmUpLoad implements ResultListener {
     private static final long FILL_INTERVAL_NS = 10_000;
 
     /** Together, the small cuts of a warm-up render about as many rows as one real cut. */
-private static final int EXTRA_CUT_COUNT = 15;
+    private static final int EXTRA_CUT_COUNT = 15;
 
-private final InMemoryCluster cluster;
+    private final InMemoryCluster cluster;
     private final RuthvenClient administrator;
     private final List<RuthvenClient> clients;
     private final CutClient cutClient;
@@ -104,9 +104,10 @@ private final InMemoryCluster cluster;
         sendFills();
         cluster.awaitResult(cut).close();
         cluster.awaitResult(checkpoint);
-for (int index = 0; index < EXTRA_CUT_COUNT; index++) {
-cluster.awaitResult(cutClient.createCut("cut-" + fillCount + "-" + index, MARKS_VERSION)).close();
-}
+        for (int index = 0; index < EXTRA_CUT_COUNT; index++) {
+            cluster.awaitResult(cutClient.createCut("cut-" + fillCount + "-" + index, MARKS_VERSION))
+                    .close();
+        }
     }
 
     long getAcknowledgedCount() {
