@@ -41,12 +41,15 @@ history. The effect on its start time was not measured.
   the idle cluster wrote no new one. Such a voter now requests a checkpoint. After both changes 900 of 900 seeds passed.
 - In 1 of 3,000 further seeds the previous checkpoint, kept only for downloads, was corrupt and no peer had it, so the repair
   never ended. Such a file is now deleted.
+- With 512 MiB heaps the soak stopped with `memory_full`, and in a second run a replaced voter ran out of heap. Of 70 MB of growth
+  between two heap histograms, 68 MB were byte arrays, which fits the history cache filling towards its 256 MiB. A replaced voter
+  could also rebuild eight index files at once, with 32 MiB each. Each now gets an eighth of a small heap.
 - Keeping all hot files of the previous checkpoint, for downloads in progress, raised the ten-day test's disk use to
   3,710,976 bytes against a limit of 3,324,288. Expired history is deleted at once again.
 
 ## Checks on real processes
 
-The power-loss check passed 100 losses in two runs of 50, and its control run without log syncs failed. With four dates of 300,000
+The power-loss check passed 100 losses in two runs of 50 on each of two builds, and its control run without log syncs failed. With four dates of 300,000
 fills on a heavily loaded machine, an erased voter served after 4.7 s and every disk was safe to replace after 5.6 s; with an
 archive, after 4.3 s and 5.2 s, and each replica kept 10 of 40 MB of history. These are single runs, far below the 20 GB at which
 the tiers matter.

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /** Rebuilds and loads the index files of sealed segments on a thread pool. A future fails only once no task runs. */
 public final class IndexLoader {
-    /** The rebuild of a file needs a memtable of about 32 MiB. */
+
     private static final int MAX_PARALLEL_SEGMENTS = 8;
 
     /** A partition starts with this many chunks of the normal size, which bounds the unused share of its last one. */
@@ -85,12 +85,18 @@ public final class IndexLoader {
     private CompletableFuture<List<FileRun>> mapSegments(Function<IndexedSegment, List<FileRun>> task) {
         List<CompletableFuture<List<FileRun>>> results = new ArrayList<>();
         for (IndexedSegment segment : segments) {
-            int predecessorIndex = results.size() - MAX_PARALLEL_SEGMENTS;
+            int predecessorIndex = results.size() - getParallelSegmentCount();
             CompletableFuture<?> predecessor =
                     predecessorIndex < 0 ? CompletableFuture.allOf() : results.get(predecessorIndex);
             results.add(predecessor.thenApplyAsync(unused -> task.apply(segment), pool));
         }
         return concatenateResults(results);
+    }
+
+    /** The rebuild of each file needs a memtable, and together they get an eighth of the heap. */
+    private int getParallelSegmentCount() {
+        long memtableCount = Runtime.getRuntime().maxMemory() / 8 / Long.BYTES / settings.memtableSlotCount();
+        return (int) Math.max(1, Math.min(MAX_PARALLEL_SEGMENTS, memtableCount));
     }
 
     private static <T> CompletableFuture<List<T>> concatenateResults(List<CompletableFuture<List<T>>> results) {

@@ -36,6 +36,7 @@ public record ReplicaSettings(
     public static ReplicaSettings parse(Map<String, String> entries, int coreCount, boolean hasCpuQuota) {
         SettingValues values = new SettingValues(entries);
         boolean hasSpareCores = Platform.hasSpareCores(coreCount);
+        int heapMebibytes = (int) (Runtime.getRuntime().maxMemory() >> 20);
         ReplicaSettings settings = new ReplicaSettings(
                 parseRaft(values),
                 new SequencerSettings(
@@ -48,7 +49,8 @@ public record ReplicaSettings(
                 parseThreads(values, coreCount, hasCpuQuota),
                 LogSettings.DEFAULT,
                 parseStore(values),
-                HistorySettings.DEFAULT.withCacheBytes(values.takeMebibytes("history_cache_mb", 256, 16)),
+                HistorySettings.DEFAULT.withCacheBytes(
+                        values.takeMebibytes("history_cache_mb", clamp(heapMebibytes / 8, 16, 256), 16)),
                 PositionSettings.createDefault(
                         values.takeInt("shards", clamp(coreCount / 4, 1, 4), 1, PositionSettings.MAX_SHARD_COUNT)),
                 CutSettings.createDefault(values.takeInt("render_threads", clamp(coreCount / 4, 1, 4), 1, 64)),
