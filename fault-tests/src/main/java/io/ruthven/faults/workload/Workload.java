@@ -26,6 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -141,10 +142,9 @@ public final class Workload implements AutoCloseable {
                         "a past cut",
                         pastCut)
                 .forEach((description, step) -> {
-                    startActivity(interval, () -> {
-                        boolean unused = step.getAsBoolean();
-                    });
-                    finalSteps.add(() -> waitUntil(description, step));
+                    AtomicBoolean hasSucceeded = new AtomicBoolean();
+                    startActivity(interval, () -> hasSucceeded.set(step.getAsBoolean()));
+                    finalSteps.add(() -> waitUntil(description, () -> hasSucceeded.get() || step.getAsBoolean()));
                 });
         finalSteps.add(administrator::restoreLastBackup);
     }
