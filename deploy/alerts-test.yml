@@ -86,10 +86,10 @@ tests:
           - {value: 1, labels: '{alertname="RuthvenReplicaUnavailable", instance="host1"}'}
           - {value: 1, labels: '{alertname="RuthvenReplicaUnavailable", instance="host3"}'}
           - {value: 1, labels: '{alertname="RuthvenReplicaDamaged", instance="host1"}'}
-      - {value: 1, labels: '{alertname="RuthvenFileCorrupt", instance="host1"}'}
-      - {value: 1, labels: '{alertname="RuthvenFileRepaired", instance="host1"}'}
-      - {value: 1, labels: '{alertname="RuthvenFilesMissing", instance="host1"}'}
-      - {value: 1, labels: '{alertname="RuthvenScrubOverdue", instance="host1"}'}
+          - {value: 1, labels: '{alertname="RuthvenFileCorrupt", instance="host1"}'}
+          - {value: 1, labels: '{alertname="RuthvenFileRepaired", instance="host1"}'}
+          - {value: 1, labels: '{alertname="RuthvenFilesMissing", instance="host1"}'}
+          - {value: 1, labels: '{alertname="RuthvenScrubOverdue", instance="host1"}'}
           - {value: 1, labels: '{alertname="RuthvenReplicaLagging", instance="host2"}'}
           - {value: 1, labels: '{alertname="RuthvenFrequentElections"}'}
           - {value: 1, labels: '{alertname="RuthvenSlowAcknowledgements"}'}
