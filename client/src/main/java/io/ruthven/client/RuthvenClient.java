@@ -245,6 +245,11 @@ public final class RuthvenClient implements AutoCloseable {
         return readTable(Query.Table.SPLITS, reader -> BookedAction.decode(reader, Split.class));
     }
 
+    /** Lists the splits that were reversed or retired; the last position of each is that of its removal. */
+    public CompletableFuture<Versioned<List<BookedAction<Split>>>> listRemovedSplits() {
+        return readTable(Query.Table.REMOVED_SPLITS, reader -> BookedAction.decode(reader, Split.class));
+    }
+
     /** Lists the expiries of the instruments that are not yet retired. */
     public CompletableFuture<Versioned<List<BookedAction<Expiry>>>> listExpiries() {
         return readTable(Query.Table.EXPIRIES, reader -> BookedAction.decode(reader, Expiry.class));

@@ -3,6 +3,8 @@ package io.ruthven.eod;
 import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
+import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -11,6 +13,8 @@ import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 
 /** Saves the splits that precede a cut beside its file, so that an offline risk report can convert price histories. */
@@ -20,10 +24,15 @@ public final class SplitSidecar {
     /** Falls back to {@link SplitHistory#inferFromCut} if the replicas are too old to list their splits. */
     public static SplitHistory fetchSplits(RuthvenClient client, Awaiter awaiter, Cut cut) {
         try {
-            // In this order, because activation of version 2 moves splits from the first list to the second.
+            // In this order, because a split can move from each list to the next.
             List<UnlistedAction> unlisted =
                     awaiter.await(client.findUnlistedActions()).value();
-            return SplitHistory.of(awaiter.await(client.listSplits()).value(), unlisted, cut.getPosition());
+            Map<Long, BookedAction<Split>> splits = new TreeMap<>();
+            awaiter.await(client.listSplits()).value().forEach(split -> splits.put(split.position(), split));
+            awaiter.await(client.listRemovedSplits()).value().stream()
+                    .filter(split -> split.lastPosition() > cut.getPosition())
+                    .forEach(split -> splits.put(split.position(), split));
+            return SplitHistory.of(List.copyOf(splits.values()), unlisted, cut.getPosition());
         } catch (CompletionException e) {
             if (RequestFailedException.fromCause(e).getCode() != ErrorCode.MALFORMED_REQUEST) {
                 throw e;

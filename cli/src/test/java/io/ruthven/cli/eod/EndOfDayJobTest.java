@@ -304,6 +304,26 @@ class EndOfDayJobTest {
         assertThat(directory.resolve(subdirectory + "/manifest.json")).exists();
     }
 
+    @Test
+    void oldCutKeepsASplitThatWasReversedLater() throws IOException {
+        startCluster(2);
+        Split split = new Split(FillId.ofBackOffice(getDate(2), "split"), 1, 4, 1, "ratio");
+        applyCommands(client, createFill(1, "a", 1), split);
+        long position = cluster.runJson("cut", "create", "--output", directory.resolve("first.cut"))
+                .get("position")
+                .asLong();
+        applyCommands(client, new Reversal(FillId.ofBackOffice(getDate(2), "reversal"), split.id(), "error"));
+        cluster.runJson("cut", "get", position, "--output", directory.resolve("old.cut"));
+        cluster.runJson("cut", "create", "--output", directory.resolve("new.cut"));
+
+        assertThat(directory.resolve("old.cut.splits.csv"))
+                .content()
+                .contains(getDate(2).toString());
+        assertThat(directory.resolve("new.cut.splits.csv"))
+                .content()
+                .doesNotContain(getDate(2).toString());
+    }
+
     private void startCluster(int stateMachineVersion) throws IOException {
         cluster = ClusterFixture.start(
                 Files.createTempDirectory(directory, "cluster"),

@@ -46,7 +46,8 @@ public sealed interface Query {
         /** A position at which the instruments and accounts were as they are now. It changes when they do. */
         REFERENCE_POSITION,
         /** The splits and expiries of state machine version 1 that {@link #SPLITS} and {@link #EXPIRIES} lack. */
-        UNLISTED_ACTIONS;
+        UNLISTED_ACTIONS,
+        REMOVED_SPLITS;
 
         private static final int TYPE = 2;
 

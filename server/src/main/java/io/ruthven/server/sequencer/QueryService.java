@@ -211,6 +211,7 @@ final class QueryService {
             case INSTRUMENTS -> createListSender(state.getReferenceData().getInstruments(), Instrument::encode);
             case ACCOUNTS -> createListSender(state.getReferenceData().getAccounts(), Account::encode);
             case SPLITS -> createListSender(actions.getAllSplits(), BookedAction::encode);
+            case REMOVED_SPLITS -> createListSender(actions.getRemovedSplits(), BookedAction::encode);
             case EXPIRIES -> createListSender(actions.getAllExpiries(), BookedAction::encode);
             case UNLISTED_ACTIONS -> {
                 ReferenceCatalog reference = state.getReferenceData().copy();

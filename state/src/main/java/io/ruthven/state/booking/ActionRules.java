@@ -109,7 +109,7 @@ final class ActionRules {
             @Override
             public void visitRetirement(Retirement retirement) {
                 if (retirement.removesInstrument()) {
-                    reference.retireInstrument(retirement.instrumentId());
+                    reference.retireInstrument(retirement.instrumentId(), context.getPosition());
                     context.book().removeInstrument(retirement.instrumentId());
                 }
             }

@@ -61,9 +61,10 @@ public final class BookingReplay {
         } else if (booking instanceof Reversal reversal) {
             reference.getActions().getAllSplits().stream()
                     .filter(split -> split.action().id().equals(reversal.originalId()))
-                    .forEach(split -> reference.removeAction(split.action().instrumentId(), split.position()));
+                    .forEach(split -> reference.removeAction(
+                            split.action().instrumentId(), split.position(), context.getPosition()));
         } else if (booking instanceof Retirement retirement && retirement.removesInstrument()) {
-            reference.retireInstrument(retirement.instrumentId());
+            reference.retireInstrument(retirement.instrumentId(), context.getPosition());
         }
     }
 }

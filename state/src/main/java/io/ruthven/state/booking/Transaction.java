@@ -100,8 +100,9 @@ final class Transaction implements Booking.Visitor {
         if (original.command() instanceof CorporateAction action) {
             actions.checkReversal(action, original.position());
             bulkChanges = actions.takePlan(reversal);
-            commitActions.add(
-                    () -> context.catalogs().getReference().removeAction(action.instrumentId(), original.position()));
+            commitActions.add(() -> context.catalogs()
+                    .getReference()
+                    .removeAction(action.instrumentId(), original.position(), context.getPosition()));
         } else if (original.command() instanceof OpeningPosition opening) {
             negateChanges(reversal, original, originalId.getEpochDay() - 1);
             commitActions.add(() -> context.positions()

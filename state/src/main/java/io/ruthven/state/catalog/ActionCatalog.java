@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 
 /** The splits and expiries of the instruments that are not retired. Immutable. */
 public final class ActionCatalog {
-    static final ActionCatalog EMPTY =
-            new ActionCatalog(new Index<>(new PersistentMap<>()), new Index<>(new PersistentMap<>()));
+    static final ActionCatalog EMPTY = new ActionCatalog(
+            new Index<>(new PersistentMap<>()), new Index<>(new PersistentMap<>()), new Index<>(new PersistentMap<>()));
 
     /** The actions of each instrument, in position order. */
     private record Index<A extends CorporateAction>(PersistentMap<Integer, List<BookedAction<A>>> lists) {
@@ -61,7 +61,10 @@ public final class ActionCatalog {
     private final Index<Split> splits;
     private final Index<Expiry> expiries;
 
-    private ActionCatalog(Index<Split> splits, Index<Expiry> expiries) {
+    private final Index<Split> removedSplits;
+
+    private ActionCatalog(Index<Split> splits, Index<Expiry> expiries, Index<Split> removedSplits) {
+        this.removedSplits = removedSplits;
         this.splits = splits;
         this.expiries = expiries;
     }
@@ -98,28 +101,53 @@ public final class ActionCatalog {
 
     /** Adds a split, or replaces the one at the same position. */
     public ActionCatalog withSplit(BookedAction<Split> split) {
-        return new ActionCatalog(splits.withAction(split), expiries);
+        return new ActionCatalog(splits.withAction(split), expiries, removedSplits);
     }
 
     public ActionCatalog withExpiry(BookedAction<Expiry> expiry) {
-        return new ActionCatalog(splits, expiries.withAction(expiry));
+        return new ActionCatalog(splits, expiries.withAction(expiry), removedSplits);
     }
 
-    ActionCatalog withoutAction(int instrumentId, long position) {
-        return new ActionCatalog(
-                splits.withoutAction(instrumentId, position), expiries.withoutAction(instrumentId, position));
+    /** Returns the splits that were reversed or retired, which earlier cuts still have. The last position is that removal. */
+    public List<BookedAction<Split>> getRemovedSplits() {
+        return removedSplits.getAllActions();
     }
 
-    ActionCatalog withoutInstrument(int instrumentId) {
+    ActionCatalog withoutAction(int instrumentId, long position, long removalPosition) {
         return new ActionCatalog(
-                splits.withActions(instrumentId, List.of()), expiries.withActions(instrumentId, List.of()));
+                splits.withoutAction(instrumentId, position),
+                expiries.withoutAction(instrumentId, position),
+                addRemovedSplits(
+                        getSplits(instrumentId).stream()
+                                .filter(split -> split.position() == position)
+                                .toList(),
+                        removalPosition));
+    }
+
+    ActionCatalog withoutInstrument(int instrumentId, long removalPosition) {
+        return new ActionCatalog(
+                splits.withActions(instrumentId, List.of()),
+                expiries.withActions(instrumentId, List.of()),
+                addRemovedSplits(getSplits(instrumentId), removalPosition));
+    }
+
+    private Index<Split> addRemovedSplits(List<BookedAction<Split>> removed, long removalPosition) {
+        Index<Split> index = removedSplits;
+        for (BookedAction<Split> split : removed) {
+            index = index.withAction(new BookedAction<>(split.position(), removalPosition, split.action()));
+        }
+        return index;
     }
 
     void encode(ByteWriter writer) {
         writer.writeList(getAllSplits(), BookedAction::encode).writeList(getAllExpiries(), BookedAction::encode);
+        writer.writeList(getRemovedSplits(), BookedAction::encode);
     }
 
     static ActionCatalog decode(ByteReader reader) {
-        return new ActionCatalog(Index.decode(reader, Split.class), Index.decode(reader, Expiry.class));
+        return new ActionCatalog(
+                Index.decode(reader, Split.class),
+                Index.decode(reader, Expiry.class),
+                Index.decode(reader, Split.class));
     }
 }

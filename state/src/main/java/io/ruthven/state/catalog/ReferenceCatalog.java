@@ -93,10 +93,10 @@ public final class ReferenceCatalog {
     }
 
     /** Removes all that is known of an instrument, except that its ID is taken. */
-    public void retireInstrument(int instrumentId) {
+    public void retireInstrument(int instrumentId, long position) {
         instruments = instruments.remove(instrumentId);
         version1Actions = version1Actions.remove(instrumentId);
-        actions = actions.withoutInstrument(instrumentId);
+        actions = actions.withoutInstrument(instrumentId, position);
         IdBlock block = getRetiredBlock(instrumentId).withId(instrumentId);
         retiredIds = retiredIds.put(block.index(), block);
     }
@@ -119,8 +119,8 @@ public final class ReferenceCatalog {
     }
 
     /** Forgets the split or expiry at {@code position}, which was reversed. */
-    public void removeAction(int instrumentId, long position) {
-        actions = actions.withoutAction(instrumentId, position);
+    public void removeAction(int instrumentId, long position, long reversalPosition) {
+        actions = actions.withoutAction(instrumentId, position, reversalPosition);
         if (getVersion1ActionPosition(instrumentId) == position) {
             version1Actions = version1Actions.remove(instrumentId);
         }
