@@ -55,6 +55,11 @@ class CorporateActionTest {
 
     @Test
     void applyUsesThePlanInsteadOfVisitingEachRow() {
+        // Loading and linking the classes of a split allocates more than the limit.
+        StateFixture warmUp = new StateFixture();
+        addHolders(warmUp, 1);
+        warmUp.requireApplied(SPLIT);
+
         addHolders(state, 20_000);
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         state.machine.planAhead(SPLIT, Runnable::run).join();
