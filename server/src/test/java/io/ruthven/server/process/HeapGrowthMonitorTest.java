@@ -1,0 +1,43 @@
+package io.ruthven.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HeapGrowthMonitorTest {
+    private static final long LIMIT_BYTES = 1200L << 20;
+
+    private final List<Boolean> reports = new ArrayList<>();
+    private long usedBytes;
+    private final HeapGrowthMonitor monitor = new HeapGrowthMonitor(() -> usedBytes, LIMIT_BYTES, reports::add);
+
+    @ParameterizedTest
+    @ValueSource(longs = {10, 450, 4000})
+    void reportsLowMemoryWithin20MebibytesOfTheLimit(long growthBytesPerMicrosecond) {
+        long delayNs = monitor.takeSample();
+        while (reports.isEmpty() && usedBytes < 2 * LIMIT_BYTES) {
+            usedBytes += TimeUnit.NANOSECONDS.toMicros(delayNs) * growthBytesPerMicrosecond;
+            delayNs = monitor.takeSample();
+        }
+
+        assertThat(reports).containsExactly(true);
+        assertThat(usedBytes - LIMIT_BYTES).isBetween(1L, 20L << 20);
+    }
+
+    @Test
+    void limitLeavesRoomForAdmittedFillsAndAnEndOfDay() {
+        assertThat(HeapMonitor.computeLimitBytes(1000L << 20)).isEqualTo(700L << 20);
+        assertThat(HeapMonitor.computeLimitBytes(20_000L << 20)).isEqualTo(15_552L << 20);
+    }
+
+    @Test
+    void samplesRarelyFarBelowTheLimit() {
+        assertThat(monitor.takeSample()).isGreaterThan(TimeUnit.MILLISECONDS.toNanos(250));
+        assertThat(reports).isEmpty();
+    }
+}
