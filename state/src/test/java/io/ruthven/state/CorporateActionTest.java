@@ -57,7 +57,8 @@ class CorporateActionTest {
     void applyUsesThePlanInsteadOfVisitingEachRow() {
         // Loading and linking the classes of a split allocates more than the limit.
         StateFixture warmUp = new StateFixture();
-        addHolders(warmUp, 1);
+        addHolders(warmUp, 1000);
+        warmUp.machine.planAhead(SPLIT, Runnable::run).join();
         warmUp.requireApplied(SPLIT);
 
         addHolders(state, 20_000);
