@@ -2,7 +2,6 @@ package io.ruthven.server.sequencer;
 
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
@@ -15,7 +14,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of queries that concern only reference data. */
@@ -36,9 +34,8 @@ final class ReferenceQueries {
     static List<UnlistedAction> findUnlistedActions(ReferenceCatalog reference) {
         ActionCatalog actions = reference.getActions();
         return reference.getVersion1Actions().stream()
-                .filter(action -> Stream.<BookedAction<?>>concat(
-                                actions.getSplits(action.instrumentId()).stream(),
-                                actions.getExpiries(action.instrumentId()).stream())
+                // Only the latest action of an instrument was imported, so a listed split may follow unlisted ones.
+                .filter(action -> actions.getExpiries(action.instrumentId()).stream()
                         .noneMatch(listed -> listed.position() == action.position()))
                 .map(action -> new UnlistedAction(action.instrumentId(), action.position()))
                 .toList();
