@@ -31,3 +31,11 @@ The client returns at the leader's first frame, once the follower has answered w
 
 In the simulator the gap is below 200 ms whether requests, responses or both are dropped (`ForwardingScenarioTest`). It has
 not been measured on separate machines.
+
+## A change of route without a fault
+
+On a busy machine, the first load into a new cluster once reported 20,696 of 36,602 rows as duplicates, so it had resent
+them. That is about one session window of 1 MiB. The likely cause is a session thread that parsed the window in the
+interpreter and sent no heartbeat for 90 ms, while the sequencer answered the followers; the logs were not kept, so an
+election is not excluded. The timeout now grows by 25 microseconds for each command that was outstanding when the silence
+began, up to 0.5 s, and is 0.5 s until a client has had its first result.

@@ -111,7 +111,7 @@ final class CommandSender {
     }
 
     void checkTimeouts(long nowNs) {
-        router.checkTimeouts(nowNs, !inFlight.isEmpty() && !isDraining);
+        router.checkTimeouts(nowNs, (inFlight.isEmpty() || isDraining) ? 0 : queue.getPendingCommandCount());
         onSessionsChanged();
         queue.drainBatches(unsent, nowNs);
         Failure refusal = sessions.findPermanentFailure();
@@ -224,6 +224,7 @@ final class CommandSender {
             return;
         }
         sessions.getHistory().advanceWatermark(results.watermark());
+        router.onResultsReceived();
         lastProgressNs = clock.getMonotonicNs();
         timeoutReason = Reason.TIMEOUT;
         deliverResults(true);

@@ -16,7 +16,10 @@ final class SubmissionRouter {
     private static final long MAX_SILENCE_TIMEOUT_NS = 2_000_000_000;
     private static final long TIMEOUT_RESET_NS = 10_000_000_000L;
 
-    /** A handshake in a new process takes far longer than a round trip. */
+    /** A session thread sends no heartbeat while it parses a backlog, which is slow until that code is compiled. */
+    private static final long PARSE_ALLOWANCE_NS_PER_COMMAND = 25_000;
+
+    /** The handshake and the first commands of a new process take far longer than a round trip. */
     private static final long STARTUP_TIMEOUT_NS = 500_000_000;
 
     /** The path of one attempt. */
@@ -31,6 +34,7 @@ final class SubmissionRouter {
         @Nullable
         Route alternative;
 
+        long timeoutNs;
         long switchNs;
 
         Silence(@Nullable Route route, long startNs) {
@@ -58,6 +62,7 @@ final class SubmissionRouter {
     private long silenceTimeoutNs = MIN_SILENCE_TIMEOUT_NS;
     private long lastSwitchNs;
     private boolean hasFoundRoute;
+    private boolean hasReceivedResults;
 
     SubmissionRouter(ClusterSessions sessions, Clock clock) {
         this.sessions = sessions;
@@ -84,17 +89,26 @@ final class SubmissionRouter {
         return route.session.isLeader() || route.session.canForward() ? route.session.getLeaderId() : 0;
     }
 
-    void checkTimeouts(long nowNs, boolean isAwaitingResults) {
+    void onResultsReceived() {
+        hasReceivedResults = true;
+    }
+
+    void checkTimeouts(long nowNs, int awaitedCommandCount) {
         Route route = findRoute();
         if (nowNs - lastSwitchNs >= TIMEOUT_RESET_NS) {
             silenceTimeoutNs = MIN_SILENCE_TIMEOUT_NS;
         }
-        if (route != null && !isAwaitingResults) {
+        if (route != null && awaitedCommandCount == 0) {
             silence = null;
         } else if (silence == null || !silence.continuesOn(route)) {
             silence = new Silence(route, nowNs);
+            boolean isStarting = route == null ? !hasFoundRoute : !hasReceivedResults;
+            long allowanceNs = route == null
+                    ? 0
+                    : Math.min(awaitedCommandCount * PARSE_ALLOWANCE_NS_PER_COMMAND, STARTUP_TIMEOUT_NS);
+            silence.timeoutNs = Math.max(silenceTimeoutNs + allowanceNs, isStarting ? STARTUP_TIMEOUT_NS : 0);
         } else if (silence.alternative == null) {
-            if (nowNs - silence.startNs >= (hasFoundRoute ? silenceTimeoutNs : STARTUP_TIMEOUT_NS)) {
+            if (nowNs - silence.startNs >= silence.timeoutNs) {
                 probeFollowers(silence, nowNs);
             }
         } else if (nowNs - silence.switchNs >= 0) {
