@@ -40,7 +40,7 @@ I expected warm replicas to be enough. In the paused run the new leader was elec
 gateway still waited 75 ms more. Timestamps in the client, on the overloaded machine, showed the cause: a closed connection
 deoptimizes the client's event loop, and failing and resending its pending frames took each of the ten clients of a loop
 3 to 6 ms in turn. The leader received its 30th submission 130 ms after its election. Pacing is the response to that.
-Its gain was not measured separately; the current gaps are in docs/performance.md.
+Its gain was not measured separately; the gaps of 0.1.0 are in [release-0.1-figures.md](release-0.1-figures.md).
 
 ## Where a kill's time goes
 

@@ -28,7 +28,7 @@ during the next pre-vote. A vote that takes 500 ms to persist then elects in the
 
 In virtual time, with 1 ms per message and per write, the first commit after a kill takes under 20 ms and exactly one
 term, in 20 seeds each of 3 and 5 voters (`ElectionTest`). A 60 s stall of all voters causes no election. Gaps measured on
-real processes are in docs/performance.md.
+real processes are in [release-0.1-figures.md](release-0.1-figures.md).
 
 The first runs on real processes, at 50,000 fills/s on a 32-core machine with a load average of 30 to 45, are only rough.
 From the closed connection to the new leader took 8 and 30 ms in the replicas' logs. The longest acknowledgement gaps of

@@ -2,7 +2,7 @@
 
 On separate machines the acknowledgement p50 was 8 to 18 ms, against 4.5 ms for two round trips and a sync. The leader's
 tunnel process took 70% of a core: gateways sent a frame every 0.75 ms or sooner, and the leader an entry every 75 µs.
-Groups A, B and C are those of docs/performance.md.
+Groups A, B and C are those of [release-0.1-figures.md](release-0.1-figures.md).
 
 ## Variants
 
