@@ -77,3 +77,19 @@ as false if a slow sequencer delivered it after the repair.
   seem to have been duplicates, so my guess is a queue longer than its 2 s timeout while the load caught up. Unconfirmed.
 - At 250k/s, a killed leader could not take leadership back 36 s later.
 - With later-dated bookings throughout the day, `eod` took about a minute at 25 million operations.
+
+## 100,000 seeds
+
+Seeds 7,000,000 to 7,099,999 ran on the code of d811d5e4, and 15 failed. None reported a wrong answer or a lost fill.
+
+| Seeds | Failure | State |
+| --- | --- | --- |
+| 7007879, 7090191 | A voter stops with a false contradiction | Open. It lost its first log segment and takes the uncommitted base as committed, like seed 5400596 |
+| 7032605, 7091994 | An index error while reading the log | In the first, a stale block held an intact but shorter batch. The reader now checks the entries' indexes and reports corruption. It does not compare their terms |
+| 7040006, 7063457, 7085628 | No progress | Not diagnosed |
+| 7002643, 7070278 | A voter applies an earlier index again | Not diagnosed. The first reloads after two unreadable files |
+| 7016507, 7042459, 7043624, 7065147, 7070715, 7082713 | An intact history file is reported as damaged | Not diagnosed |
+
+Discarding a log that does not reach back to a checkpoint would end the first kind. A lost checkpoint looks the same,
+though, and there the log may be the last copy of acknowledged entries. The hard state should record the compacted index,
+so that the two can be told apart.

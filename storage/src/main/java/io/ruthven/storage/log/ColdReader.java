@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Loads entries that have left the tail cache, an extent at a time and one extent ahead. The sequencer calls it. */
 final class ColdReader {
@@ -94,7 +95,15 @@ final class ColdReader {
     private Runnable readRange(Range range, Extent extent) {
         try {
             List<LogEntry> entries = readExtent(extent, readerBuffer);
-            return () -> range.entries = entries.subList(0, (int) (range.lastIndex - extent.previousIndex()));
+            int entryCount = (int) (range.lastIndex - extent.previousIndex());
+            // A stale block can hold an intact batch of an earlier file with the same name.
+            if (entries.size() < entryCount
+                    || IntStream.range(0, entryCount)
+                            .anyMatch(offset -> entries.get(offset).index() != range.firstIndex + offset)) {
+                throw new CorruptFileException(
+                        extent.segment().getName(), "lacks the entries " + range.firstIndex + " to " + range.lastIndex);
+            }
+            return () -> range.entries = entries.subList(0, entryCount);
         } catch (CorruptFileException | UncheckedIOException e) {
             // The segment of an invalidated range may have been recycled. Any other failure is fatal: peers count on
             // these entries for the life of this incarnation, and the next start repairs them.
