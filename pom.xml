@@ -23,6 +23,7 @@
     <module>server</module>
     <module>http</module>
     <module>csv</module>
+    <module>export</module>
     <module>risk</module>
     <module>eod</module>
     <module>fix-gateway</module>

@@ -7,12 +7,12 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>ruthven-risk</artifactId>
-  <description>Profit, value at risk and exports of a cut</description>
+  <description>Profit, value at risk and comparisons of a cut</description>
 
   <dependencies>
     <dependency>
       <groupId>io.ruthven</groupId>
-      <artifactId>ruthven-protocol</artifactId>
+      <artifactId>ruthven-export</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -26,11 +26,24 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>org.duckdb</groupId>
-      <artifactId>duckdb_jdbc</artifactId>
-      <version>2.0.0.1</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <compileSourceRoots>
+                <root>${project.basedir}/src/test/java</root>
+                <root>${project.basedir}/../export/src/fixtures/java</root>
+              </compileSourceRoots>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

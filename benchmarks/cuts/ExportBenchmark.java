@@ -1,6 +1,6 @@
+import io.ruthven.export.CsvExporter;
+import io.ruthven.export.ParquetExporter;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.risk.export.CsvExporter;
-import io.ruthven.risk.export.ParquetExporter;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -2,14 +2,14 @@ package io.ruthven.eod;
 
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.eod.history.HistoryCsv;
+import io.ruthven.export.CsvExporter;
+import io.ruthven.export.ParquetExporter;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.risk.export.CsvExporter;
-import io.ruthven.risk.export.ParquetExporter;
 import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

@@ -75,11 +75,12 @@ class ArchitectureTest {
         "client, protocol runtime",
         "server, protocol runtime consensus storage state history client",
         "http, protocol runtime consensus client server csv",
-        "risk, protocol csv",
-        "eod, protocol runtime client csv risk",
+        "export, protocol csv",
+        "risk, protocol csv export",
+        "eod, protocol runtime client csv export risk",
         "fix, protocol runtime client csv",
         "loadgen, protocol runtime client",
-        "cli, protocol runtime storage state client server http csv risk eod fix loadgen"
+        "cli, protocol runtime storage state client server http csv export risk eod fix loadgen"
     })
     void moduleUsesOnlyItsListedModules(String module, String allowedModules) {
         String[] allowedPackages = formatPackages(module + " " + allowedModules);

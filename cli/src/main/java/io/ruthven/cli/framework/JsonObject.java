@@ -1,7 +1,7 @@
 package io.ruthven.cli.framework;
 
 import io.ruthven.client.file.OutputFile;
-import io.ruthven.risk.export.OrderedPipeline;
+import io.ruthven.export.OrderedPipeline;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringWriter;

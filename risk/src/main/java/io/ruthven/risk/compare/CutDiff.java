@@ -1,10 +1,10 @@
 package io.ruthven.risk.compare;
 
+import io.ruthven.export.Valuation;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowCursor;
 import io.ruthven.protocol.cut.RowKey;
-import io.ruthven.risk.export.Valuation;
 import java.math.BigDecimal;
 import java.util.Optional;
 import java.util.stream.Stream;

@@ -1,11 +1,11 @@
 package io.ruthven.risk.compare;
 
+import io.ruthven.export.Valuation;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowCursor;
 import io.ruthven.risk.compare.BrokerStatement.Line;
-import io.ruthven.risk.export.Valuation;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;

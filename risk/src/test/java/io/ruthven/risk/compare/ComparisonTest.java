@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.ruthven.csv.CsvOptions;
+import io.ruthven.export.TestBook;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.risk.compare.Reconciliation.Break;
 import io.ruthven.risk.compare.Reconciliation.Kind;
-import io.ruthven.risk.report.TestBook;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.ruthven.csv.CsvOptions;
+import io.ruthven.export.TestBook;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.risk.scenario.MarketData;

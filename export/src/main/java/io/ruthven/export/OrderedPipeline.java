@@ -1,4 +1,4 @@
-package io.ruthven.risk.export;
+package io.ruthven.export;
 
 import java.io.IOException;
 import java.util.ArrayDeque;

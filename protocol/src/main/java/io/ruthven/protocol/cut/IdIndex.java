@@ -1,4 +1,4 @@
-package io.ruthven.risk.reference;
+package io.ruthven.protocol.cut;
 
 import io.ruthven.protocol.MalformedDataException;
 

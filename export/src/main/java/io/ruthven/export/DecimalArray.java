@@ -1,4 +1,4 @@
-package io.ruthven.risk.export;
+package io.ruthven.export;
 
 import java.math.BigDecimal;
 import java.util.Arrays;

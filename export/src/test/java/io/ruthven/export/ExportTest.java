@@ -1,10 +1,9 @@
-package io.ruthven.risk.export;
+package io.ruthven.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.number.Decimals;
-import io.ruthven.risk.report.TestBook;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -130,6 +129,30 @@ class ExportTest {
                 .containsExactly(HEADER, "1,1,=A(\"x\",1),USD,1,0,1,1,account-1,,1");
     }
 
+    @Test
+    void fractionalSharesKeepTheirDigitsInAQueryWithAnEarlierExport() throws Exception {
+        assertThat(queryQuantitiesOfTwoExports("0.123456789", "")).containsExactly("0.123456789", "7");
+    }
+
+    @Test
+    void unionByNameKeepsTheDigitsOfAWidenedColumn() throws Exception {
+        assertThat(queryQuantitiesOfTwoExports("0.123456789012", ", union_by_name = true"))
+                .containsExactly("0.123456789012", "7");
+    }
+
+    private List<String> queryQuantitiesOfTwoExports(String laterQuantity, String readerOptions) throws Exception {
+        int account = book.addAccount("");
+        book.addRow(account, book.addStock("WHOLE", "1"), "7", "0");
+        exportParquet("1.parquet");
+        book.addRow(
+                account,
+                book.addInstrument("FRACTION", "USD", "1", new BigDecimal(laterQuantity).scale(), "1"),
+                laterQuantity,
+                "0");
+        exportParquet("2.parquet");
+        return queryWithDuckDb("SELECT DISTINCT quantity FROM read_parquet(?" + readerOptions + ") ORDER BY 1");
+    }
+
     private void assertBothExports(List<String> expectedLines) throws IOException, SQLException {
         assertThat(exportCsv()).isEqualTo(expectedLines);
         assertThat(exportParquetAndReadWithDuckDb()).isEqualTo(expectedLines);
@@ -142,14 +165,24 @@ class ExportTest {
     }
 
     private List<String> exportParquetAndReadWithDuckDb() throws IOException, SQLException {
-        Path file = directory.resolve("positions.parquet");
-        try (OutputStream output = Files.newOutputStream(file)) {
+        exportParquet("positions.parquet");
+        List<String> lines = new ArrayList<>(List.of(HEADER));
+        lines.addAll(queryWithDuckDb("SELECT " + HEADER + " FROM read_parquet(?)"));
+        return lines;
+    }
+
+    private void exportParquet(String fileName) throws IOException {
+        try (OutputStream output = Files.newOutputStream(directory.resolve(fileName))) {
             ParquetExporter.exportCut(book.renderCut(), output);
         }
-        List<String> lines = new ArrayList<>(List.of(HEADER));
+    }
+
+    /** The parameter of {@code sql} receives the pattern of all exported files. */
+    private List<String> queryWithDuckDb(String sql) throws SQLException {
+        List<String> lines = new ArrayList<>();
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
-                PreparedStatement query = connection.prepareStatement("SELECT " + HEADER + " FROM read_parquet(?)")) {
-            query.setString(1, file.toString());
+                PreparedStatement query = connection.prepareStatement(sql)) {
+            query.setString(1, directory.resolve("*.parquet").toString());
             for (ResultSet rows = query.executeQuery(); rows.next(); ) {
                 Object[] values = new Object[rows.getMetaData().getColumnCount()];
                 for (int column = 0; column < values.length; column++) {

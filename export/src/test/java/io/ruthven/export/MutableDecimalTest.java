@@ -1,4 +1,4 @@
-package io.ruthven.risk.export;
+package io.ruthven.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,10 +1,10 @@
-package io.ruthven.risk.export;
+package io.ruthven.export;
 
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.risk.reference.IdIndex;
+import io.ruthven.protocol.cut.IdIndex;
 import java.util.List;
 import java.util.concurrent.ForkJoinTask;
 

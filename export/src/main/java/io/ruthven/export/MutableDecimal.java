@@ -1,4 +1,4 @@
-package io.ruthven.risk.export;
+package io.ruthven.export;
 
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.number.Decimals;

@@ -1,9 +1,9 @@
-package io.ruthven.risk.export;
+package io.ruthven.export;
 
+import io.ruthven.export.DictionaryEncoder.Values;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.risk.export.DictionaryEncoder.Values;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -18,8 +18,8 @@ public final class ParquetExporter {
     private static final int CHUNKS_PER_ROW_GROUP = 4;
 
     // Each has the 19 integer digits of a 64-bit number, and stays below 38 digits so that Arrow can add two columns.
-    private static final ParquetColumn QUANTITY = ParquetColumn.ofDecimal("quantity", 27, 8, false);
-    private static final ParquetColumn MULTIPLIER = ParquetColumn.ofDecimal("multiplier", 27, 8, false);
+    private static final ParquetColumn QUANTITY = ParquetColumn.ofDecimal("quantity", 28, 9, false);
+    private static final ParquetColumn MULTIPLIER = ParquetColumn.ofDecimal("multiplier", 28, 9, false);
     private static final ParquetColumn CASH = ParquetColumn.ofDecimal("cash", 37, 18, false);
     private static final ParquetColumn MARK = ParquetColumn.ofDecimal("mark", 37, 18, true);
     private static final ParquetColumn PROFIT = ParquetColumn.ofDecimal("profit", 37, 18, true);
