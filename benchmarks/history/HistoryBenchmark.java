@@ -6,6 +6,7 @@ import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
 import io.ruthven.state.history.HistorySegment;
 import io.ruthven.state.history.KeyFilter;
+import io.ruthven.state.history.KeyProber;
 import io.ruthven.storage.file.DiskDirectory;
 import io.ruthven.storage.file.IoPacer;
 import java.io.IOException;
@@ -69,7 +70,7 @@ public final class HistoryBenchmark {
     private final long[] stageNs = new long[Stage.values().length];
     private final HistoryEnvironment environment;
     private DiskFillHistory history;
-    private KeyFilter oldKeys;
+    private KeyProber prober;
     private long stageStartNs;
     private long batchCount;
     private long position;
@@ -88,7 +89,7 @@ public final class HistoryBenchmark {
                 platform.startWorkerPool("history-reader", 16),
                 name -> {});
         history = DiskFillHistory.create(environment);
-        oldKeys = history.createOldKeyFilter();
+        prober = history.createProber();
     }
 
     public static void main(String[] arguments) throws IOException {
@@ -159,11 +160,7 @@ public final class HistoryBenchmark {
             hashes[i] = history.hashKey(heads, i * IDS.headLength, IDS.keyLength);
         }
         endStage(Stage.HASH);
-        KeyFilter newKeys = history.getNewKeyFilter();
-        oldKeys.prefetch(hashes, BATCH_SIZE);
-        for (int i = 0; i < BATCH_SIZE; i++) {
-            mayRepeat[i] = oldKeys.mayContain(hashes[i]);
-        }
+        KeyFilter newKeys = prober.probeKeys(hashes, BATCH_SIZE, mayRepeat);
         endStage(Stage.OLD_KEYS);
         newKeys.prefetch(hashes, BATCH_SIZE);
         for (int i = 0; i < BATCH_SIZE; i++) {
@@ -259,7 +256,7 @@ public final class HistoryBenchmark {
         history.close();
         ownerTasks.clear();
         history = DiskFillHistory.create(environment);
-        oldKeys = history.createOldKeyFilter();
+        prober = history.createProber();
         System.gc();
         long startNs = System.nanoTime();
         history.load(segments, Map.of(), position).join();

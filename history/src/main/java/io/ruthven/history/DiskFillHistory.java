@@ -12,7 +12,7 @@ import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.HistorySegment;
-import io.ruthven.state.history.KeyFilter;
+import io.ruthven.state.history.KeyProber;
 import io.ruthven.state.history.RecordBatch;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.IoPacer;
@@ -43,6 +43,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     private final RecordLog log;
     private final FingerprintIndex index;
     private final KeyLookup lookup;
+    private final Executor proberExecutor;
     private IndexFileWriter indexFileWriter;
     private boolean isLoadingIndex;
     private volatile KeyHasher hasher = new KeyHasher(0);
@@ -51,6 +52,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     private DiskFillHistory(HistoryEnvironment host) {
         HistorySettings settings = host.settings();
         hostEnvironment = host;
+        proberExecutor = new CascadingExecutor(host.readExecutor());
         environment = new HistoryEnvironment(
                 host.directory(),
                 settings,
@@ -121,13 +123,13 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     }
 
     @Override
-    public KeyFilter getNewKeyFilter() {
-        return index.getNewKeyFilter();
+    public KeyProber createProber() {
+        return new HistoryProber(index, log, segments, () -> closed);
     }
 
     @Override
-    public KeyFilter createOldKeyFilter() {
-        return index.createOldKeyFilter();
+    public Executor getReadExecutor() {
+        return proberExecutor;
     }
 
     @Override

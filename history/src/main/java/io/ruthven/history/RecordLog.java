@@ -120,19 +120,30 @@ final class RecordLog {
      * number, or 0 if the segment is no longer retained. Thread-safe.
      */
     int readBlocks(long firstBlock, int maxBlockCount, byte[] target, IoPacer pacer) {
-        long publishedBytes = publishedEnd.getAcquire() - firstBlock * BLOCK_BYTES;
-        int copiedCount = recentBlocks.copyBlocks(firstBlock, maxBlockCount, target);
+        int copiedCount = copyCachedBlocks(firstBlock, maxBlockCount, target);
         if (copiedCount > 0) {
-            if (publishedBytes < (long) copiedCount * BLOCK_BYTES) {
-                // The owner may have been in the middle of the next record.
-                target[(int) publishedBytes] = 0;
-            }
             return copiedCount;
         }
         int blockCount = (int) Math.min(maxBlockCount, writtenEndBlock - firstBlock);
         boolean[] retained = {false};
         pacer.runStep(() -> retained[0] = segments.readRetainedBlocks(firstBlock, blockCount, target));
         return retained[0] ? blockCount : 0;
+    }
+
+    /** Thread-safe. */
+    boolean isCached(long block) {
+        return recentBlocks.containsBlock(block);
+    }
+
+    /** Does {@link #readBlocks} without the disk. Returns 0 if the first block is not cached. Thread-safe. */
+    int copyCachedBlocks(long firstBlock, int maxBlockCount, byte[] target) {
+        long publishedBytes = publishedEnd.getAcquire() - firstBlock * BLOCK_BYTES;
+        int copiedCount = recentBlocks.copyBlocks(firstBlock, maxBlockCount, target);
+        if (copiedCount > 0 && publishedBytes < (long) copiedCount * BLOCK_BYTES) {
+            // The owner may have been in the middle of the next record.
+            target[(int) publishedBytes] = 0;
+        }
+        return copiedCount;
     }
 
     /** Runs on the writer's thread. */

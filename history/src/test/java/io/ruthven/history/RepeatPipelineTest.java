@@ -16,11 +16,12 @@ import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.state.StateMachine;
-import io.ruthven.state.booking.BatchParser;
-import io.ruthven.state.booking.FillResolver;
-import io.ruthven.state.booking.PreparedBatch;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
+import io.ruthven.state.prepare.BatchParser;
+import io.ruthven.state.prepare.FillResolver;
+import io.ruthven.state.prepare.PreparedBatch;
+import io.ruthven.state.prepare.RetryFinder;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +45,7 @@ class RepeatPipelineTest {
     private final HistoryFixture fixture = new HistoryFixture(1, HistorySettings.TINY);
     private final StateMachine machine =
             new StateMachine(fixture.history, new PositionStore(PositionSettings.createSmall(1), Runnable::run), 1);
+    private final RetryFinder retryFinder = machine.createRetryFinder();
     private final SplittableRandom random = new SplittableRandom(1);
     private final Map<FillId, Original> originals = new HashMap<>();
 
@@ -67,6 +70,9 @@ class RepeatPipelineTest {
         PreparedBatch run = new PreparedBatch();
         new BatchParser().parseBatch(new ByteReader(bytes.toByteArray()), run);
         resolver.resolveBatch(run);
+        if (random.nextBoolean()) {
+            answerRetries(run, fills);
+        }
         applyCompetingFill(fills);
 
         CompletableFuture<Void> check = machine.findDuplicates(run);
@@ -83,6 +89,18 @@ class RepeatPipelineTest {
         run.emitResults(
                 (status, position, reason) -> checkResult(remaining.next(), new Result(status, position, reason)));
         assertThat(remaining).isExhausted();
+    }
+
+    private void answerRetries(PreparedBatch batch, List<Fill> fills) {
+        AtomicBoolean hasCalledBack = new AtomicBoolean();
+        boolean isDone = retryFinder.answerRetries(batch, () -> hasCalledBack.set(true));
+        fixture.scheduler.runUntilIdle();
+        assertThat(hasCalledBack.get()).isNotEqualTo(isDone);
+        for (int index = 0; index < RUN_LENGTH; index++) {
+            Original original = originals.get(fills.get(index).id());
+            assertThat(batch.hasEarlyResult(index))
+                    .isEqualTo(original != null && original.fill().equals(fills.get(index)));
+        }
     }
 
     private void applyCompetingFill(List<Fill> fills) {

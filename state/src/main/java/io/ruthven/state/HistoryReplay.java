@@ -7,10 +7,10 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.state.booking.BookingReplay;
 import io.ruthven.state.booking.HistoryRecorder;
-import io.ruthven.state.booking.RecordedBatch;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.HistoryCursor;
+import io.ruthven.state.prepare.RecordedBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ final class HistoryReplay {
     /** Reads and resolves the next records of {@code cursor}. Returns false if it has ended. Thread-safe. */
     boolean prepareBatch(HistoryCursor cursor, RecordedBatch batch) {
         boolean hasMore = batch.readRecords(cursor);
-        batch.resolveFills(state.getLedger());
+        batch.resolveFills(state.getLedger().getReference());
         return hasMore;
     }
 

@@ -1,10 +1,10 @@
 package io.ruthven.state;
 
 import io.ruthven.protocol.command.RestoreMarks;
-import io.ruthven.state.booking.RecordedBatch;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
+import io.ruthven.state.prepare.RecordedBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

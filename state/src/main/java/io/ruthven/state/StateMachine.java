@@ -17,10 +17,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Status;
-import io.ruthven.state.booking.BatchParser;
-import io.ruthven.state.booking.FillResolver;
 import io.ruthven.state.booking.Ledger;
-import io.ruthven.state.booking.PreparedBatch;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
@@ -31,6 +28,10 @@ import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistorySegment;
 import io.ruthven.state.position.PositionStore;
+import io.ruthven.state.prepare.BatchParser;
+import io.ruthven.state.prepare.FillResolver;
+import io.ruthven.state.prepare.PreparedBatch;
+import io.ruthven.state.prepare.RetryFinder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.LocalDate;
@@ -40,6 +41,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,7 @@ public final class StateMachine {
     private final BatchParser parser = new BatchParser();
     private final FillResolver resolver;
     private final PreparedBatch inlineBatch = new PreparedBatch();
+    private final AtomicLong completedPosition;
     private StateListener listener = StateListener.NONE;
 
     /**
@@ -75,6 +78,7 @@ public final class StateMachine {
         this.log = catalogs.getLog();
         this.adminCommands = new AdminCommandHandler(state, requiredReportCount);
         this.history = history;
+        this.completedPosition = new AtomicLong(log.getPosition());
         this.resolver = createResolver();
     }
 
@@ -107,7 +111,12 @@ public final class StateMachine {
 
     /** Returns a resolver through which another thread takes work from {@link #findDuplicates} and {@link #applyBatch}. */
     public FillResolver createResolver() {
-        return new FillResolver(history, state::getLedger);
+        return new FillResolver(history, () -> state.getLedger().getReference());
+    }
+
+    /** Returns a finder through which another thread answers most retries before {@link #findDuplicates}. */
+    public RetryFinder createRetryFinder() {
+        return new RetryFinder(history, completedPosition::getAcquire);
     }
 
     /** Does {@link Ledger#findDuplicates} for a parsed batch that is not yet logged. Changes no state. */
@@ -143,6 +152,7 @@ public final class StateMachine {
             }
             index += 1 + state.getLedger().applySpan(batch, index + 1);
         }
+        completedPosition.setRelease(log.getPosition());
     }
 
     /** Takes length-prefixed commands through every stage of the pipeline, on the calling thread. */

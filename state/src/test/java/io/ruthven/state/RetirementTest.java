@@ -18,7 +18,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
-import io.ruthven.state.booking.PreparedBatch;
+import io.ruthven.state.prepare.PreparedBatch;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

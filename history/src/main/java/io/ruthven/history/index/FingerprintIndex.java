@@ -1,5 +1,6 @@
 package io.ruthven.history.index;
 
+import io.ruthven.state.collection.Prefetch;
 import io.ruthven.state.history.KeyFilter;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -29,21 +30,18 @@ public final class FingerprintIndex {
     private final Merger merger;
     private CounterTable counters;
     private Memtable active;
-    private volatile FrozenEntries frozen = new FrozenEntries(new Memtable[0], PackedTable.EMPTY);
-    private volatile KeyFilter newKeyFilter = new NewKeyFilter();
+    private FrozenEntries frozen = new FrozenEntries(new Memtable[0], PackedTable.EMPTY);
+    private KeyFilter newKeyFilter = new NewKeyFilter();
+    private volatile IndexView view;
     private @Nullable KeyFilter previousKeyFilter;
     private boolean merging;
     private boolean spareRequested;
     private volatile boolean mergeUrgent;
-    private int firstOpenDate = Integer.MIN_VALUE;
+    private volatile int firstOpenDate = Integer.MIN_VALUE;
     private int mergedFirstOpenDate = Integer.MIN_VALUE;
 
     /** A probed key after which no counter of its series is in a range or in the active memtable. */
     private long frontierHash = NO_FRONTIER;
-
-    /** Java has no prefetch instruction; this store keeps the compiler from removing the loads that stand in for it. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
 
     /**
      * Creates an empty index.
@@ -66,6 +64,7 @@ public final class FingerprintIndex {
         this.counters = new CounterTable(CounterTable.getMaxSeriesCount(memtableSlotCount));
         this.merger = new Merger(settings);
         this.active = new Memtable(memtableSlotCount);
+        this.view = new IndexView(frozen, active, newKeyFilter);
         spares.add(new Memtable(memtableSlotCount));
         // A checkpoint can freeze a memtable directly after a full one was frozen.
         spares.add(new Memtable(memtableSlotCount));
@@ -75,13 +74,13 @@ public final class FingerprintIndex {
     void restoreContents(List<Chunk> chunks, CounterTable loadedCounters) {
         counters = loadedCounters;
         merger.restoreTable(chunks);
-        frozen = frozen.withTable(new PackedTable(chunks));
         newKeyFilter = new NewKeyFilter();
+        publishView(frozen.withTable(new PackedTable(chunks)));
         mergedFirstOpenDate = firstOpenDate;
     }
 
     public void prefetch(long[] hashes, int count) {
-        prefetchSink = active.prefetch(hashes, count) + frozen.prefetch(prefetcher, hashes, count);
+        Prefetch.keepLoads(active.prefetch(hashes, count) + frozen.prefetch(prefetcher, hashes, count));
     }
 
     /** Replaces the contents of {@code candidates} with the blocks and runs that may hold a key with this hash. */
@@ -90,14 +89,13 @@ public final class FingerprintIndex {
         frozen.findCandidates(hash, candidates);
     }
 
-    /** Returns a filter for all counter ranges and for the entries of the active memtable and all later ones. */
-    public KeyFilter getNewKeyFilter() {
-        return newKeyFilter;
+    /** Thread-safe. */
+    public IndexProber createProber() {
+        return new IndexProber(this::getView);
     }
 
-    /** Returns a filter for all entries but those of the active memtable, for use by one other thread. */
-    public KeyFilter createOldKeyFilter() {
-        return new OldKeyFilter(() -> frozen);
+    IndexView getView() {
+        return view;
     }
 
     public void insert(long hash, long block, int tradeDate) {
@@ -135,11 +133,11 @@ public final class FingerprintIndex {
         Memtable memtable = active;
         IndexFileWriter file = openFile.get();
         worker.execute(() -> merger.addInput(memtable, file.writeRun(memtable)));
-        frozen = frozen.withMemtable(memtable);
         spareRequested = false;
         active = spares.isEmpty() ? new Memtable(memtableSlotCount) : spares.remove();
         previousKeyFilter = newKeyFilter;
         newKeyFilter = new NewKeyFilter();
+        publishView(frozen.withMemtable(memtable));
         startMergeIfNeeded();
     }
 
@@ -165,6 +163,11 @@ public final class FingerprintIndex {
     public long getMemoryBytes() {
         int memtableCount = 1 + frozen.getMemtableCount() + spares.size();
         return frozen.getTable().getMemoryBytes() + (long) memtableCount * memtableSlotCount * Long.BYTES;
+    }
+
+    private void publishView(FrozenEntries entries) {
+        frozen = entries;
+        view = new IndexView(entries, active, newKeyFilter);
     }
 
     private void findNewCandidates(long hash, Candidates candidates) {
@@ -211,7 +214,7 @@ public final class FingerprintIndex {
         PackedTable updated = merger.runStep();
         boolean done = merger.isDone();
         owner.execute(() -> {
-            frozen = frozen.withTable(updated);
+            publishView(frozen.withTable(updated));
             if (done) {
                 finishMerge(inputs);
             } else {
@@ -221,7 +224,7 @@ public final class FingerprintIndex {
     }
 
     private void finishMerge(List<Memtable> inputs) {
-        frozen = frozen.withoutOldestMemtables(inputs.size());
+        publishView(frozen.withoutOldestMemtables(inputs.size()));
         merging = false;
         mergeUrgent = frozen.getMemtableCount() > 0;
         worker.execute(() -> {
@@ -249,10 +252,10 @@ public final class FingerprintIndex {
         @Override
         public void prefetch(long[] hashes, int count) {
             if (this == newKeyFilter) {
-                prefetchSink = active.prefetch(hashes, count);
+                Prefetch.keepLoads(active.prefetch(hashes, count));
             } else if (isNewestFrozen()) {
-                prefetchSink = active.prefetch(hashes, count)
-                        + frozen.getNewestMemtable().prefetch(hashes, count);
+                Prefetch.keepLoads(active.prefetch(hashes, count)
+                        + frozen.getNewestMemtable().prefetch(hashes, count));
             } else {
                 FingerprintIndex.this.prefetch(hashes, count);
             }

@@ -1,6 +1,8 @@
 package io.ruthven.history.index;
 
 import io.ruthven.state.collection.Prefetch;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
@@ -9,6 +11,7 @@ import java.util.Arrays;
  * blocks for the index file, but lookups find those in the {@link CounterTable}.
  */
 final class Memtable {
+    private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
     /** Keeps the array with its header within a power of two of bytes, which fills garbage collector regions. */
     private static final int HEADER_SLOTS = 4;
 
@@ -91,15 +94,22 @@ final class Memtable {
     }
 
     void findCandidates(long hash, Candidates candidates) {
-        if (isAboveCounterBound(hash) || !mayContain(hash)) {
-            return;
+        if (!isAboveCounterBound(hash) && mayContain(hash)) {
+            scanSlots(hash, candidates);
         }
-        int index = getHomeSlot(hash);
-        while (isBelow(index, hash)) {
-            index++;
-        }
-        for (; hasFingerprint(index, hash) && slots[index] != 0; index++) {
-            candidates.addBlock(firstBlock + Entries.getBlockIndex(slots[index]));
+    }
+
+    /** Does {@link #findCandidates} on any thread, also while the owner inserts. */
+    void scanSlots(long hash, Candidates candidates) {
+        long fingerprint = Entries.getFingerprint(hash);
+        for (int index = getHomeSlot(hash); ; index++) {
+            long entry = (long) SLOT.getAcquire(slots, index);
+            if (entry == 0 || Entries.getFingerprint(entry) > fingerprint) {
+                return;
+            }
+            if (Entries.getFingerprint(entry) == fingerprint) {
+                candidates.addBlock(firstBlock + Entries.getBlockIndex(entry));
+            }
         }
     }
 
@@ -145,16 +155,20 @@ final class Memtable {
         return entryCount < capacity && slots[slots.length - 2] == 0;
     }
 
+    /** Copies each displaced entry before overwriting it, so that a concurrent ascending scan misses none. */
     private void insertEntry(long hash, int blockIndex) {
         entryCount++;
         long entry = Entries.encodeEntry(hash, blockIndex);
-        int index = getHomeSlot(hash);
-        for (long occupant = slots[index]; occupant != 0; occupant = slots[++index]) {
-            long smaller = Long.compareUnsigned(entry, occupant) < 0 ? entry : occupant;
-            slots[index] = smaller;
-            entry ^= occupant ^ smaller;
+        long[] table = slots;
+        int homeSlot = getHomeSlot(hash);
+        int index = homeSlot;
+        while (table[index] != 0) {
+            index++;
         }
-        slots[index] = entry;
+        for (; index > homeSlot && Long.compareUnsigned(entry, table[index - 1]) < 0; index--) {
+            SLOT.setRelease(table, index, table[index - 1]);
+        }
+        SLOT.setRelease(table, index, entry);
     }
 
     /** Returns the index of {@code block} within this table. Block numbers never decrease. */

@@ -8,7 +8,7 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.server.store.StateStore;
-import io.ruthven.state.booking.PreparedBatch;
+import io.ruthven.state.prepare.PreparedBatch;
 import io.ruthven.storage.file.CorruptFileException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -18,7 +18,7 @@ import io.ruthven.state.history.KeyFilter;
 import io.ruthven.state.position.Balance;
 import io.ruthven.state.position.PositionStore;
 import io.ruthven.state.position.RowDates;
-import java.util.Objects;
+import io.ruthven.state.prepare.PreparedBatch;
 
 /** The state that bookings read and change. */
 record BookingContext(
@@ -32,32 +32,32 @@ record BookingContext(
         PendingFilter pendingFilter) {
     /** Loads the memory that {@link #mayBeBooked} reads for a resolved batch. */
     void prefetchKeys(PreparedBatch batch) {
-        if (batch.fills.getCount() > 1) {
-            KeyFilter keys = batch.isLikelyReplay() ? history : getUncheckedKeys(batch);
-            keys.prefetch(batch.fills.getHashes(), batch.fills.getCount());
+        if (batch.getFills().getCount() > 1) {
+            KeyFilter keys = batch.isLikelyReplay() ? history : batch.getUncheckedKeys();
+            keys.prefetch(batch.getFills().getHashes(), batch.getFills().getCount());
         }
     }
 
     /** Returns false if no booking has the identity of the fill at {@code index} of a resolved batch. */
     boolean mayBeBooked(PreparedBatch batch, int index) {
-        long hash = batch.fills.getHash(index);
-        return batch.fills.mayBeOld(index)
+        long hash = batch.getFills().getHash(index);
+        return batch.getFills().mayBeOld(index)
                 ? history.mayContain(hash)
-                : getUncheckedKeys(batch).mayContain(hash);
+                : batch.getUncheckedKeys().mayContain(hash);
     }
 
     /** Returns the number of batch-eligible commands from {@code startIndex} on whose identities are certainly not booked. */
     int countUnbookedFills(PreparedBatch batch, int startIndex) {
         int firstFill = batch.getFirstFill(startIndex);
         int endFill = firstFill + batch.findSingleApplyCommand(startIndex) - startIndex;
-        return getUncheckedKeys(batch).skipAbsentKeys(batch.fills.getHashes(), firstFill, endFill) - firstFill;
+        return batch.getUncheckedKeys().skipAbsentKeys(batch.getFills().getHashes(), firstFill, endFill) - firstFill;
     }
 
     /** Returns the position of the recent fill that the command at {@code commandIndex} copies, if that is cached. */
     long findRecentOriginal(PreparedBatch batch, int commandIndex) {
         int index = batch.getFirstFill(commandIndex);
-        if (batch.getFirstFill(commandIndex + 1) != index + 1
-                || catalogs.getClosedDates().isClosed(batch.fills.getEpochDay(index))) {
+        if (!batch.isSingleFill(commandIndex)
+                || catalogs.getClosedDates().isClosed(batch.getFills().getEpochDay(index))) {
             return RecentFills.NO_POSITION;
         }
         long position = recorder.getRecentFills().findPosition(batch, index);
@@ -144,9 +144,5 @@ record BookingContext(
                 throw new RejectionException(reason, expiry.position());
             }
         }
-    }
-
-    private static KeyFilter getUncheckedKeys(PreparedBatch batch) {
-        return Objects.requireNonNull(batch.uncheckedKeys);
     }
 }

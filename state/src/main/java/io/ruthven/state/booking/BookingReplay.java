@@ -9,7 +9,9 @@ import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.collection.Prefetch;
 import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.prepare.RecordedBatch;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -25,7 +27,22 @@ public final class BookingReplay {
 
     /** Repeats the effects of the fills in {@code batch} where that is quick, and passes each other record to {@code fallback}. */
     public void replayBatch(RecordedBatch batch, Consumer<HistoryRecord> fallback) {
-        batch.replayRecords(currentLedger.get(), removals, fallback);
+        Ledger ledger = currentLedger.get();
+        Prefetch.keepLoads(ledger.getReference().instruments().prefetchUnits(batch.getFills()));
+        int fillIndex = 0;
+        for (int index = 0; index < batch.getRecordCount(); index++) {
+            if (batch.isFill(index)) {
+                removals.flushTo(ledger.getContext().positions());
+            }
+            if (!batch.isFill(index)
+                    || !ledger.tryReplayFill(
+                            batch.getFills(),
+                            fillIndex++,
+                            batch.getPosition(index),
+                            batch.getFillTimestampMicros(index))) {
+                fallback.accept(batch.getRecord(index));
+            }
+        }
     }
 
     public void replayEntry(Booking booking, HistoryEntry entry) {

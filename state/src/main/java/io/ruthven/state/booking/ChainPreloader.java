@@ -4,6 +4,7 @@ import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.state.booking.ChainStore.Link;
+import io.ruthven.state.prepare.PreparedBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -6,8 +6,9 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.prepare.FillList;
+import io.ruthven.state.prepare.PreparedBatch;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -73,11 +74,11 @@ final class DuplicateDetector {
 
     private void startLookup(int commandIndex) {
         int fillIndex = batch.getFirstFill(commandIndex);
-        if (batch.getFirstFill(commandIndex + 1) != fillIndex + 1) {
+        if (!batch.isSingleFill(commandIndex)) {
             addLookup(resolveCommand(commandIndex));
             return;
         }
-        CompletableFuture<?> read = history.loadIntoCache(batch.fills.getHash(fillIndex));
+        CompletableFuture<?> read = history.loadIntoCache(batch.getFills().getHash(fillIndex));
         if (read.isDone()) {
             addLookup(resolveFill(commandIndex));
             return;
@@ -109,11 +110,12 @@ final class DuplicateDetector {
 
     /** A retry normally has the bytes of its original, so neither is decoded. */
     private CompletableFuture<Void> resolveFill(int commandIndex) {
-        FillList fills = batch.fills;
+        FillList fills = batch.getFills();
         int index = batch.getFirstFill(commandIndex);
         HistoryRecord original = history.findCached(
                 fills.getHash(index), batch.getBuffer(), fills.getKeyOffset(index), fills.getKeyLength(index));
-        if (original == null || !startsWithBody(original, fills.getKeyOffset(index), fills.getBodyLength(index))) {
+        if (original == null
+                || !original.startsWith(batch.getBuffer(), fills.getKeyOffset(index), fills.getBodyLength(index))) {
             return resolveCommand(commandIndex);
         }
         long position = original.getPosition();
@@ -125,18 +127,6 @@ final class DuplicateDetector {
         context.recordDuplicate(position);
         batch.setEarlyDuplicate(commandIndex, position);
         return COMPLETED;
-    }
-
-    /** Only a fill's record can match, because an account ID does not start with the zero tag of other records. */
-    private boolean startsWithBody(HistoryRecord record, int bodyOffset, int bodyLength) {
-        return bodyLength <= record.getKeyLength() + record.getValueLength()
-                && Arrays.equals(
-                        batch.getBuffer(),
-                        bodyOffset,
-                        bodyOffset + bodyLength,
-                        record.getBuffer(),
-                        record.getKeyOffset(),
-                        record.getKeyOffset() + bodyLength);
     }
 
     private CompletableFuture<Void> resolveCommand(int commandIndex) {

@@ -3,8 +3,10 @@ package io.ruthven.state.booking;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.ClosedDates;
 import io.ruthven.state.catalog.LogState;
-import io.ruthven.state.collection.KeyIndexer;
-import io.ruthven.state.collection.Prefetch;
+import io.ruthven.state.prepare.EffectCalculator;
+import io.ruthven.state.prepare.FillEffects;
+import io.ruthven.state.prepare.FillList;
+import io.ruthven.state.prepare.PreparedBatch;
 
 /**
  * Applies fills and groups of fills without allocation, if they certainly succeed. In any doubt it leaves the command to
@@ -22,8 +24,7 @@ final class FillFastPath {
     private final SourceCounters counters;
     private final PendingFilter pendingFilter;
 
-    /** For the fills whose batch has no effects. */
-    private final FillEffects ownEffects = new FillEffects(new FillList());
+    private final EffectCalculator calculator;
 
     FillFastPath(BookingContext context) {
         this.context = context;
@@ -31,24 +32,26 @@ final class FillFastPath {
         recorder = context.recorder();
         book = context.book();
         instruments = book.getInstruments();
+        calculator = new EffectCalculator(book.getReference());
         counters = context.counters();
         pendingFilter = context.pendingFilter();
     }
 
     /** The batch was written by another core, and the keys are scattered over memory. */
     void prefetchBatch(PreparedBatch batch) {
-        Prefetch.keepLoads(batch.prefetchContents());
+        batch.prefetchContents();
         context.prefetchKeys(batch);
     }
 
     /** Implements {@link Ledger#applySpan}. */
     int applySpan(PreparedBatch batch, int commandIndex) {
         int start = batch.getFirstFill(commandIndex);
-        int end = checkDatesAndAmendments(batch.fills, start, start + context.countUnbookedFills(batch, commandIndex));
+        int end = checkDatesAndAmendments(
+                batch.getFills(), start, start + context.countUnbookedFills(batch, commandIndex));
         if (start == end || context.attribution().needsEntry()) {
             return 0;
         }
-        FillEffects effects = getOrComputeEffects(batch, start, end);
+        FillEffects effects = calculator.getOrComputeEffects(batch, start, end);
         end = raiseBounds(effects, start, Math.min(end, effects.getEnd()));
         if (start == end) {
             return 0;
@@ -65,10 +68,10 @@ final class FillFastPath {
         if (start == end
                 || context.attribution().needsEntry()
                 || checkIdentities(batch, start, end) < end
-                || checkDatesAndAmendments(batch.fills, start, end) < end) {
+                || checkDatesAndAmendments(batch.getFills(), start, end) < end) {
             return false;
         }
-        FillEffects effects = getOrComputeEffects(batch, start, end);
+        FillEffects effects = calculator.getOrComputeEffects(batch, start, end);
         if (effects.getEnd() < end || raiseBounds(effects, start, end) < end) {
             return false;
         }
@@ -80,18 +83,19 @@ final class FillFastPath {
 
     /** Repeats the effect of the recorded fill at {@code index} on its row and on the statistics. */
     boolean tryReplayFill(FillList fills, int index, long position, long timestampMicros) {
-        computeAmounts(fills, index, index + 1);
-        if (ownEffects.getEnd() == index) {
+        FillEffects effects = calculator.computeAmounts(fills, index, index + 1);
+        if (effects.getEnd() == index) {
             return false;
         }
-        addToRows(fills, ownEffects, index, index + 1);
+        markInstruments(effects, index, index + 1);
+        addToRows(fills, effects, index, index + 1);
         counters.countFills(fills, index, index + 1, position, timestampMicros);
         return true;
     }
 
     private int checkIdentities(PreparedBatch batch, int start, int end) {
         int index = start;
-        while (index < end && !context.mayBeBooked(batch, index) && !repeatsHash(batch.fills, start, index)) {
+        while (index < end && !context.mayBeBooked(batch, index) && !repeatsHash(batch.getFills(), start, index)) {
             index++;
         }
         return index;
@@ -109,29 +113,6 @@ final class FillFastPath {
         return index;
     }
 
-    /** The result ends before {@code end} if the effect of a fill cannot be computed here. */
-    private FillEffects getOrComputeEffects(PreparedBatch batch, int start, int end) {
-        if (end <= batch.effectCount) {
-            return batch.effects;
-        }
-        computeAmounts(batch.fills, start, end);
-        ownEffects.encodeRecords(batch.getBuffer(), instruments);
-        return ownEffects;
-    }
-
-    private void computeAmounts(FillList fills, int start, int end) {
-        ownEffects.reset(fills, start);
-        for (int index = start; index < end; index++) {
-            int instrument = fills.getInstrumentIndex(index);
-            if (instrument == KeyIndexer.NO_INDEX) {
-                instrument = book.findInstrumentIndex(fills.getAccountId(index), fills.getInstrumentId(index));
-            }
-            if (instrument == KeyIndexer.NO_INDEX || !ownEffects.tryAddAmounts(instruments, instrument)) {
-                return;
-            }
-        }
-    }
-
     /** Also checks that no fill precedes an opening position or a split. */
     private int raiseBounds(FillEffects effects, int start, int end) {
         int index = start;
@@ -145,20 +126,27 @@ final class FillFastPath {
     }
 
     private void commitFills(PreparedBatch batch, FillEffects effects, int start, int end, long firstPosition) {
-        addToRows(batch.fills, effects, start, end);
+        // A batch has effects only for instruments with rows.
+        if (effects != batch.getEffects()) {
+            markInstruments(effects, start, end);
+        }
+        addToRows(batch.getFills(), effects, start, end);
         recorder.getRecentFills().addFills(batch, start, end, firstPosition);
         counters.countFills(
-                batch.fills, start, end, firstPosition, catalogs.getLog().getTimestampMicros());
+                batch.getFills(), start, end, firstPosition, catalogs.getLog().getTimestampMicros());
         recorder.recordFills(
                 effects, start, end, firstPosition, context.attribution().createStamp());
     }
 
+    private void markInstruments(FillEffects effects, int start, int end) {
+        for (int index = start; index < end; index++) {
+            instruments.markHasRows(effects.getInstrumentIndex(index));
+        }
+    }
+
     private void addToRows(FillList fills, FillEffects effects, int start, int end) {
         for (int index = start; index < end; index++) {
-            // A batch has effects only for instruments with rows.
-            if (effects == ownEffects) {
-                instruments.markHasRows(effects.getInstrumentIndex(index));
-            }
+
             book.addFill(
                     fills, index, effects.getQuantity(index), effects.getCashHigh(index), effects.getCashLow(index));
         }

@@ -17,6 +17,8 @@ import io.ruthven.protocol.number.Decimals;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.prepare.FillEffects;
+import io.ruthven.state.prepare.PreparedBatch;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
@@ -66,9 +68,9 @@ public final class HistoryRecorder {
     void recordEncodedFill(PreparedBatch batch, int fillIndex, Result result, String principal) {
         record.clear();
         HistoryEntry.writeOrigin(record, log.getTimestampMicros(), truncatePrincipal(principal));
-        int bodyLength = batch.fills.getBodyLength(fillIndex);
+        int bodyLength = batch.getFills().getBodyLength(fillIndex);
         record.writeVarLong(1L + bodyLength).writeByte(CommandType.FILL.getCode());
-        record.writeRaw(batch.getBuffer(), batch.fills.getKeyOffset(fillIndex), bodyLength);
+        record.writeRaw(batch.getBuffer(), batch.getFills().getKeyOffset(fillIndex), bodyLength);
         result.encode(record);
         HistoryEntry.writeTail(record, NO_CHANGES, 0, false);
         appendRecord(NO_DATE, 0);

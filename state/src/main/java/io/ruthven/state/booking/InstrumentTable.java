@@ -4,19 +4,20 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.InstrumentUnits;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.state.collection.KeyIndexer;
+import io.ruthven.state.prepare.FillList;
+import io.ruthven.state.prepare.InstrumentView;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.util.Arrays;
 
 /**
- * All that a fill needs of its instrument: the units, and the bounds of {@link OverflowGuard}. The units of an instrument
- * that {@link #hasRows} never change, so any thread may read them.
+ * All that a fill needs of its instrument: the units, and the bounds of {@link OverflowGuard}.
  *
  * <p>Every bound includes an <em>allowance</em> from the start, which all instruments share. Small amounts are subtracted
  * from it instead of being added to their instrument's bounds, which saves a cache miss for each fill.
  */
-final class InstrumentTable {
+final class InstrumentTable implements InstrumentView {
     private static final VarHandle FIELD = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int PAGE_BITS = 8;
 
@@ -51,8 +52,8 @@ final class InstrumentTable {
         paddedAllowance[ALLOWANCE_INDEX] = INITIAL_ALLOWANCE;
     }
 
-    /** Returns the map from instrument IDs to the {@code index} parameter of the other methods. */
-    KeyIndexer getIds() {
+    @Override
+    public KeyIndexer getIds() {
         return ids;
     }
 
@@ -80,8 +81,8 @@ final class InstrumentTable {
         generation = new Object();
     }
 
-    /** Returns an object that is replaced whenever an index found after this call may have become invalid. Thread-safe. */
-    Object getGeneration() {
+    @Override
+    public Object getGeneration() {
         return generation;
     }
 
@@ -106,8 +107,8 @@ final class InstrumentTable {
                 getQuantityScale(index));
     }
 
-    /** Loads the units for resolved {@code fills} with overlapping misses. The caller must use the result. Thread-safe. */
-    long prefetchUnits(FillList fills) {
+    @Override
+    public long prefetchUnits(FillList fills) {
         long[][] current = pages;
         long sum = 0;
         for (int fill = 0; fill < fills.getCount(); fill++) {
@@ -119,24 +120,28 @@ final class InstrumentTable {
         return sum;
     }
 
-    int getQuantityScale(int index) {
+    @Override
+    public int getQuantityScale(int index) {
         return (byte) getField(index, SCALES);
     }
 
-    int getPriceScale(int index) {
+    @Override
+    public int getPriceScale(int index) {
         return (byte) (getField(index, SCALES) >> 8);
     }
 
-    int getMultiplierScale(int index) {
+    @Override
+    public int getMultiplierScale(int index) {
         return (byte) (getField(index, SCALES) >> 16);
     }
 
-    long getUnscaledMultiplier(int index) {
+    @Override
+    public long getUnscaledMultiplier(int index) {
         return getField(index, MULTIPLIER);
     }
 
-    /** Accepts {@link KeyIndexer#NO_INDEX}. Another thread than the sequencer may get false for a new instrument. */
-    boolean hasRows(int index) {
+    @Override
+    public boolean hasRows(int index) {
         long[][] current = pages;
         return index >>> PAGE_BITS < current.length
                 && ((long) FIELD.getAcquire(current[index >>> PAGE_BITS], getOffset(index) + SCALES) & HAS_ROWS) != 0;

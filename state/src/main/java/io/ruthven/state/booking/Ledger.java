@@ -21,6 +21,9 @@ import io.ruthven.state.catalog.ClosedDates;
 import io.ruthven.state.catalog.PendingAmendments;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.position.PositionStore;
+import io.ruthven.state.prepare.FillList;
+import io.ruthven.state.prepare.PreparedBatch;
+import io.ruthven.state.prepare.ReferenceView;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -205,8 +208,9 @@ public final class Ledger {
         return fastPath.tryReplayFill(fills, index, position, timestampMicros);
     }
 
-    OverflowGuard getBook() {
-        return context.book();
+    /** Thread-safe. */
+    public ReferenceView getReference() {
+        return context.book().getReference();
     }
 
     BookingContext getContext() {

@@ -6,11 +6,12 @@ import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.number.Int128;
 import io.ruthven.state.collection.KeyIndexer;
-import io.ruthven.state.collection.Prefetch;
 import io.ruthven.state.position.Balance;
 import io.ruthven.state.position.DatedRows;
 import io.ruthven.state.position.PositionStore;
 import io.ruthven.state.position.RowDates;
+import io.ruthven.state.prepare.FillList;
+import io.ruthven.state.prepare.ReferenceView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class OverflowGuard {
     private final KeyIndexer accountIds;
     private final InstrumentTable instruments;
     private final KeyIndexer instrumentIds;
+    private final ReferenceView reference;
 
     /** For each instrument whose bounds have failed, how many more failures pay for reading all of its rows. */
     private final Map<Integer, Integer> failuresUntilRecompute = new HashMap<>();
@@ -37,6 +39,11 @@ final class OverflowGuard {
         this.accountIds = new KeyIndexer(hashSeed);
         this.instruments = new InstrumentTable(hashSeed);
         this.instrumentIds = instruments.getIds();
+        this.reference = new ReferenceView(accountIds, instruments);
+    }
+
+    ReferenceView getReference() {
+        return reference;
     }
 
     InstrumentTable getInstruments() {
@@ -52,25 +59,6 @@ final class OverflowGuard {
         positions.scanRows(this::includeRows);
     }
 
-    /** Sets the hints of {@code fills}, with overlapping cache misses. Thread-safe. */
-    void resolveIds(FillList fills, boolean[] mayBeOld) {
-        int count = fills.getCount();
-        if (count > 1) {
-            long sum = 0;
-            for (int index = 0; index < count; index++) {
-                sum += accountIds.prefetchKey(fills.getAccountId(index))
-                        + instrumentIds.prefetchKey(fills.getInstrumentId(index));
-            }
-            Prefetch.keepLoads(sum);
-        }
-        for (int index = 0; index < count; index++) {
-            fills.setHints(
-                    index,
-                    mayBeOld[index],
-                    findInstrumentIndex(fills.getAccountId(index), fills.getInstrumentId(index)));
-        }
-    }
-
     void removeInstrument(int instrumentId) {
         instruments.removeInstrument(instrumentId);
         failuresUntilRecompute.remove(instrumentId);
@@ -83,14 +71,6 @@ final class OverflowGuard {
 
     boolean mayPrecedeBoundary(int instrumentId, int epochDay) {
         return instruments.mayPrecedeBoundary(instrumentIds.findIndex(instrumentId), epochDay);
-    }
-
-    /**
-     * Returns the instrument's index if both IDs are defined, and otherwise {@link KeyIndexer#NO_INDEX}. A thread other
-     * than the sequencer may get the latter for defined IDs too.
-     */
-    int findInstrumentIndex(int accountId, int instrumentId) {
-        return hasAccount(accountId) ? instrumentIds.findIndex(instrumentId) : KeyIndexer.NO_INDEX;
     }
 
     boolean hasAccount(int accountId) {

@@ -1,6 +1,8 @@
 package io.ruthven.state.booking;
 
 import io.ruthven.protocol.Bytes;
+import io.ruthven.state.prepare.FillList;
+import io.ruthven.state.prepare.PreparedBatch;
 import java.util.Arrays;
 
 /**
@@ -44,7 +46,7 @@ final class RecentFills {
         if (firstPosition > lastActivePosition) {
             return;
         }
-        FillList fills = batch.fills;
+        FillList fills = batch.getFills();
         for (int index = start; index < end; index++) {
             int offset = (int) endOffset & (RING_BYTES - 1);
             Bytes.putLong(ring, offset, firstPosition + index - start);
@@ -61,7 +63,7 @@ final class RecentFills {
 
     /** Returns the position of the fill that has the bytes of the fill at {@code index}, or {@link #NO_POSITION}. */
     long findPosition(PreparedBatch batch, int index) {
-        FillList fills = batch.fills;
+        FillList fills = batch.getFills();
         long recordOffset = slots.length == 0 ? 0 : slots[getSlot(fills.getHash(index))];
         if (endOffset - recordOffset > RING_BYTES) {
             return NO_POSITION;

@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.state.collection.KeyIndexer;
+import io.ruthven.state.prepare.FillList;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;

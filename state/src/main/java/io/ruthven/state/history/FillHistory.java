@@ -3,13 +3,14 @@ package io.ruthven.state.history;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An append-only log of opaque records with an exact index on their keys.
  *
  * <p>One thread owns an instance, and every returned future completes on that thread. Only {@link #hashKey} and opening
- * cursors are thread-safe. A {@code hash} parameter is the {@link #hashKey} of the key beside it. Trade dates are
+ * probers and cursors are thread-safe. A {@code hash} parameter is the {@link #hashKey} of the key beside it. Trade dates are
  * integers that increase with time.
  */
 public interface FillHistory extends KeyFilter {
@@ -23,14 +24,10 @@ public interface FillHistory extends KeyFilter {
 
     long hashKey(byte[] key, int offset, int length);
 
-    /**
-     * Returns a filter that covers at least the keys appended from now on, and is cheaper than this one. It returns the
-     * same instance for long periods. Any thread may call it, but only the owner may use the result.
-     */
-    KeyFilter getNewKeyFilter();
+    KeyProber createProber();
 
-    /** Returns a filter for use by one other thread. It covers every key that an earlier {@link #getNewKeyFilter} does not. */
-    KeyFilter createOldKeyFilter();
+    /** Returns the threads on which a {@link KeyProber} may wait for the disk. They run every task, even after closing. */
+    Executor getReadExecutor();
 
     /**
      * Returns the record with this key, or null if there is none in an open trade date. The result is valid until the

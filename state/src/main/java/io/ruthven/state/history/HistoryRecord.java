@@ -54,6 +54,12 @@ public final class HistoryRecord {
         return Arrays.equals(buffer, keyOffset, keyOffset + keyLength, key, offset, offset + length);
     }
 
+    /** Only a fill's record can start with a fill's body, because no account ID starts with the zero tag of the others. */
+    public boolean startsWith(byte[] bytes, int offset, int length) {
+        return length <= keyLength + valueLength
+                && Arrays.equals(buffer, keyOffset, keyOffset + length, bytes, offset, offset + length);
+    }
+
     /** Returns an equal record with a buffer of its own. */
     public HistoryRecord copy() {
         byte[] bytes = Arrays.copyOfRange(buffer, keyOffset, keyOffset + keyLength + valueLength);

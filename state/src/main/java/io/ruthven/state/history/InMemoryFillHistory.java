@@ -3,7 +3,6 @@ package io.ruthven.state.history;
 import io.ruthven.protocol.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The reference implementation, for tests: it keeps every record on the heap and checks the caller's obligations. */
@@ -18,7 +18,7 @@ public final class InMemoryFillHistory implements FillHistory {
     private static final long FNV_PRIME = 0x100000001B3L;
 
     private final List<HistoryRecord> records = new ArrayList<>();
-    private final Map<ByteBuffer, HistoryRecord> recordsByKey = new HashMap<>();
+    private final Map<ByteBuffer, HistoryRecord> recordsByKey = new ConcurrentHashMap<>();
     private final Set<Long> hashes = ConcurrentHashMap.newKeySet();
     private volatile long seed;
     private long minNextPosition;
@@ -42,13 +42,13 @@ public final class InMemoryFillHistory implements FillHistory {
     }
 
     @Override
-    public KeyFilter getNewKeyFilter() {
-        return this;
+    public KeyProber createProber() {
+        return new Prober();
     }
 
     @Override
-    public KeyFilter createOldKeyFilter() {
-        return this;
+    public Executor getReadExecutor() {
+        return Runnable::run;
     }
 
     @Override
@@ -149,6 +149,36 @@ public final class InMemoryFillHistory implements FillHistory {
     private void requireHash(long hash, byte[] key, int offset, int length) {
         if (hash != hashKey(key, offset, length)) {
             throw new IllegalArgumentException("hash " + hash + " is not the hash of the key");
+        }
+    }
+
+    private final class Prober implements KeyProber {
+        @Override
+        public KeyFilter probeKeys(long[] probedHashes, int count, boolean[] mayBeOld) {
+            probeNewKeys(probedHashes, count, mayBeOld);
+            return InMemoryFillHistory.this;
+        }
+
+        @Override
+        public void probeNewKeys(long[] probedHashes, int count, boolean[] mayBeNew) {
+            for (int index = 0; index < count; index++) {
+                mayBeNew[index] = mayContain(probedHashes[index]);
+            }
+        }
+
+        @Override
+        public boolean mayContain(long hash) {
+            return hashes.contains(hash);
+        }
+
+        @Override
+        public boolean needsRead(long hash) {
+            return false;
+        }
+
+        @Override
+        public @Nullable HistoryRecord find(long hash, byte[] key, int offset, int length, boolean mayRead) {
+            return InMemoryFillHistory.this.find(hash, key, offset, length);
         }
     }
 }

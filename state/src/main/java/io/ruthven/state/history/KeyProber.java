@@ -1,28 +1,28 @@
 package io.ruthven.state.history;
 
-/** Compares keys with all but the newest of a history, on one thread other than its owner. */
-public final class KeyProber {
-    private final FillHistory history;
-    private final KeyFilter oldKeys;
+import org.jspecify.annotations.Nullable;
 
-    public KeyProber(FillHistory history) {
-        this.history = history;
-        this.oldKeys = history.createOldKeyFilter();
-    }
+/** Looks up the keys of a history without a lock, while its owner goes on appending. One thread uses it at a time. */
+public interface KeyProber {
+    /**
+     * Stores in {@code mayBeOld} whether each of the first {@code count} hashes may be that of any but the newest keys.
+     * Returns a filter, for the owner, that covers every key with which they were not compared.
+     */
+    KeyFilter probeKeys(long[] hashes, int count, boolean[] mayBeOld);
+
+    /** Stores in {@code mayBeNew} whether each hash seems to be that of one of the newest keys. It may miss some. */
+    void probeNewKeys(long[] hashes, int count, boolean[] mayBeNew);
+
+    /** Returns false if no key that was appended before this call has this hash. */
+    boolean mayContain(long hash);
+
+    /** Returns whether {@link #find} would probably read from disk. */
+    boolean needsRead(long hash);
 
     /**
-     * Stores in {@code mayBeOld} whether each of the first {@code count} hashes may be that of an old key. Returns a
-     * filter, for the owner, that covers every key with which they were not compared.
+     * Returns the record of an open trade date with this key, which is valid until the next call. Null does not imply
+     * that the key is absent: a read may have failed, or been needed although {@code mayRead} is false.
      */
-    public KeyFilter probeKeys(long[] hashes, int count, boolean[] mayBeOld) {
-        // Before the probes: a memtable that freezes between the two steps would otherwise escape both filters.
-        KeyFilter uncheckedKeys = history.getNewKeyFilter();
-        if (count > 1) {
-            oldKeys.prefetch(hashes, count);
-        }
-        for (int index = 0; index < count; index++) {
-            mayBeOld[index] = oldKeys.mayContain(hashes[index]);
-        }
-        return uncheckedKeys;
-    }
+    @Nullable
+    HistoryRecord find(long hash, byte[] key, int offset, int length, boolean mayRead);
 }

@@ -1,4 +1,4 @@
-package io.ruthven.state.booking;
+package io.ruthven.state.prepare;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.MalformedDataException;
@@ -37,12 +37,12 @@ public final class BatchParser {
     public @Nullable CommandType parseCommand(ByteReader commands, PreparedBatch batch) {
         int length = commands.readVarInt(commands.getRemaining());
         int typeOffset = commands.skip(length);
-        int firstFill = batch.fills.getCount();
+        int firstFill = batch.getFills().getCount();
         Command command;
         try {
             body.wrap(commands.getArray(), typeOffset, length);
             CommandType type = CommandType.fromCode(body.readUnsignedByte());
-            if (tryParseFills(type, batch.fills)) {
+            if (tryParseFills(type, batch.getFills())) {
                 body.requireEnd();
                 batch.addCommand(commands.getOffset(), null);
                 return type;
@@ -51,7 +51,7 @@ public final class BatchParser {
         } catch (MalformedDataException e) {
             command = null;
         }
-        batch.fills.truncate(firstFill);
+        batch.getFills().truncate(firstFill);
         batch.addCommand(commands.getOffset(), command);
         return command == null ? null : command.getType();
     }

@@ -1,4 +1,4 @@
-package io.ruthven.state.booking;
+package io.ruthven.state.prepare;
 
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.history.HistoryEntry;
@@ -11,7 +11,7 @@ import java.util.Arrays;
  * What consecutive fills of a {@link FillList} do if they apply: the amounts for their rows, and their history records.
  * Both depend only on the fill and its instrument's units, so any thread may compute them. Reusable.
  */
-final class FillEffects implements RecordBatch {
+public final class FillEffects implements RecordBatch {
     /** No valid amount has this value, and it propagates through further multiplications by nonzero factors. */
     private static final long OVERFLOW = Long.MIN_VALUE;
 
@@ -40,7 +40,7 @@ final class FillEffects implements RecordBatch {
     }
 
     /** Returns the index of the next fill to add. */
-    int getEnd() {
+    public int getEnd() {
         return end;
     }
 
@@ -48,7 +48,7 @@ final class FillEffects implements RecordBatch {
      * Adds the amounts of the next fill, unless they are zero, inexact or too large for this method. Cash is one 64 x
      * 64-bit product, (quantity x price) x (multiplier x missing price decimals).
      */
-    boolean tryAddAmounts(InstrumentTable instruments, int instrument) {
+    boolean tryAddAmounts(InstrumentView instruments, int instrument) {
         int quantityExponent = instruments.getQuantityScale(instrument) - fills.getQuantityScale(end);
         int priceExponent = instruments.getPriceScale(instrument) - fills.getPriceScale(end);
         if ((quantityExponent | priceExponent) < 0) {
@@ -73,7 +73,7 @@ final class FillEffects implements RecordBatch {
     }
 
     /** Encodes the records once all amounts are added. {@code bodies} is the buffer from which the fills were parsed. */
-    void encodeRecords(byte[] bodies, InstrumentTable instruments) {
+    void encodeRecords(byte[] bodies, InstrumentView instruments) {
         for (int index = start; index < end; index++) {
             int instrument = getInstrumentIndex(index);
             records.reserve(GAP_BYTES);
@@ -94,19 +94,19 @@ final class FillEffects implements RecordBatch {
                 + Prefetch.loadRange(records.getArray(), 0, records.getLength());
     }
 
-    int getInstrumentIndex(int index) {
+    public int getInstrumentIndex(int index) {
         return (int) (getField(index, INSTRUMENT_AND_RECORD_END) >>> Integer.SIZE);
     }
 
-    long getQuantity(int index) {
+    public long getQuantity(int index) {
         return getField(index, QUANTITY);
     }
 
-    long getCashHigh(int index) {
+    public long getCashHigh(int index) {
         return getField(index, CASH_HIGH);
     }
 
-    long getCashLow(int index) {
+    public long getCashLow(int index) {
         return getField(index, CASH_LOW);
     }
 

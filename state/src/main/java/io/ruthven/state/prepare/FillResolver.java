@@ -1,4 +1,4 @@
-package io.ruthven.state.booking;
+package io.ruthven.state.prepare;
 
 import io.ruthven.state.collection.Prefetch;
 import io.ruthven.state.history.FillHistory;
@@ -23,7 +23,7 @@ public final class FillResolver {
 
     private final FillHistory history;
     private final KeyProber prober;
-    private final Supplier<Ledger> currentLedger;
+    private final Supplier<ReferenceView> currentReference;
 
     /** Indexed by the top bits of a hash: the {@link #batchNumber} in which such a hash occurred last. */
     private final byte[] lastBatchNumbers = new byte[1 << SLOT_BITS];
@@ -31,43 +31,42 @@ public final class FillResolver {
     private byte batchNumber;
     private boolean[] mayBeOld = new boolean[PreparedBatch.MAX_COMMAND_COUNT];
 
-    /** {@code currentLedger} is thread-safe, and returns another ledger after the hash seed has changed. */
-    public FillResolver(FillHistory history, Supplier<Ledger> currentLedger) {
+    /** {@code currentReference} is thread-safe, and returns another view after the hash seed has changed. */
+    public FillResolver(FillHistory history, Supplier<ReferenceView> currentReference) {
         this.history = history;
-        this.prober = new KeyProber(history);
-        this.currentLedger = currentLedger;
+        this.prober = history.createProber();
+        this.currentReference = currentReference;
     }
 
     /** Does nothing if {@code batch} is already resolved for the current instruments. */
     public void resolveBatch(PreparedBatch batch) {
-        OverflowGuard book = currentLedger.get().getBook();
-        Object generation = book.getInstruments().getGeneration();
-        if (batch.resolvedGeneration != generation) {
-            batch.resolvedGeneration = generation;
-            batch.uncheckedKeys = probeKeys(batch.getBuffer(), batch.fills);
-            book.resolveIds(batch.fills, mayBeOld);
+        ReferenceView reference = currentReference.get();
+        Object generation = reference.instruments().getGeneration();
+        if (!batch.getResolution().isValidFor(generation)) {
+            KeyFilter uncheckedKeys = probeKeys(batch.getBuffer(), batch.getFills());
+            reference.resolveIds(batch.getFills(), mayBeOld);
             markPossibleRepeats(batch);
-            batch.effectCount = computeEffects(batch, book.getInstruments());
+            computeEffects(batch, reference.instruments());
+            batch.getResolution().complete(generation, uncheckedKeys);
         }
     }
 
-    /** Returns the number of leading fills whose effects are now in the batch. */
-    private int computeEffects(PreparedBatch batch, InstrumentTable instruments) {
-        int count = Math.min(batch.fills.getCount(), PreparedBatch.MAX_COMMAND_COUNT);
+    private static void computeEffects(PreparedBatch batch, InstrumentView instruments) {
+        FillEffects effects = batch.getEffects();
+        effects.reset(batch.getFills(), 0);
+        int count = Math.min(batch.getFills().getCount(), PreparedBatch.MAX_COMMAND_COUNT);
         if (count < MIN_EFFECT_COUNT) {
-            return 0;
+            return;
         }
-        Prefetch.keepLoads(instruments.prefetchUnits(batch.fills));
-        FillEffects effects = batch.effects;
-        effects.reset(batch.fills, 0);
+        Prefetch.keepLoads(instruments.prefetchUnits(batch.getFills()));
+
         for (int index = 0; index < count; index++) {
-            int instrument = batch.fills.getInstrumentIndex(index);
+            int instrument = batch.getFills().getInstrumentIndex(index);
             if (!instruments.hasRows(instrument) || !effects.tryAddAmounts(instruments, instrument)) {
                 break;
             }
         }
         effects.encodeRecords(batch.getBuffer(), instruments);
-        return effects.getEnd();
     }
 
     /** Ensures that the keys of a span are distinct, and that none is among the old keys. */
@@ -76,8 +75,8 @@ public final class FillResolver {
         for (int index = 0; index < batch.getCommandCount(); index++) {
             if (batch.hasOnlyFills(index)) {
                 int fillIndex = batch.getFirstFill(index);
-                int slot = (int) (batch.fills.getHash(fillIndex) >>> (Long.SIZE - SLOT_BITS));
-                if (lastBatchNumbers[slot] == batchNumber || batch.fills.mayBeOld(fillIndex)) {
+                int slot = (int) (batch.getFills().getHash(fillIndex) >>> (Long.SIZE - SLOT_BITS));
+                if (lastBatchNumbers[slot] == batchNumber || batch.getFills().mayBeOld(fillIndex)) {
                     batch.markForSingleApply(index);
                 }
                 lastBatchNumbers[slot] = batchNumber;

@@ -1,4 +1,4 @@
-package io.ruthven.state.booking;
+package io.ruthven.state.prepare;
 
 import io.ruthven.protocol.command.FillView;
 import io.ruthven.state.collection.KeyIndexer;
@@ -6,7 +6,7 @@ import io.ruthven.state.collection.Prefetch;
 import java.util.Arrays;
 
 /** Parsed fills in consecutive memory, so that handing them to another core moves 48 bytes each. Reusable. */
-final class FillList {
+public final class FillList {
     /** The key's offset, then one byte each for the lengths of key and body and the scales of quantity and price. */
     private static final int LAYOUT = 0;
 
@@ -26,6 +26,8 @@ final class FillList {
     private long[] fields = new long[INITIAL_CAPACITY * FIELD_COUNT];
     private long[] hashes = new long[INITIAL_CAPACITY];
     private int count;
+
+    FillList() {}
 
     /** Adds a fill, whose hash and hints are undefined until they are set. */
     void addFill(FillView fill) {
@@ -56,7 +58,7 @@ final class FillList {
         count = newCount;
     }
 
-    int getCount() {
+    public int getCount() {
         return count;
     }
 
@@ -65,61 +67,61 @@ final class FillList {
         return Prefetch.loadRange(fields, 0, count * FIELD_COUNT);
     }
 
-    int getKeyOffset(int index) {
+    public int getKeyOffset(int index) {
         return (int) (getField(index, LAYOUT) >>> 32);
     }
 
-    int getKeyLength(int index) {
+    public int getKeyLength(int index) {
         return (int) getField(index, LAYOUT) >>> 24;
     }
 
     /** Returns the length of the body, which starts with the key. */
-    int getBodyLength(int index) {
+    public int getBodyLength(int index) {
         return ((int) getField(index, LAYOUT) >>> 16) & 0xFF;
     }
 
-    int getQuantityScale(int index) {
+    public int getQuantityScale(int index) {
         return ((int) getField(index, LAYOUT) >>> 8) & 0xFF;
     }
 
-    int getPriceScale(int index) {
+    public int getPriceScale(int index) {
         return (int) getField(index, LAYOUT) & 0xFF;
     }
 
-    int getAccountId(int index) {
+    public int getAccountId(int index) {
         return (int) (getField(index, ACCOUNT_AND_INSTRUMENT) >>> 32);
     }
 
-    int getInstrumentId(int index) {
+    public int getInstrumentId(int index) {
         return (int) getField(index, ACCOUNT_AND_INSTRUMENT);
     }
 
-    long getUnscaledQuantity(int index) {
+    public long getUnscaledQuantity(int index) {
         return getField(index, QUANTITY);
     }
 
-    long getUnscaledPrice(int index) {
+    public long getUnscaledPrice(int index) {
         return getField(index, PRICE);
     }
 
-    int getEpochDay(int index) {
+    public int getEpochDay(int index) {
         return (int) getField(index, HINTS) >>> 16;
     }
 
-    int getSource(int index) {
+    public int getSource(int index) {
         return (int) getField(index, HINTS) & 0xFFFF;
     }
 
-    boolean hasSameDateAndSource(int index, int otherIndex) {
+    public boolean hasSameDateAndSource(int index, int otherIndex) {
         return (int) getField(index, HINTS) == (int) getField(otherIndex, HINTS);
     }
 
-    /** Returns the array of key hashes, which the caller may fill. */
-    long[] getHashes() {
+    /** Returns the array of key hashes, which only the resolver writes. */
+    public long[] getHashes() {
         return hashes;
     }
 
-    long getHash(int index) {
+    public long getHash(int index) {
         return hashes[index];
     }
 
@@ -130,12 +132,12 @@ final class FillList {
     }
 
     /** Returns false if the key is certainly not among the old keys of the history. */
-    boolean mayBeOld(int index) {
+    public boolean mayBeOld(int index) {
         return (getField(index, HINTS) & MAY_BE_OLD) != 0;
     }
 
     /** Returns {@link KeyIndexer#NO_INDEX} unless both the account and the instrument were found. */
-    int getInstrumentIndex(int index) {
+    public int getInstrumentIndex(int index) {
         return (int) (getField(index, HINTS) >> INSTRUMENT_INDEX_SHIFT);
     }
 

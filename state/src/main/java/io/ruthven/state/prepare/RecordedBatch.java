@@ -1,15 +1,13 @@
-package io.ruthven.state.booking;
+package io.ruthven.state.prepare;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.FillView;
 import io.ruthven.protocol.history.FillStamp;
 import io.ruthven.protocol.history.RecordKind;
-import io.ruthven.state.collection.Prefetch;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
-import java.util.function.Consumer;
 
 /** Consecutive history records, which one thread reads and resolves and another replays. Reusable. */
 public final class RecordedBatch {
@@ -50,24 +48,30 @@ public final class RecordedBatch {
         return true;
     }
 
-    /** Looks up accounts and instruments, on any thread. {@link #replayRecords} repeats the lookups that fail. */
-    public void resolveFills(Ledger ledger) {
-        ledger.getBook().resolveIds(fills, NO_OLD_KEYS);
+    /** Looks up accounts and instruments, on any thread. The replay repeats the lookups that fail. */
+    public void resolveFills(ReferenceView reference) {
+        reference.resolveIds(fills, NO_OLD_KEYS);
     }
 
-    /** Repeats the effects of plain fills on {@code ledger}, and passes each other record to {@code fallback}. */
-    void replayRecords(Ledger ledger, RowRemovals earlierRemovals, Consumer<HistoryRecord> fallback) {
-        Prefetch.keepLoads(ledger.getBook().getInstruments().prefetchUnits(fills));
-        int fillIndex = 0;
-        for (int index = 0; index < recordCount; index++) {
-            if (isFill[index]) {
-                earlierRemovals.flushTo(ledger.getContext().positions());
-            }
-            if (!isFill[index]
-                    || !ledger.tryReplayFill(fills, fillIndex++, positions[index], fillTimestampsMicros[index])) {
-                fallback.accept(getRecord(index));
-            }
-        }
+    public int getRecordCount() {
+        return recordCount;
+    }
+
+    /** Returns the records that pass {@link #isFill}, in order. */
+    public FillList getFills() {
+        return fills;
+    }
+
+    public boolean isFill(int index) {
+        return isFill[index];
+    }
+
+    public long getPosition(int index) {
+        return positions[index];
+    }
+
+    public long getFillTimestampMicros(int index) {
+        return fillTimestampsMicros[index];
     }
 
     private boolean hasCapacity() {
@@ -98,7 +102,7 @@ public final class RecordedBatch {
         return true;
     }
 
-    private HistoryRecord getRecord(int index) {
+    public HistoryRecord getRecord(int index) {
         int keyOffset = recordOffsets[index];
         int valueLength = recordOffsets[index + 1] - keyOffset - keyLengths[index];
         return new HistoryRecord()

@@ -1,0 +1,37 @@
+package io.ruthven.state.prepare;
+
+import io.ruthven.state.collection.KeyIndexer;
+
+/** Computes, on the sequencer, the effects that {@link FillResolver} has left out. A result is valid until the next call. */
+public final class EffectCalculator {
+    private final ReferenceView reference;
+    private final FillEffects effects = new FillEffects(new FillList());
+
+    public EffectCalculator(ReferenceView reference) {
+        this.reference = reference;
+    }
+
+    /** Returns effects without records. They end before {@code end} if the amounts of a fill cannot be computed here. */
+    public FillEffects computeAmounts(FillList fills, int start, int end) {
+        effects.reset(fills, start);
+        for (int index = start; index < end; index++) {
+            int instrument = fills.getInstrumentIndex(index);
+            if (instrument == KeyIndexer.NO_INDEX) {
+                instrument = reference.findInstrumentIndex(fills, index);
+            }
+            if (instrument == KeyIndexer.NO_INDEX || !effects.tryAddAmounts(reference.instruments(), instrument)) {
+                break;
+            }
+        }
+        return effects;
+    }
+
+    /** Does {@link #computeAmounts} and encodes the records, unless the batch already has the effects. */
+    public FillEffects getOrComputeEffects(PreparedBatch batch, int start, int end) {
+        if (end <= batch.getEffects().getEnd()) {
+            return batch.getEffects();
+        }
+        computeAmounts(batch.getFills(), start, end).encodeRecords(batch.getBuffer(), reference.instruments());
+        return effects;
+    }
+}

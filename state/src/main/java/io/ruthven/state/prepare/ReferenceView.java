@@ -1,0 +1,33 @@
+package io.ruthven.state.prepare;
+
+import io.ruthven.state.collection.KeyIndexer;
+import io.ruthven.state.collection.Prefetch;
+
+/** The accounts and instruments, as any thread may read them while the sequencer changes them. */
+public record ReferenceView(KeyIndexer accountIds, InstrumentView instruments) {
+    /** Sets the hints of {@code fills}, with overlapping cache misses. */
+    void resolveIds(FillList fills, boolean[] mayBeOld) {
+        int count = fills.getCount();
+        if (count > 1) {
+            long sum = 0;
+            for (int index = 0; index < count; index++) {
+                sum += accountIds.prefetchKey(fills.getAccountId(index))
+                        + instruments.getIds().prefetchKey(fills.getInstrumentId(index));
+            }
+            Prefetch.keepLoads(sum);
+        }
+        for (int index = 0; index < count; index++) {
+            fills.setHints(index, mayBeOld[index], findInstrumentIndex(fills, index));
+        }
+    }
+
+    /**
+     * Returns the index of the fill's instrument if both its IDs are defined, and otherwise {@link KeyIndexer#NO_INDEX}.
+     * A thread other than the sequencer may get the latter for defined IDs too.
+     */
+    int findInstrumentIndex(FillList fills, int index) {
+        return accountIds.findIndex(fills.getAccountId(index)) == KeyIndexer.NO_INDEX
+                ? KeyIndexer.NO_INDEX
+                : instruments.getIds().findIndex(fills.getInstrumentId(index));
+    }
+}
