@@ -12,9 +12,10 @@ final class BlockSearcher {
     private long lastBlock = -1;
     private byte[] lastBuffer = {};
 
-    /** Keeps the compiler from removing prefetching loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
+    /** Makes the next search start anew, after the contents of the buffer have changed. */
+    void reset() {
+        lastBlock = -1;
+    }
 
     /** Searches block number {@code block}, at {@code blockOffset}. The record is valid until the next call. */
     @Nullable
@@ -27,7 +28,7 @@ final class BlockSearcher {
             return record;
         }
         // Each record's offset depends on the previous header, so the search alone would take its misses one by one.
-        prefetchSink = Prefetch.loadRange(buffer, blockOffset, blockOffset + PAYLOAD_BYTES);
+        Prefetch.keepLoads(Prefetch.loadRange(buffer, blockOffset, blockOffset + PAYLOAD_BYTES));
         return parser.wrap(buffer, blockOffset).findKey(key, keyOffset, keyLength);
     }
 }

@@ -16,16 +16,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link KeyProber} of a {@link DiskFillHistory}. It searches a private copy of each block that the index names. */
 final class HistoryProber implements KeyProber {
-    private static final long NO_BLOCK = -1;
+    private static final int MAX_GAP_BLOCKS = 8;
 
     private final FingerprintIndex index;
     private final IndexProber indexProber;
     private final RecordLog log;
     private final SegmentFiles segments;
     private final BooleanSupplier isClosed;
-    private final BlockParser parser = new BlockParser();
-    private final byte[] blockBytes = new byte[BLOCK_BYTES];
-    private long loadedBlock = NO_BLOCK;
+    private final BlockSearcher searcher = new BlockSearcher();
+    private byte[] loadedBytes = new byte[BLOCK_BYTES];
+    private long firstLoadedBlock;
+    private int loadedBlockCount;
+    /** The block of the latest match. */
+    private long lastBlock;
 
     HistoryProber(FingerprintIndex index, RecordLog log, SegmentFiles segments, BooleanSupplier isClosed) {
         this.index = index;
@@ -57,15 +60,15 @@ final class HistoryProber implements KeyProber {
     }
 
     @Override
-    public @Nullable HistoryRecord find(long hash, byte[] key, int offset, int length, boolean mayRead) {
+    public @Nullable HistoryRecord find(long hash, byte[] key, int offset, int length, int maxReadBlockCount) {
         Candidates candidates = indexProber.findCandidates(hash);
         HistoryRecord record = null;
         try {
             for (int i = 0; record == null && i < candidates.getBlockCount(); i++) {
-                record = searchBlock(candidates.getBlock(i), key, offset, length, mayRead);
+                record = searchBlock(candidates.getBlock(i), key, offset, length, maxReadBlockCount);
             }
-            if (record == null && mayRead) {
-                record = searchRuns(candidates.getRuns(), hash, key, offset, length);
+            if (record == null && maxReadBlockCount > 0) {
+                record = searchRuns(candidates.getRuns(), hash, key, offset, length, maxReadBlockCount);
             }
         } catch (CorruptFileException e) {
             // The segment has reported the file, and the owner repeats the lookup.
@@ -76,35 +79,58 @@ final class HistoryProber implements KeyProber {
                 : record;
     }
 
-    /** Replayed fills arrive in their original order, so the previous block often saves the reads of the index file. */
-    private @Nullable HistoryRecord searchRuns(List<StoredRun> runs, long hash, byte[] key, int offset, int length) {
-        HistoryRecord record = loadedBlock == NO_BLOCK ? null : searchLoadedBlock(key, offset, length);
+    /** The blocks after the previous match often save the reads of the index file. */
+    private @Nullable HistoryRecord searchRuns(
+            List<StoredRun> runs, long hash, byte[] key, int offset, int length, int maxReadBlockCount) {
+        HistoryRecord record = null;
+        long endBlock = lastBlock + MAX_GAP_BLOCKS;
+        for (long block = lastBlock; record == null && block < endBlock; block++) {
+            record = searchLoadedBlock(block, key, offset, length);
+        }
         for (int run = 0; record == null && run < runs.size(); run++) {
-            loadedBlock = NO_BLOCK;
-            long[] blocks = segments.findBlocks(runs.get(run), hash, blockBytes);
+            loadedBlockCount = 0;
+            long[] blocks = segments.findBlocks(runs.get(run), hash, loadedBytes);
             for (int i = 0; record == null && i < blocks.length; i++) {
-                record = searchBlock(blocks[i], key, offset, length, true);
+                record = searchBlock(blocks[i], key, offset, length, maxReadBlockCount);
             }
         }
         return record;
     }
 
     /** Loads the block again after a miss, because the open block grows. */
-    private @Nullable HistoryRecord searchBlock(long block, byte[] key, int offset, int length, boolean mayRead) {
-        HistoryRecord record = block == loadedBlock ? searchLoadedBlock(key, offset, length) : null;
+    private @Nullable HistoryRecord searchBlock(long block, byte[] key, int offset, int length, int maxReadBlockCount) {
+        HistoryRecord record = searchLoadedBlock(block, key, offset, length);
         if (record != null) {
             return record;
         }
-        loadedBlock = NO_BLOCK;
-        if (log.copyCachedBlocks(block, 1, blockBytes) == 0
-                && !(mayRead && segments.readBlocks(block, 1, blockBytes))) {
-            return null;
-        }
-        loadedBlock = block;
-        return searchLoadedBlock(key, offset, length);
+        loadBlocks(block, maxReadBlockCount);
+        return searchLoadedBlock(block, key, offset, length);
     }
 
-    private @Nullable HistoryRecord searchLoadedBlock(byte[] key, int offset, int length) {
-        return parser.wrap(blockBytes, 0).findKey(key, offset, length);
+    /** Replayed fills arrive in their original order, so a read close after the previous match reads ahead. */
+    private void loadBlocks(long block, int maxReadBlockCount) {
+        searcher.reset();
+        firstLoadedBlock = block;
+        loadedBlockCount = log.copyCachedBlocks(block, 1, loadedBytes);
+        if (loadedBlockCount == 0 && maxReadBlockCount > 0) {
+            boolean isSequential = block > lastBlock && block <= lastBlock + MAX_GAP_BLOCKS;
+            int count = isSequential
+                    ? log.countWrittenBlocks(block, Math.min(maxReadBlockCount, RecordLog.BLOCKS_PER_STEP))
+                    : 1;
+            if (loadedBytes.length < count * BLOCK_BYTES) {
+                loadedBytes = new byte[RecordLog.BLOCKS_PER_STEP * BLOCK_BYTES];
+            }
+            loadedBlockCount = segments.readBlocks(block, count, loadedBytes) ? count : 0;
+        }
+    }
+
+    private @Nullable HistoryRecord searchLoadedBlock(long block, byte[] key, int offset, int length) {
+        if (block < firstLoadedBlock || block >= firstLoadedBlock + loadedBlockCount) {
+            return null;
+        }
+        HistoryRecord record = searcher.findKey(
+                block, loadedBytes, (int) (block - firstLoadedBlock) * BLOCK_BYTES, key, offset, length);
+        lastBlock = record == null ? lastBlock : block;
+        return record;
     }
 }

@@ -135,6 +135,14 @@ final class RecordLog {
         return recentBlocks.containsBlock(block);
     }
 
+    /** Returns how many blocks from the uncached {@code firstBlock} on, up to the limit, one file holds. Thread-safe. */
+    int countWrittenBlocks(long firstBlock, int maxBlockCount) {
+        long writtenEnd = writtenEndBlock;
+        return (int) Math.min(
+                maxBlockCount,
+                Math.min(writtenEnd, segments.findByBlock(firstBlock).endBlock()) - firstBlock);
+    }
+
     /** Does {@link #readBlocks} without the disk. Returns 0 if the first block is not cached. Thread-safe. */
     int copyCachedBlocks(long firstBlock, int maxBlockCount, byte[] target) {
         long publishedBytes = publishedEnd.getAcquire() - firstBlock * BLOCK_BYTES;

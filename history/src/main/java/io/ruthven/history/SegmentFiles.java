@@ -150,7 +150,7 @@ final class SegmentFiles {
         }
     }
 
-    private Segment findByBlock(long block) {
+    Segment findByBlock(long block) {
         return findFirst(segment -> segment.endBlock() > block);
     }
 

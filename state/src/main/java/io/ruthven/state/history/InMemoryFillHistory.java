@@ -177,7 +177,7 @@ public final class InMemoryFillHistory implements FillHistory {
         }
 
         @Override
-        public @Nullable HistoryRecord find(long hash, byte[] key, int offset, int length, boolean mayRead) {
+        public @Nullable HistoryRecord find(long hash, byte[] key, int offset, int length, int maxReadBlockCount) {
             return InMemoryFillHistory.this.find(hash, key, offset, length);
         }
     }

@@ -21,8 +21,10 @@ public interface KeyProber {
 
     /**
      * Returns the record of an open trade date with this key, which is valid until the next call. Null does not imply
-     * that the key is absent: a read may have failed, or been needed although {@code mayRead} is false.
+     * that the key is absent: a read may have failed, or not been allowed.
+     *
+     * @param maxReadBlockCount 0 searches memory only; more than 1 allows reading ahead for the following lookups
      */
     @Nullable
-    HistoryRecord find(long hash, byte[] key, int offset, int length, boolean mayRead);
+    HistoryRecord find(long hash, byte[] key, int offset, int length, int maxReadBlockCount);
 }

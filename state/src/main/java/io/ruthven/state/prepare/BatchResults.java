@@ -98,6 +98,11 @@ final class BatchResults {
         }
     }
 
+    @Nullable
+    Result getResult(int index) {
+        return isDuplicate(index) ? Result.ofDuplicate(originalPositions[index]) : findResult(index);
+    }
+
     private @Nullable Result findResult(int index) {
         return results == null ? null : results[index];
     }

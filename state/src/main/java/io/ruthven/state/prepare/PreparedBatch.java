@@ -176,6 +176,11 @@ public final class PreparedBatch {
         return results.getStatus(index);
     }
 
+    /** Returns null for a command that has simply applied at its own position, or has no result yet. */
+    public @Nullable Result getResult(int index) {
+        return results.getResult(index);
+    }
+
     /** Passes the result of every command to {@code sink}, in order. Requires that the batch has been applied. */
     public void emitResults(ResultSink sink) {
         results.emitResults(getCommandCount(), sink);

@@ -1,8 +1,6 @@
 package io.ruthven.state.prepare;
 
 import io.ruthven.state.history.FillHistory;
-import io.ruthven.state.history.HistoryRecord;
-import io.ruthven.state.history.KeyProber;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
 
@@ -12,20 +10,25 @@ import java.util.function.LongSupplier;
  * uses an instance at a time.
  */
 public final class RetryFinder {
-    /** Follows a fill's key in the key of the record that its first amendment writes. */
-    private static final byte FIRST_REVISION = 1;
+    /** More lookups than these would delay the caller's other connections, so a reader does them even in memory. */
+    private static final int MAX_INLINE_LOOKUP_COUNT = 16;
 
     private final FillHistory history;
     private final LongSupplier completedPosition;
+    private final RetryMatcher inlineMatcher;
+    /** Shared by the reader threads, under its lock. */
+    private final ArrayDeque<RetryMatcher> idleMatchers = new ArrayDeque<>();
     /** In the order of their last use, so the first is the most likely to be idle. */
-    private final ArrayDeque<Search> searches = new ArrayDeque<>();
+    private final ArrayDeque<ReadTask> tasks = new ArrayDeque<>();
 
+    private final int[] deferredCommands = new int[PreparedBatch.MAX_COMMAND_COUNT];
     private boolean[] mayBeNew = new boolean[PreparedBatch.MAX_COMMAND_COUNT];
 
     /** {@code completedPosition} is thread-safe, and returns a position up to which the history has every record. */
     public RetryFinder(FillHistory history, LongSupplier completedPosition) {
         this.history = history;
         this.completedPosition = completedPosition;
+        this.inlineMatcher = new RetryMatcher(history, completedPosition);
     }
 
     /**
@@ -33,99 +36,85 @@ public final class RetryFinder {
      * belongs to a reader thread until that runs {@code onDone}.
      */
     public boolean answerRetries(PreparedBatch batch, Runnable onDone) {
-        if (searches.isEmpty() || searches.getFirst().isReading) {
-            searches.addFirst(new Search(batch, onDone));
+        int deferredCount = answerFromMemory(batch);
+        if (deferredCount > 0) {
+            ReadTask task =
+                    tasks.isEmpty() || tasks.getFirst().isRunning ? new ReadTask(batch, onDone) : tasks.removeFirst();
+            tasks.addLast(task);
+            task.start(batch, deferredCount, onDone);
         }
-        Search search = searches.getFirst();
-        if (search.searchMemory(batch)) {
-            return true;
-        }
-        searches.addLast(searches.removeFirst());
-        search.startReads(batch, onDone);
-        return false;
+        return deferredCount == 0;
     }
 
-    /** The lookups of one batch. Reusable. */
-    private final class Search implements Runnable {
-        private final KeyProber prober = history.createProber();
-        private final byte[] revisionKey = new byte[FillHistory.MAX_KEY_BYTES + 1];
-        private final int[] unreadCommands = new int[PreparedBatch.MAX_COMMAND_COUNT];
-        private int unreadCount;
-        private PreparedBatch waitingBatch;
-        private Runnable onReadsDone;
-        volatile boolean isReading;
+    /** Returns the number of {@link #deferredCommands}. */
+    private int answerFromMemory(PreparedBatch batch) {
+        FillList fills = batch.getFills();
+        if (mayBeNew.length < fills.getCount()) {
+            mayBeNew = new boolean[fills.getHashes().length];
+        }
+        inlineMatcher.prober.probeNewKeys(fills.getHashes(), fills.getCount(), mayBeNew);
+        int lookupCount = 0;
+        int deferredCount = 0;
+        for (int command = 0; command < batch.getCommandCount(); command++) {
+            int index = batch.getFirstFill(command);
+            if (!batch.isSingleFill(command)
+                    || !(mayBeNew[index] || fills.mayBeOld(index))
+                    || batch.hasEarlyResult(command)) {
+                continue;
+            }
+            if (++lookupCount > MAX_INLINE_LOOKUP_COUNT || inlineMatcher.prober.needsRead(fills.getHash(index))) {
+                deferredCommands[deferredCount++] = command;
+            } else {
+                inlineMatcher.answerRetry(batch, command, 0);
+            }
+        }
+        return deferredCount;
+    }
 
-        Search(PreparedBatch batch, Runnable onDone) {
-            waitingBatch = batch;
-            onReadsDone = onDone;
+    private RetryMatcher takeMatcher() {
+        synchronized (idleMatchers) {
+            return idleMatchers.isEmpty() ? new RetryMatcher(history, completedPosition) : idleMatchers.pop();
+        }
+    }
+
+    private void returnMatcher(RetryMatcher matcher) {
+        synchronized (idleMatchers) {
+            idleMatchers.push(matcher);
+        }
+    }
+
+    /** The deferred lookups of one batch. Reusable. */
+    private final class ReadTask implements Runnable {
+        private final int[] commands = new int[PreparedBatch.MAX_COMMAND_COUNT];
+        private int commandCount;
+        private PreparedBatch batch;
+        private Runnable onDone;
+        volatile boolean isRunning;
+
+        ReadTask(PreparedBatch batch, Runnable onDone) {
+            this.batch = batch;
+            this.onDone = onDone;
         }
 
-        /** Returns true if no command needs the disk. */
-        boolean searchMemory(PreparedBatch batch) {
-            FillList fills = batch.getFills();
-            if (mayBeNew.length < fills.getCount()) {
-                mayBeNew = new boolean[fills.getHashes().length];
-            }
-            prober.probeNewKeys(fills.getHashes(), fills.getCount(), mayBeNew);
-            unreadCount = 0;
-            for (int command = 0; command < batch.getCommandCount(); command++) {
-                int index = batch.getFirstFill(command);
-                if (!batch.isSingleFill(command)
-                        || !(mayBeNew[index] || fills.mayBeOld(index))
-                        || batch.hasEarlyResult(command)) {
-                    continue;
-                }
-                if (prober.needsRead(fills.getHash(index))) {
-                    unreadCommands[unreadCount++] = command;
-                } else {
-                    answerRetry(batch, command, false);
-                }
-            }
-            return unreadCount == 0;
-        }
-
-        void startReads(PreparedBatch batch, Runnable onDone) {
-            waitingBatch = batch;
-            onReadsDone = onDone;
-            isReading = true;
+        void start(PreparedBatch newBatch, int deferredCount, Runnable newOnDone) {
+            System.arraycopy(deferredCommands, 0, commands, 0, deferredCount);
+            commandCount = deferredCount;
+            batch = newBatch;
+            onDone = newOnDone;
+            isRunning = true;
             history.getReadExecutor().execute(this);
         }
 
         @Override
         public void run() {
-            for (int i = 0; i < unreadCount; i++) {
-                answerRetry(waitingBatch, unreadCommands[i], true);
+            RetryMatcher matcher = takeMatcher();
+            for (int i = 0; i < commandCount; i++) {
+                matcher.answerRetry(batch, commands[i], commandCount - i);
             }
-            Runnable onDone = onReadsDone;
-            isReading = false;
-            onDone.run();
-        }
-
-        /**
-         * The order of the three reads matters. A fill's own command may amend it, so only an original that was complete
-         * before the second counts. Closing a date drops its amendments, so the lookup, which checks the date, is last.
-         */
-        private void answerRetry(PreparedBatch batch, int command, boolean mayRead) {
-            FillList fills = batch.getFills();
-            int index = batch.getFirstFill(command);
-            int offset = fills.getKeyOffset(index);
-            int keyLength = fills.getKeyLength(index);
-            long maxPosition = completedPosition.getAsLong();
-            if (mayBeAmended(batch.getBuffer(), offset, keyLength)) {
-                return;
-            }
-            HistoryRecord original = prober.find(fills.getHash(index), batch.getBuffer(), offset, keyLength, mayRead);
-            if (original != null
-                    && original.getPosition() <= maxPosition
-                    && original.startsWith(batch.getBuffer(), offset, fills.getBodyLength(index))) {
-                batch.setEarlyDuplicate(command, original.getPosition());
-            }
-        }
-
-        private boolean mayBeAmended(byte[] key, int offset, int length) {
-            System.arraycopy(key, offset, revisionKey, 0, length);
-            revisionKey[length] = FIRST_REVISION;
-            return prober.mayContain(history.hashKey(revisionKey, 0, length + 1));
+            returnMatcher(matcher);
+            Runnable callback = onDone;
+            isRunning = false;
+            callback.run();
         }
     }
 }

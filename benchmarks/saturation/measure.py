@@ -1,0 +1,84 @@
+"""Runs `bin/ruthven bench` with the given arguments and summarizes what the machine did in the first measured period."""
+
+import json
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+SAMPLE_SECONDS = float(os.environ.get("SAMPLE_SECONDS", "6"))
+RESULT_FIELDS = ("fills_per_second", "ack_ms", "cut_ms", "elections", "highest_rate", "max_fills_per_second", "throughput_ratio")
+
+
+def read_thread_ticks(pid):
+    """Returns the CPU ticks of each pool of threads."""
+    ticks = Counter()
+    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+        try:
+            name, fields = path.read_text().split("(", 1)[1].rsplit(")", 1)
+        except OSError:
+            continue
+        ticks[re.sub(r"[-#]\d*$", "", name)] += sum(map(int, fields.split()[11:13]))
+    return ticks
+
+
+def read_machine_counters():
+    cpu = [int(field) / TICKS_PER_SECOND for field in Path("/proc/stat").read_text().split()[1:9]]
+    counters = Counter(idle_cores=cpu[3] + cpu[4], stolen_cores=cpu[7])
+    for path in Path("/sys/block").glob("*/stat"):
+        fields = [int(field) for field in path.read_text().split()]
+        counters.update(reads=fields[0], writes=fields[4], written_mb=fields[6] * 512 / 1e6)
+    return counters
+
+
+def sample_machine(pids):
+    """Returns one line for the machine and one for each process, with rates per second."""
+    machine, threads = read_machine_counters(), [read_thread_ticks(pid) for pid in pids]
+    time.sleep(SAMPLE_SECONDS)
+    lines = [" ".join(f"{name} {value / SAMPLE_SECONDS:.1f}" for name, value in (read_machine_counters() - machine).items())]
+    scale = TICKS_PER_SECOND * SAMPLE_SECONDS
+    for pid, before in zip(pids, threads, strict=True):
+        ticks = read_thread_ticks(pid) - before
+        pools = " ".join(f"{name} {count / scale:.2f}" for name, count in ticks.most_common(8) if count > 0.1 * scale)
+        lines.append(f"{ticks.total() / scale:.1f} cores: {pools}")
+    return lines
+
+
+def describe_pauses(directory, start_ms):
+    pauses = [
+        float(duration)
+        for log in directory.glob("gc-*.log")
+        for time_ms, duration in re.findall(r"\[(\d+)ms\].* Pause .* ([\d.]+)ms", log.read_text())
+        if int(time_ms) >= start_ms
+    ]
+    return f"{len(pauses)} collector pauses in all replicas, the longest {max(pauses, default=0)} ms"
+
+
+def run_benchmark(directory, arguments):
+    gc_log = f"--jvm-option=-Xlog:gc,gc+phases:file={directory}/gc-%p.log:timemillis"
+    command = ["bin/ruthven", "bench", "--json", f"--directory={directory}", gc_log, *arguments]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as bench:
+        messages, lines, start_ms = [], [], 0
+        for message in bench.stderr:
+            messages.append(message)
+            if message.startswith("Measuring") and not lines:
+                start_ms = time.time() * 1000
+                pids = [int(path.read_text().split()[0]) for path in directory.rglob("replica-*.pid")]
+                lines = sample_machine([*pids, bench.pid])
+        output = bench.stdout.read()
+    if bench.returncode != 0:
+        sys.exit("".join(messages[-5:]))
+    result = json.loads(output)
+    print(*lines, describe_pauses(directory, start_ms), sep="\n")
+    print(*(f"{step['rate']}:{step['p99']}" for step in result.get("steps", ())), end=" ")
+    print(json.dumps({field: result[field] for field in RESULT_FIELDS if field in result}).replace('"', ""))
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch:
+        run_benchmark(Path(scratch), sys.argv[1:])
