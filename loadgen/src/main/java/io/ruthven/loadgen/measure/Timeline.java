@@ -19,7 +19,7 @@ public final class Timeline {
     private static final int SIGNIFICANT_DIGITS = 2;
 
     /** The figures of one bucket. */
-    public record Point(long startNs, Latency latency, long responsesPerSecond) {}
+    public record Point(long startNs, Latency latency, long responsesPerSecond, double longestGapMs) {}
 
     private static final class Bucket {
         final Interval interval;
@@ -91,7 +91,7 @@ public final class Timeline {
                 .map(bucket -> new Point(
                         bucket.interval.startNs(),
                         Latency.fromMicros(bucket.latencyMicros),
-                        Math.round(bucket.responseCount / bucket.interval.getSeconds())))
+                        Math.round(bucket.responseCount / bucket.interval.getSeconds()), bucket.longestGapNs / 1e6))
                 .toList();
     }
 
