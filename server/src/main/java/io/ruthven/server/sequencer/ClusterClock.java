@@ -40,6 +40,7 @@ final class ClusterClock {
     private final int majority;
     private final long[] readings;
     private long offsetMicros;
+private long skewMicros;
 
     ClusterClock(Clock clock, List<Integer> peerIds, int majority) {
         this.clock = clock;
@@ -75,15 +76,14 @@ final class ClusterClock {
             timeMicros = count < majority ? continuedMicros : Math.max(continuedMicros, readings[count - majority]);
         }
         offsetMicros = timeMicros - monotonicMicros;
+skewMicros = ownMicros - (readings[(count - 1) / 2] + readings[count / 2]) / 2;
         return timeMicros;
     }
 
-    /** Returns how far this replica's clock is ahead of the median of the voters that it hears. */
-    long measureSkewMicros() {
-        long ownMicros = clock.getEpochMicros();
-        int count = sortReadings(ownMicros, getMonotonicMicros());
-        return ownMicros - (readings[(count - 1) / 2] + readings[count / 2]) / 2;
-    }
+    /** Returns how far this replica's clock was ahead of the voters' median at the latest {@link #advanceTime}. */
+    long getSkewMicros() { return skewMicros; }
+
+    long getOwnEpochMicros() { return clock.getEpochMicros(); }
 
     /** Names the peers whose clocks disagree with this replica's, or returns an empty string. */
     String describeDisagreement() {

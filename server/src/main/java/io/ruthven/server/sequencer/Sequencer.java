@@ -253,7 +253,7 @@ public final class Sequencer {
                 submissionCount,
                 raft.getCommitIndex());
         clockStatus = new ClockStatus(
-                peers.getClusterClock().measureSkewMicros(),
+                peers.getClusterClock().getSkewMicros(),
                 applier.isLoaded() && raft.isLeader()
                         ? Math.max(0, applier.getState().getTimestampMicros() - agreedMicros)
                         : 0);

@@ -80,33 +80,14 @@ public record ReplicaSettings(
     }
 
     public ReplicaSettings withMaxConnections(int count) {
-        return new ReplicaSettings(
-                raft,
-                sequencer,
-                threads,
-                log,
-                store,
-                history,
-                positions,
-                cuts,
-                count,
-                pretouchBytes,
-                warmUpRoundCount,
-                maxStateMachineVersion);
+        return withLimits(count, maxStateMachineVersion);
     }
 
     public ReplicaSettings withMaxStateMachineVersion(int version) {
-        return new ReplicaSettings(
-                raft,
-                sequencer,
-                threads,
-                log,
-                store,
-                history,
-                positions,
-                cuts,
-                maxConnections,
-                pretouchBytes,
+        return withLimits(maxConnections, version); }
+
+private ReplicaSettings withLimits(int connectionCount, int version) {
+return new ReplicaSettings( raft, sequencer, threads, log, store, history, positions, cuts, connectionCount, pretouchBytes,
                 warmUpRoundCount,
                 version);
     }

@@ -24,7 +24,7 @@ class ClusterClockTest implements Clock {
         addSamples(0, 0);
 
         assertThat(clock.advanceTime()).isEqualTo(trueMicros);
-        assertThat(clock.measureSkewMicros()).isEqualTo(errorMicros);
+        assertThat(clock.getSkewMicros()).isEqualTo(errorMicros);
     }
 
     @ParameterizedTest
