@@ -142,40 +142,40 @@ class SubmissionTest {
     }
 
     /** F34. */
-@Test
-void leavesDeposedLeaderThatKeepsAnsweringOverloaded() {
-var result = client.submit(createFill("a"));
-for (int count = 0; count < 10; count++) {
-leader.takeCall().sendFailure(ErrorCode.OVERLOADED);
-cluster.advanceMs(100);
-}
-Call stale = leader.takeCall();
+    @Test
+    void leavesDeposedLeaderThatKeepsAnsweringOverloaded() {
+        var result = client.submit(createFill("a"));
+        for (int count = 0; count < 10; count++) {
+            leader.takeCall().sendFailure(ErrorCode.OVERLOADED);
+            cluster.advanceMs(100);
+        }
+        Call stale = leader.takeCall();
 
-successor.announceLeader(2, 2);
-stale.sendFailure(ErrorCode.OVERLOADED);
-leader.announceLeader(1, 1);
-successor.takeCall().sendResults(7, Result.ofApplied(7));
+        successor.announceLeader(2, 2);
+        stale.sendFailure(ErrorCode.OVERLOADED);
+        leader.announceLeader(1, 1);
+        successor.takeCall().sendResults(7, Result.ofApplied(7));
 
-assertThat(result).isCompletedWithValue(Result.ofApplied(7));
-assertThat(client.submit(createFill("b"))).isNotDone();
-assertThat(successor.takeCall().decodeCommands()).containsExactly(createFill("b"));
-cluster.advanceMs(100);
-assertThat(leader.hasCall()).isFalse();
-}
+        assertThat(result).isCompletedWithValue(Result.ofApplied(7));
+        assertThat(client.submit(createFill("b"))).isNotDone();
+        assertThat(successor.takeCall().decodeCommands()).containsExactly(createFill("b"));
+        cluster.advanceMs(100);
+        assertThat(leader.hasCall()).isFalse();
+    }
 
-/** F34. */
-@Test
-void endsBackoffAtNoticeOfNewLeader() {
-assertThat(client.submit(createFill("a"))).isNotDone();
-leader.takeCall().sendFailure(ErrorCode.OVERLOADED);
+    /** F34. */
+    @Test
+    void endsBackoffAtNoticeOfNewLeader() {
+        assertThat(client.submit(createFill("a"))).isNotDone();
+        leader.takeCall().sendFailure(ErrorCode.OVERLOADED);
 
-successor.announceLeader(2, 2);
+        successor.announceLeader(2, 2);
 
-assertThat(successor.takeCall().decodeCommands()).containsExactly(createFill("a"));
-}
+        assertThat(successor.takeCall().decodeCommands()).containsExactly(createFill("a"));
+    }
 
-@Test
-void probesOverloadedLeaderWithOldestBatchOnly() {
+    @Test
+    void probesOverloadedLeaderWithOldestBatchOnly() {
         var first = client.submit(createFill("a"));
         Call refused = leader.takeCall();
         var second = client.submit(createFill("b"));

@@ -2,8 +2,8 @@ package io.ruthven.consensus;
 
 /**
  * The silence after which a follower suspects its leader. It is the configured election timeout, but rises to the
- * quorum timeout while stalls are likely: after a start-up with a stall, and while this voter or its leader stalls
- * repeatedly. The constants are derived in journal/failure-detection.md.
+ * quorum timeout while stalls are likely: after a start-up with a stall, and while both this voter and its leader
+ * observe repeated stalls. The constants are derived in journal/failure-detection.md.
  */
 final class ElectionTimeout {
     /** If this voter stalled while it loaded its classes, a leader that started at the same time will too. */
@@ -17,13 +17,13 @@ final class ElectionTimeout {
     private final RaftSettings settings;
     private final long minTimeoutNs;
     private final long maxTimeoutNs;
+    private final StallSum allStalls = new StallSum();
+
+    /** Excludes the silences of other leaders, which do not predict this voter's. */
+    private final StallSum ownStalls = new StallSum();
+
     private long startUpEndNs;
     private boolean hasStalled;
-
-    /** The exponentially decaying sum of recent stalls, as of {@link #lastStallNs}. */
-    private long stallSumNs;
-
-    private long lastStallNs;
 
     ElectionTimeout(RaftSettings settings) {
         this.settings = settings;
@@ -31,14 +31,24 @@ final class ElectionTimeout {
         maxTimeoutNs = Math.max(minTimeoutNs, settings.quorumTimeoutNs());
     }
 
-    long getTimeoutNs(long nowNs) {
-        return hasStalled && nowNs < startUpEndNs ? maxTimeoutNs : computeStallTimeoutNs(nowNs);
+    /**
+     * {@code leaderLimitNs} is the leader's {@link #getSilenceLimitNs}. Stalls that the leader has not observed affect
+     * only a minority, which cannot win a pre-vote, so they must not delay a failover.
+     */
+    long getTimeoutNs(long leaderLimitNs, long nowNs) {
+        return hasStalled && nowNs < startUpEndNs
+                ? maxTimeoutNs
+                : Math.min(allStalls.computeTimeoutNs(nowNs), Math.max(minTimeoutNs, leaderLimitNs));
+    }
+
+    long getSilenceLimitNs(long nowNs) {
+        return ownStalls.computeTimeoutNs(nowNs);
     }
 
     /** Returns whether a leader that no quorum has answered for {@code silenceNs} should step down. */
     boolean isQuorumLost(long silenceNs, long nowNs) {
         long excessNs = silenceNs - settings.quorumTimeoutNs();
-        return excessNs > 0 && excessNs > QUORUM_EXTENSION_FACTOR * (computeStallTimeoutNs(nowNs) - minTimeoutNs);
+        return excessNs > 0 && excessNs > QUORUM_EXTENSION_FACTOR * (allStalls.computeTimeoutNs(nowNs) - minTimeoutNs);
     }
 
     /** Reports that a leader or a candidate exists. The first report begins the start-up period. */
@@ -48,27 +58,41 @@ final class ElectionTimeout {
         }
     }
 
-    /**
-     * Records the time between two ticks, or between two messages of one leader. Returns true if it is the stall that
-     * raises the timeout above the configured one. One stall alone never does, however long it is.
-     */
-    boolean recordInterval(long intervalNs, long nowNs) {
-        long stallNs = intervalNs - 2 * settings.heartbeatIntervalNs();
-        hasStalled |= stallNs > 0;
-        if (stallNs <= 0 || startUpEndNs == 0) {
-            return false;
+    /** Returns true if {@code intervalNs} is the stall that raises {@link #getSilenceLimitNs} above the minimum. */
+    boolean recordOwnInterval(long intervalNs, long nowNs) {
+        allStalls.addInterval(intervalNs, nowNs);
+        return ownStalls.addInterval(intervalNs, nowNs);
+    }
+
+    /** Records the time between two messages of one leader. */
+    void recordLeaderInterval(long intervalNs, long nowNs) {
+        allStalls.addInterval(intervalNs, nowNs);
+    }
+
+    /** An exponentially decaying sum of stalls. One stall alone never raises its timeout, however long it is. */
+    private final class StallSum {
+        private long sumNs;
+        private long lastStallNs;
+
+        /** Returns true if {@code intervalNs} raises the timeout above the minimum. */
+        boolean addInterval(long intervalNs, long nowNs) {
+            long stallNs = intervalNs - 2 * settings.heartbeatIntervalNs();
+            hasStalled |= stallNs > 0;
+            if (stallNs <= 0 || startUpEndNs == 0) {
+                return false;
+            }
+            boolean wasMinimal = computeTimeoutNs(nowNs) == minTimeoutNs;
+            sumNs = computeSumNs(nowNs) + Math.min(stallNs, minTimeoutNs);
+            lastStallNs = nowNs;
+            return wasMinimal && computeTimeoutNs(nowNs) > minTimeoutNs;
         }
-        boolean wasMinimal = computeStallTimeoutNs(nowNs) == minTimeoutNs;
-        stallSumNs = computeStallSumNs(nowNs) + Math.min(stallNs, minTimeoutNs);
-        lastStallNs = nowNs;
-        return wasMinimal && computeStallTimeoutNs(nowNs) > minTimeoutNs;
-    }
 
-    private long computeStallTimeoutNs(long nowNs) {
-        return Math.max(minTimeoutNs, Math.min(maxTimeoutNs, computeStallSumNs(nowNs) - minTimeoutNs));
-    }
+        long computeTimeoutNs(long nowNs) {
+            return Math.max(minTimeoutNs, Math.min(maxTimeoutNs, computeSumNs(nowNs) - minTimeoutNs));
+        }
 
-    private long computeStallSumNs(long nowNs) {
-        return (long) (stallSumNs * StrictMath.exp((lastStallNs - nowNs) / STALL_DECAY_NS));
+        private long computeSumNs(long nowNs) {
+            return (long) (sumNs * StrictMath.exp((lastStallNs - nowNs) / STALL_DECAY_NS));
+        }
     }
 }

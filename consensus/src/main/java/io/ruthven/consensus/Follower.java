@@ -122,7 +122,8 @@ final class Follower implements Role {
     }
 
     private long getElectionTimeoutNs() {
-        return context.electionTimeout.getTimeoutNs(context.getRunningTimeNs());
+        long limitNs = leaderSlot == NO_SLOT ? Long.MAX_VALUE : context.silenceLimitsNs[leaderSlot];
+        return context.electionTimeout.getTimeoutNs(limitNs, context.getRunningTimeNs());
     }
 
     /** The first condition keeps the computation of the timeout out of every tick of a healthy cluster. */
@@ -158,7 +159,7 @@ final class Follower implements Role {
         hasGrantedPreVote = false;
         lastContactNs = context.getRunningTimeNs();
         if (slot == getLeaderSlot()) {
-            context.recordInterval(silenceNs);
+            context.electionTimeout.recordLeaderInterval(silenceNs, lastContactNs);
             return;
         }
         if (leaderSlot != NO_SLOT && leaderSlot != slot) {

@@ -255,6 +255,7 @@ final class Leader implements Role {
             return;
         }
         confirmedRound = acknowledgedRounds.getQuorumValue();
+        context.recordOwnInterval(context.getRunningTimeNs() - confirmedNs);
         confirmedNs = context.getRunningTimeNs();
         while (!pendingReads.isEmpty() && pendingReads.element().round() <= confirmedRound) {
             PendingRead read = pendingReads.remove();

@@ -27,6 +27,9 @@ final class RaftContext {
 
     final BitSet slowVoters = new BitSet();
 
+    /** By slot, the peer's {@link RaftNode#getSilenceLimitNs}; {@link Long#MAX_VALUE} until it reports one. */
+    final long[] silenceLimitsNs;
+
     /** By slot, when a leader reported that it hears no majority; {@link Long#MAX_VALUE} unless that still holds. */
     private final long[] unansweredSinceNs;
 
@@ -62,6 +65,8 @@ final class RaftContext {
         electionTimeout = new ElectionTimeout(settings);
         unansweredSinceNs = new long[voters.getCount()];
         Arrays.fill(unansweredSinceNs, Long.MAX_VALUE);
+        silenceLimitsNs = new long[voters.getCount()];
+        Arrays.fill(silenceLimitsNs, Long.MAX_VALUE);
         role = new Follower(this);
     }
 
@@ -76,7 +81,7 @@ final class RaftContext {
     void advanceTime(long nowNs) {
         runningTimeNs += Math.max(0, Math.min(nowNs - lastTickNs, settings.heartbeatIntervalNs()));
         if (lastTickNs != 0) {
-            recordInterval(nowNs - lastTickNs);
+            recordOwnInterval(nowNs - lastTickNs);
         }
         lastTickNs = nowNs;
         long durableIndex = log.getDurableIndex();
@@ -86,10 +91,10 @@ final class RaftContext {
         }
     }
 
-    /** Records the time between two ticks, or between two messages of one leader. */
-    void recordInterval(long intervalNs) {
-        if (electionTimeout.recordInterval(intervalNs, runningTimeNs)) {
-            host.onStatusChanged("extended the election timeout, because this replica or its leader stalls repeatedly");
+    /** Records the time between two ticks, or between two responses of this leader's quorum. */
+    void recordOwnInterval(long intervalNs) {
+        if (electionTimeout.recordOwnInterval(intervalNs, runningTimeNs)) {
+            host.onStatusChanged("extended the election timeout, because this replica or its quorum stalls repeatedly");
         }
     }
 

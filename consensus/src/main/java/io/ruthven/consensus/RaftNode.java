@@ -92,6 +92,16 @@ public final class RaftNode {
         return context.getRole() instanceof Leader leader && leader.isUnanswered();
     }
 
+    /** Returns the election timeout that this voter needs as a leader, given its own stalls and those of its quorum. */
+    public long getSilenceLimitNs() {
+        return context.electionTimeout.getSilenceLimitNs(context.getRunningTimeNs());
+    }
+
+    /** Reports the latest result of a peer's {@link #getSilenceLimitNs}. */
+    public void setPeerSilenceLimit(int peerId, long limitNs) {
+        context.silenceLimitsNs[voters.getSlot(peerId)] = limitNs;
+    }
+
     /** Reports a closed connection. If the peer is the leader, a pre-vote starts without the election timeout. */
     public void onPeerDisconnected(int peerId) {
         int slot = voters.getSlot(peerId);

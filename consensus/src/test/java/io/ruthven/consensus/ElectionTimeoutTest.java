@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class ElectionTimeoutTest extends ThreeVoterFixture {
@@ -78,6 +79,47 @@ class ElectionTimeoutTest extends ThreeVoterFixture {
         assertThat(measureFailoverMs()).isLessThan(MAX_NORMAL_FAILOVER_MS);
     }
 
+    @Test
+    void pastStallsOfOneFollowerDoNotDelayAFailover() {
+        cluster.runForMillis(START_UP_MS);
+        for (int count = 0; count < 20; count++) {
+            stallVoter(c, 200);
+            dropPackets(packet -> packet.recipientId() == c.id, 120);
+        }
+        assertThat(measureFailoverMs()).isLessThan(MAX_NORMAL_FAILOVER_MS);
+    }
+
+    @Test
+    void stallsOfAnEarlierLeaderDoNotDelayAFailover() {
+        cluster.runForMillis(START_UP_MS);
+        for (int count = 0; count < 20; count++) {
+            stallLeader(90);
+        }
+        assertThat(a.node.transferLeadership(b.id)).isTrue();
+        cluster.runForMillis(100);
+        assertThat(b.node.isLeader()).isTrue();
+        b.paused = true;
+        assertThat(cluster.runUntil(() -> a.node.isLeader() || c.node.isLeader()))
+                .isLessThan(MAX_NORMAL_FAILOVER_MS);
+    }
+
+    @Test
+    void repeatedSilenceOfAllLinksExtendsTheTimeout() {
+        cluster.runForMillis(START_UP_MS);
+        for (int count = 0; count < 15; count++) {
+            dropPackets(packet -> packet.senderId() == a.id, 90);
+        }
+        dropPackets(packet -> packet.senderId() == a.id, 400);
+        assertNoElection();
+    }
+
+    private void dropPackets(Predicate<TestCluster.Packet> filter, int durationMs) {
+        cluster.dropFilter = filter;
+        cluster.runForMillis(durationMs);
+        cluster.dropFilter = packet -> false;
+        cluster.runForMillis(100);
+    }
+
     private void overloadVoters() {
         cluster.runForMillis(START_UP_MS);
         for (int count = 0; count < 20; count++) {
@@ -91,9 +133,13 @@ class ElectionTimeoutTest extends ThreeVoterFixture {
     }
 
     private void stallLeader(int durationMs) {
-        a.paused = true;
+        stallVoter(a, durationMs);
+    }
+
+    private void stallVoter(TestVoter voter, int durationMs) {
+        voter.paused = true;
         cluster.runForMillis(durationMs);
-        a.paused = false;
+        voter.paused = false;
         cluster.runForMillis(100);
     }
 

@@ -71,6 +71,7 @@ final class TestVoter implements RaftHost {
             if (peer.id != id) {
                 peer.node.setPeerServing(id, node.isServing());
                 peer.node.setPeerUnanswered(id, node.isUnansweredLeader());
+                peer.node.setPeerSilenceLimit(id, node.getSilenceLimitNs());
             }
         }
     }

@@ -91,7 +91,8 @@ public final class Timeline {
                 .map(bucket -> new Point(
                         bucket.interval.startNs(),
                         Latency.fromMicros(bucket.latencyMicros),
-                        Math.round(bucket.responseCount / bucket.interval.getSeconds()), bucket.longestGapNs / 1e6))
+                        Math.round(bucket.responseCount / bucket.interval.getSeconds()),
+                        bucket.longestGapNs / 1e6))
                 .toList();
     }
 

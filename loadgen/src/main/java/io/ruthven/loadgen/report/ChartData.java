@@ -16,11 +16,18 @@ public record ChartData(Interval span, List<Timeline.Point> points, List<Interva
                         .put("second", (point.startNs() - span.startNs()) / 1e9)
                         .put("fills_per_second", point.responsesPerSecond())
                         .putAll(BenchmarkResults.ofLatency(point.latency()))
-.put("longest_gap", point.longestGapMs()).put("cut", findLongestCutMs(point))).toList(); }
+                        .put("longest_gap", point.longestGapMs())
+                        .put("cut", findLongestCutMs(point)))
+                .toList();
+    }
 
-/** Returns 0 if no cut was requested in the bucket of {@code point}. */
-private double findLongestCutMs(Timeline.Point point) {
-Interval bucket = new Interval(point.startNs(), point.startNs() + Timeline.BUCKET_NS);
-return cuts.stream().filter(cut -> bucket.contains(cut.startNs())).mapToDouble(cut -> cut.getDurationNs() / 1e6).max().orElse(0);
-}
+    /** Returns 0 if no cut was requested in the bucket of {@code point}. */
+    private double findLongestCutMs(Timeline.Point point) {
+        Interval bucket = new Interval(point.startNs(), point.startNs() + Timeline.BUCKET_NS);
+        return cuts.stream()
+                .filter(cut -> bucket.contains(cut.startNs()))
+                .mapToDouble(cut -> cut.getDurationNs() / 1e6)
+                .max()
+                .orElse(0);
+    }
 }

@@ -40,7 +40,7 @@ final class ClusterClock {
     private final int majority;
     private final long[] readings;
     private long offsetMicros;
-private long skewMicros;
+    private long skewMicros;
 
     ClusterClock(Clock clock, List<Integer> peerIds, int majority) {
         this.clock = clock;
@@ -76,14 +76,18 @@ private long skewMicros;
             timeMicros = count < majority ? continuedMicros : Math.max(continuedMicros, readings[count - majority]);
         }
         offsetMicros = timeMicros - monotonicMicros;
-skewMicros = ownMicros - (readings[(count - 1) / 2] + readings[count / 2]) / 2;
+        skewMicros = ownMicros - (readings[(count - 1) / 2] + readings[count / 2]) / 2;
         return timeMicros;
     }
 
     /** Returns how far this replica's clock was ahead of the voters' median at the latest {@link #advanceTime}. */
-    long getSkewMicros() { return skewMicros; }
+    long getSkewMicros() {
+        return skewMicros;
+    }
 
-    long getOwnEpochMicros() { return clock.getEpochMicros(); }
+    long getOwnEpochMicros() {
+        return clock.getEpochMicros();
+    }
 
     /** Names the peers whose clocks disagree with this replica's, or returns an empty string. */
     String describeDisagreement() {

@@ -165,7 +165,7 @@ final class PeerLink implements DialHandler {
             if (type == RAFT_FRAME && isConnected()) {
                 raft.onMessage(peerId, buffer, reader.getOffset(), reader.getRemaining());
             } else if (type == PEER_STATUS_FRAME) {
-                onPeerStatus(PeerStatus.decode(reader, ownStatus.get().epochMicros()));
+                onPeerStatus(PeerStatus.decode(reader, clusterClock.getOwnEpochMicros()));
             } else {
                 throw new MalformedDataException("unexpected frame type " + type);
             }
@@ -220,6 +220,7 @@ final class PeerLink implements DialHandler {
         raft.setPeerServing(peerId, status.isServing() && status.health().lagMs() <= MAX_SUCCESSOR_LAG_MS);
         raft.setSlow(peerId, status.health().slowness() != Condition.HEALTHY);
         raft.setPeerUnanswered(peerId, status.health().isUnansweredLeader());
+        raft.setPeerSilenceLimit(peerId, status.silenceLimitNs());
         clusterClock.addSample(peerId, status.epochMicros());
     }
 

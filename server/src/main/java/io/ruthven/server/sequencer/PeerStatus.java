@@ -10,6 +10,7 @@ import java.util.UUID;
  * @param supportedVersion the highest state machine version that this incarnation accepts
  * @param epochMicros the sender's clock
  * @param hasAllFiles whether every retained file is intact on the sender's disk or in the archive
+ * @param silenceLimitNs see {@link io.ruthven.consensus.RaftNode#getSilenceLimitNs}
  */
 record PeerStatus(
         UUID incarnation,
@@ -18,12 +19,13 @@ record PeerStatus(
         int supportedVersion,
         long epochMicros,
         VoterHealth health,
-        boolean hasAllFiles) {
+        boolean hasAllFiles,
+        long silenceLimitNs) {
     void encode(ByteWriter writer) {
         writer.writeUuid(incarnation).writeEnum(pressure).writeBoolean(isServing);
         writer.writeVarLong(supportedVersion).writeLong(epochMicros);
         health.encode(writer);
-        writer.writeBoolean(hasAllFiles);
+        writer.writeBoolean(hasAllFiles).writeVarLong(silenceLimitNs);
     }
 
     /** Release 0.1.0 sends no clock, so it counts as agreeing with the receiver's {@code ownEpochMicros}. */
@@ -38,6 +40,7 @@ record PeerStatus(
                 reader.hasRemaining() ? reader.readVarInt(Integer.MAX_VALUE) : 1,
                 reader.hasRemaining() ? reader.readLong() : ownEpochMicros,
                 reader.hasRemaining() ? VoterHealth.decode(reader) : VoterHealth.ofVersion1(isServing),
-                reader.hasRemaining() ? reader.readBoolean() : isServing);
+                reader.hasRemaining() ? reader.readBoolean() : isServing,
+                reader.hasRemaining() ? reader.readVarLong() : Long.MAX_VALUE);
     }
 }

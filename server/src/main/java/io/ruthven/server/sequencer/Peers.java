@@ -39,7 +39,8 @@ final class Peers {
                 ownSupportedVersion,
                 clock.getEpochMicros(),
                 slownessDetector.getHealth(),
-                store.getStorageStatus().isComplete());
+                store.getStorageStatus().isComplete(),
+                raft.getSilenceLimitNs());
         links = peerIds.stream()
                 .map(id -> new PeerLink(
                         id,

@@ -84,10 +84,21 @@ public record ReplicaSettings(
     }
 
     public ReplicaSettings withMaxStateMachineVersion(int version) {
-        return withLimits(maxConnections, version); }
+        return withLimits(maxConnections, version);
+    }
 
-private ReplicaSettings withLimits(int connectionCount, int version) {
-return new ReplicaSettings( raft, sequencer, threads, log, store, history, positions, cuts, connectionCount, pretouchBytes,
+    private ReplicaSettings withLimits(int connectionCount, int version) {
+        return new ReplicaSettings(
+                raft,
+                sequencer,
+                threads,
+                log,
+                store,
+                history,
+                positions,
+                cuts,
+                connectionCount,
+                pretouchBytes,
                 warmUpRoundCount,
                 version);
     }

@@ -80,6 +80,7 @@ class HealthAssessmentTest {
                 2,
                 0,
                 new VoterHealth(state, slowness, kind.equals("lagging") ? 60_000 : 0, hasHeadroom, false),
-                !kind.equals("copying"));
+                !kind.equals("copying"),
+                0);
     }
 }
