@@ -50,6 +50,7 @@ typedef Voter {
     bool hasLostData;                     /* Known only to the model. */
     byte baseJoin;                        /* This voter's JOIN in the checkpoint that precedes every log. */
     bool isForced;
+    bool isMoved;                         /* The disk names another machine as the location of its record. */
     bool hasStoppedMachine;               /* Another machine holds a record, and the following disk. */
     byte stoppedTerm; byte stoppedVotedFor; Log stoppedLog
 }
@@ -174,7 +175,8 @@ inline activateIfJoined(commitIndex) {
     for (i : 1 .. commitIndex) {
 #endif
         if
-        :: self.log.joiner[i] == CURRENT_JOIN(id) && self.state != RESUMED -> self.state = ACTIVE; self.hasLostData = false
+        :: self.log.joiner[i] == CURRENT_JOIN(id) && self.state != RESUMED ->
+            self.state = ACTIVE; self.hasLostData = false; self.isMoved = false
         :: else
         fi
     }
@@ -263,6 +265,7 @@ inline stopMachine() {
     if
     :: hasRecord && !self.hasStoppedMachine && restartCount + 1 < MAX_RESTARTS ->
         self.hasStoppedMachine = true;
+        self.isMoved = true;
         self.stoppedTerm = self.term;
         self.stoppedVotedFor = (self.votedFor == NOBODY -> NOBODY : EARLIER_INCARNATION);
         copyLog(self.log, self.stoppedLog);
@@ -283,6 +286,7 @@ inline tryResumeStoppedMachine() {
     :: lossCount <= FAULTS ->
         self.hasLostData = true;
         self.hasStoppedMachine = false;
+        self.isMoved = false;
         self.term = self.stoppedTerm;
         self.votedFor = self.stoppedVotedFor;
         copyLog(self.stoppedLog, self.log);
@@ -327,10 +331,13 @@ inline tryRestartWithLoss(keptLength, newState) {
 #define canAppend (self.role == LEADER && self.log.length < MAX_ENTRIES)
 #ifdef BUG_FORCE_OLD_DISK
 #define operatorTrustsDisk true
-#elif defined(BUG_FORCE_MOVED_DISK)
-#define operatorTrustsDisk (!self.hasLostData)
 #else
-#define operatorTrustsDisk (!self.hasLostData && !self.hasStoppedMachine)
+#define operatorTrustsDisk (!self.hasLostData)
+#endif
+#ifdef BUG_FORCE_MOVED_DISK
+#define acceptsForce (self.state == RECOVERING)
+#else
+#define acceptsForce (self.state == RECOVERING && !self.isMoved)
 #endif
 
 #define needsJoin(v) (voter[v].state == RECOVERING || voter[v].state == DAMAGED)
@@ -361,8 +368,8 @@ end:
 #endif
     /* Rule 6: the bootstrap command reaches the voters one by one, and has no effect after a voter's first term. */
     :: d_step { bootstrapPending[id] && self.term == 0 -> bootstrapPending[id] = false; self.state = RECOVERING }
-    /* Rule 7: the override reaches the voters one by one. */
-    :: d_step { self.state == RECOVERING && operatorTrustsDisk -> self.state = ACTIVE; self.isForced = hasRecord }
+    /* Rule 7: the override reaches the voters one by one, and a voter with a moved disk refuses it. */
+    :: d_step { acceptsForce && operatorTrustsDisk -> self.state = ACTIVE; self.isForced = hasRecord }
     od
 }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId null until the voter is bootstrapped or learns the ID from a peer
  * @param votedFor the candidate that received this voter's vote in {@code term}
  * @param damaged whether the disk was found empty or corrupt and the voter has not been ACTIVE and repaired since
+ * @param resumeLocation where the {@link ResumeRecord} of the voter's last committed JOIN was kept, if anywhere
  */
 public record HardState(
         int nodeId,
@@ -19,19 +20,24 @@ public record HardState(
         @Nullable UUID clusterId,
         long term,
         @Nullable Incarnation votedFor,
-        boolean damaged) {
+        boolean damaged, @Nullable UUID resumeLocation) {
+/** Creates the state of a voter that has never kept a {@link ResumeRecord}. */
+public HardState(int nodeId, List<Integer> voterIds, @Nullable UUID clusterId, long term, @Nullable Incarnation votedFor, boolean damaged) {
+  this(nodeId, voterIds, clusterId, term, votedFor, damaged, null);
+}
 
     public HardState withDamaged(boolean newDamaged) {
-        return new HardState(nodeId, voterIds, clusterId, term, votedFor, newDamaged);
+        return new HardState(nodeId, voterIds, clusterId, term, votedFor, newDamaged, resumeLocation);
     }
 
     public HardState withClusterId(UUID newClusterId) {
-        return new HardState(nodeId, voterIds, newClusterId, term, votedFor, damaged);
+        return new HardState(nodeId, voterIds, newClusterId, term, votedFor, damaged, resumeLocation);
     }
 
     HardState withVote(long newTerm, @Nullable Incarnation newVotedFor) {
-        return new HardState(nodeId, voterIds, clusterId, newTerm, newVotedFor, damaged);
-    }
+        return new HardState(nodeId, voterIds, clusterId, newTerm, newVotedFor, damaged, resumeLocation); }
+
+HardState withResumeLocation(@Nullable UUID newLocation) { return new HardState(nodeId, voterIds, clusterId, term, votedFor, damaged, newLocation); }
 
     public void encode(ByteWriter writer) {
         writer.writeInt(nodeId).writeList(voterIds, (voterId, output) -> output.writeInt(voterId));
@@ -44,6 +50,9 @@ public record HardState(
             votedFor.encode(writer);
         }
         writer.writeBoolean(damaged);
+// Release 0.1.0 neither writes nor reads the rest.
+writer.writeBoolean(resumeLocation != null);
+if (resumeLocation != null) { writer.writeUuid(resumeLocation); }
     }
 
     public static HardState decode(ByteReader reader) {
@@ -53,6 +62,6 @@ public record HardState(
                 reader.readBoolean() ? reader.readUuid() : null,
                 reader.readLong(),
                 reader.readBoolean() ? Incarnation.decode(reader) : null,
-                reader.readBoolean());
+                reader.readBoolean(), reader.hasRemaining() && reader.readBoolean() ? reader.readUuid() : null);
     }
 }

@@ -1,5 +1,6 @@
 package io.ruthven.consensus;
 
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +77,18 @@ final class PersistentState {
         }
     }
 
-    void saveChanges() {
+    /** Returns whether another machine or directory may hold a record with which it can resume this voter. */
+boolean hasForeignResumeRecord() {
+  return current.resumeLocation() != null && !current.resumeLocation().equals(resumeRecord.getLocation());
+}
+
+void adoptResumeLocation() {
+  if (!Objects.equals(current.resumeLocation(), resumeRecord.getLocation())) {
+    replaceState(current.withResumeLocation(resumeRecord.getLocation()));
+  }
+}
+
+void saveChanges() {
         if (changed) {
             changed = false;
             log.saveHardState(current);

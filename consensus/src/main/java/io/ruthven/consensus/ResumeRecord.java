@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
  * What an ACTIVE voter has promised its peers, in memory that outlives its process but not its machine's uptime. A
  * restore of the disk does not roll it back, so the next process can verify that its disk has kept every promise.
  *
- * <p>The memory holds a selector and two slots. An update writes the unselected slot and then selects it, so a process
- * that is killed at any instruction leaves a whole record.
+ * <p>The memory holds a selector, its location and two slots. An update writes the unselected slot and then selects it,
+ * so a process that is killed at any instruction leaves a whole record.
  */
 public final class ResumeRecord {
     public static final int SIZE_BYTES = 384;
 
     private static final int SLOT_BYTES = 128;
-    private static final int NO_RECORD = 0;
+    private static final int LOCATION_OFFSET = 16; private static final int NO_RECORD = 0;
     private static final UUID NO_ID = new UUID(0, 0);
 
     private final ByteBuffer memory;
@@ -50,8 +50,19 @@ public final class ResumeRecord {
         }
     }
 
-    @Nullable
-    UUID getJoinId() {
+    /** Labels {@code memory} with an ID that no other such memory has, and that is the same after a reboot. */
+public static ByteBuffer setLocation(ByteBuffer memory, UUID location) {
+  return memory.putLong(LOCATION_OFFSET, location.getMostSignificantBits()).putLong(LOCATION_OFFSET + Long.BYTES, location.getLeastSignificantBits());
+}
+
+/** Returns null for memory that ends with this process. */
+@Nullable UUID getLocation() {
+  memory.position(LOCATION_OFFSET);
+  UUID location = readUuid();
+  return location.equals(NO_ID) ? null : location;
+}
+
+@Nullable UUID getJoinId() {
         return joinId;
     }
 

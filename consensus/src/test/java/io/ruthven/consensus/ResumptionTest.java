@@ -1,5 +1,6 @@
 package io.ruthven.consensus;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.consensus.MemoryLog.Image;
@@ -82,16 +83,33 @@ class ResumptionTest extends ThreeVoterFixture {
     @Test
     void forcedVoterDoesNotResume() {
         cluster.killVoter(c);
-        TestVoter forced = cluster.replaceMachine(b, b.log.disk);
-        forced.node.forceQuorum(List.of(
-                new Incarnation(a.id, a.node.getIncarnation()), new Incarnation(b.id, forced.node.getIncarnation())));
+        TestVoter forced = cluster.rebootMachine(b);
+        forceQuorumWithA(forced);
         cluster.runUntilConverged();
 
         assertThat(cluster.restartVoter(forced).getState()).isEqualTo(VoterState.RECOVERING);
     }
 
     @Test
-    void intactVotersRejoinWhileAnEmptyOneFetchesItsState() {
+void movedDiskIsNotForcedUntilItHasRejoined() {
+ cluster.runForMillis(100);
+ cluster.killVoter(c);
+ TestVoter moved = cluster.replaceMachine(b, b.log.disk);
+ assertThatThrownBy(() -> forceQuorumWithA(moved)).hasMessageContaining("comes from another machine");
+
+ TestVoter replacement = cluster.replaceMachine(c, new Image());
+ cluster.runUntilConverged();
+ cluster.runForMillis(100);
+ cluster.killVoter(replacement);
+ forceQuorumWithA(cluster.rebootMachine(moved));
+ cluster.commitEntries(1);
+}
+
+private void forceQuorumWithA(TestVoter voter) {
+ voter.node.forceQuorum(List.of(new Incarnation(a.id, a.node.getIncarnation()), new Incarnation(voter.id, voter.node.getIncarnation())));
+}
+
+@Test void intactVotersRejoinWhileAnEmptyOneFetchesItsState() {
         cluster.runUntilConverged();
         cluster.voters.forEach(TestVoter::takeCheckpoint);
         cluster.runForMillis(10);

@@ -38,7 +38,7 @@ final class TestCluster {
     /** Sees every sent packet, and returns true to drop it. */
     Predicate<Packet> dropFilter = packet -> false;
 
-    boolean resumptionEnabled;
+    boolean resumptionEnabled; private int machineCount;
     long nowNs;
     private long proposalCount;
 
@@ -102,7 +102,12 @@ final class TestCluster {
         return startProcess(voter, disk, voter.resumeMemory);
     }
 
-    TestVoter replaceMachine(TestVoter voter, MemoryLog.Image disk) {
+    TestVoter rebootMachine(TestVoter voter) {
+ new ResumeRecord(voter.resumeMemory, voter.log).erase();
+ return restartVoter(voter);
+}
+
+TestVoter replaceMachine(TestVoter voter, MemoryLog.Image disk) {
         return startProcess(voter, disk, createResumeMemory());
     }
 
@@ -111,9 +116,7 @@ final class TestCluster {
         return startProcess(voters.get(stopped.id), stopped.log.disk, stopped.resumeMemory);
     }
 
-    private static ByteBuffer createResumeMemory() {
-        return ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
-    }
+    private ByteBuffer createResumeMemory() { return ResumeRecord.setLocation(ByteBuffer.allocate(ResumeRecord.SIZE_BYTES), new UUID(0, ++machineCount)); }
 
     private TestVoter startProcess(TestVoter voter, MemoryLog.Image disk, ByteBuffer resumeMemory) {
         killVoter(voter);
