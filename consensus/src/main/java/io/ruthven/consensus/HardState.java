@@ -20,11 +20,18 @@ public record HardState(
         @Nullable UUID clusterId,
         long term,
         @Nullable Incarnation votedFor,
-        boolean damaged, @Nullable UUID resumeLocation) {
-/** Creates the state of a voter that has never kept a {@link ResumeRecord}. */
-public HardState(int nodeId, List<Integer> voterIds, @Nullable UUID clusterId, long term, @Nullable Incarnation votedFor, boolean damaged) {
-  this(nodeId, voterIds, clusterId, term, votedFor, damaged, null);
-}
+        boolean damaged,
+        @Nullable UUID resumeLocation) {
+    /** Creates the state of a voter that has never kept a {@link ResumeRecord}. */
+    public HardState(
+            int nodeId,
+            List<Integer> voterIds,
+            @Nullable UUID clusterId,
+            long term,
+            @Nullable Incarnation votedFor,
+            boolean damaged) {
+        this(nodeId, voterIds, clusterId, term, votedFor, damaged, null);
+    }
 
     public HardState withDamaged(boolean newDamaged) {
         return new HardState(nodeId, voterIds, clusterId, term, votedFor, newDamaged, resumeLocation);
@@ -35,9 +42,12 @@ public HardState(int nodeId, List<Integer> voterIds, @Nullable UUID clusterId, l
     }
 
     HardState withVote(long newTerm, @Nullable Incarnation newVotedFor) {
-        return new HardState(nodeId, voterIds, clusterId, newTerm, newVotedFor, damaged, resumeLocation); }
+        return new HardState(nodeId, voterIds, clusterId, newTerm, newVotedFor, damaged, resumeLocation);
+    }
 
-HardState withResumeLocation(@Nullable UUID newLocation) { return new HardState(nodeId, voterIds, clusterId, term, votedFor, damaged, newLocation); }
+    HardState withResumeLocation(@Nullable UUID newLocation) {
+        return new HardState(nodeId, voterIds, clusterId, term, votedFor, damaged, newLocation);
+    }
 
     public void encode(ByteWriter writer) {
         writer.writeInt(nodeId).writeList(voterIds, (voterId, output) -> output.writeInt(voterId));
@@ -50,9 +60,11 @@ HardState withResumeLocation(@Nullable UUID newLocation) { return new HardState(
             votedFor.encode(writer);
         }
         writer.writeBoolean(damaged);
-// Release 0.1.0 neither writes nor reads the rest.
-writer.writeBoolean(resumeLocation != null);
-if (resumeLocation != null) { writer.writeUuid(resumeLocation); }
+        // Release 0.1.0 neither writes nor reads the rest.
+        writer.writeBoolean(resumeLocation != null);
+        if (resumeLocation != null) {
+            writer.writeUuid(resumeLocation);
+        }
     }
 
     public static HardState decode(ByteReader reader) {
@@ -62,6 +74,7 @@ if (resumeLocation != null) { writer.writeUuid(resumeLocation); }
                 reader.readBoolean() ? reader.readUuid() : null,
                 reader.readLong(),
                 reader.readBoolean() ? Incarnation.decode(reader) : null,
-                reader.readBoolean(), reader.hasRemaining() && reader.readBoolean() ? reader.readUuid() : null);
+                reader.readBoolean(),
+                reader.hasRemaining() && reader.readBoolean() ? reader.readUuid() : null);
     }
 }

@@ -78,17 +78,17 @@ final class PersistentState {
     }
 
     /** Returns whether another machine or directory may hold a record with which it can resume this voter. */
-boolean hasForeignResumeRecord() {
-  return current.resumeLocation() != null && !current.resumeLocation().equals(resumeRecord.getLocation());
-}
+    boolean hasForeignResumeRecord() {
+        return current.resumeLocation() != null && !current.resumeLocation().equals(resumeRecord.getLocation());
+    }
 
-void adoptResumeLocation() {
-  if (!Objects.equals(current.resumeLocation(), resumeRecord.getLocation())) {
-    replaceState(current.withResumeLocation(resumeRecord.getLocation()));
-  }
-}
+    void adoptResumeLocation() {
+        if (!Objects.equals(current.resumeLocation(), resumeRecord.getLocation())) {
+            replaceState(current.withResumeLocation(resumeRecord.getLocation()));
+        }
+    }
 
-void saveChanges() {
+    void saveChanges() {
         if (changed) {
             changed = false;
             log.saveHardState(current);

@@ -72,11 +72,13 @@ final class Recovery {
             throw new IllegalStateException(describeSelf() + " is damaged and cannot be part of a forced quorum");
         }
         // The voters outside the forced quorum would not learn of the move, and could elect a leader with that machine.
-if (persistent.hasForeignResumeRecord()) {
-  throw new IllegalStateException(describeSelf() + " cannot be part of a forced quorum: its data directory comes from another machine or path,"
-     + " where the replica could still resume; start each missing replica instead, if necessary with an empty data directory");
-}
-context.recordForcedQuorum();
+        if (persistent.hasForeignResumeRecord()) {
+            throw new IllegalStateException(
+                    describeSelf()
+                            + " cannot be part of a forced quorum: its data directory comes from another machine or path,"
+                            + " where the replica could still resume; start each missing replica instead, if necessary with an empty data directory");
+        }
+        context.recordForcedQuorum();
         if (context.hasResumed()) {
             context.cancelResumption();
         }
@@ -121,8 +123,11 @@ context.recordForcedQuorum();
     /** Lets the next process resume, if a committed JOIN has made this one ACTIVE. */
     void startResumeRecord() {
         if (context.resumeRecord.getJoinId() == null && isActive() && !context.wasForced()) {
-persistent.adoptResumeLocation();
-if (persistent.isDurable()) { context.resumeRecord.start(context.self.id()); } }
+            persistent.adoptResumeLocation();
+            if (persistent.isDurable()) {
+                context.resumeRecord.start(context.self.id());
+            }
+        }
     }
 
     private void verifyResumption() {

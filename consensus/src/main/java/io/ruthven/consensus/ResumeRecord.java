@@ -16,7 +16,8 @@ public final class ResumeRecord {
     public static final int SIZE_BYTES = 384;
 
     private static final int SLOT_BYTES = 128;
-    private static final int LOCATION_OFFSET = 16; private static final int NO_RECORD = 0;
+    private static final int LOCATION_OFFSET = 16;
+    private static final int NO_RECORD = 0;
     private static final UUID NO_ID = new UUID(0, 0);
 
     private final ByteBuffer memory;
@@ -51,18 +52,21 @@ public final class ResumeRecord {
     }
 
     /** Labels {@code memory} with an ID that no other such memory has, and that is the same after a reboot. */
-public static ByteBuffer setLocation(ByteBuffer memory, UUID location) {
-  return memory.putLong(LOCATION_OFFSET, location.getMostSignificantBits()).putLong(LOCATION_OFFSET + Long.BYTES, location.getLeastSignificantBits());
-}
+    public static ByteBuffer setLocation(ByteBuffer memory, UUID location) {
+        return memory.putLong(LOCATION_OFFSET, location.getMostSignificantBits())
+                .putLong(LOCATION_OFFSET + Long.BYTES, location.getLeastSignificantBits());
+    }
 
-/** Returns null for memory that ends with this process. */
-@Nullable UUID getLocation() {
-  memory.position(LOCATION_OFFSET);
-  UUID location = readUuid();
-  return location.equals(NO_ID) ? null : location;
-}
+    /** Returns null for memory that ends with this process. */
+    @Nullable
+    UUID getLocation() {
+        memory.position(LOCATION_OFFSET);
+        UUID location = readUuid();
+        return location.equals(NO_ID) ? null : location;
+    }
 
-@Nullable UUID getJoinId() {
+    @Nullable
+    UUID getJoinId() {
         return joinId;
     }
 

@@ -1,7 +1,7 @@
 package io.ruthven.consensus;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.consensus.MemoryLog.Image;
 import java.util.List;
@@ -91,25 +91,28 @@ class ResumptionTest extends ThreeVoterFixture {
     }
 
     @Test
-void movedDiskIsNotForcedUntilItHasRejoined() {
- cluster.runForMillis(100);
- cluster.killVoter(c);
- TestVoter moved = cluster.replaceMachine(b, b.log.disk);
- assertThatThrownBy(() -> forceQuorumWithA(moved)).hasMessageContaining("comes from another machine");
+    void movedDiskIsNotForcedUntilItHasRejoined() {
+        cluster.runForMillis(100);
+        cluster.killVoter(c);
+        TestVoter moved = cluster.replaceMachine(b, b.log.disk);
+        assertThatThrownBy(() -> forceQuorumWithA(moved)).hasMessageContaining("comes from another machine");
 
- TestVoter replacement = cluster.replaceMachine(c, new Image());
- cluster.runUntilConverged();
- cluster.runForMillis(100);
- cluster.killVoter(replacement);
- forceQuorumWithA(cluster.rebootMachine(moved));
- cluster.commitEntries(1);
-}
+        TestVoter replacement = cluster.replaceMachine(c, new Image());
+        cluster.runUntilConverged();
+        cluster.runForMillis(100);
+        cluster.killVoter(replacement);
+        forceQuorumWithA(cluster.rebootMachine(moved));
+        cluster.commitEntries(1);
+    }
 
-private void forceQuorumWithA(TestVoter voter) {
- voter.node.forceQuorum(List.of(new Incarnation(a.id, a.node.getIncarnation()), new Incarnation(voter.id, voter.node.getIncarnation())));
-}
+    private void forceQuorumWithA(TestVoter voter) {
+        voter.node.forceQuorum(List.of(
+                new Incarnation(a.id, a.node.getIncarnation()),
+                new Incarnation(voter.id, voter.node.getIncarnation())));
+    }
 
-@Test void intactVotersRejoinWhileAnEmptyOneFetchesItsState() {
+    @Test
+    void intactVotersRejoinWhileAnEmptyOneFetchesItsState() {
         cluster.runUntilConverged();
         cluster.voters.forEach(TestVoter::takeCheckpoint);
         cluster.runForMillis(10);

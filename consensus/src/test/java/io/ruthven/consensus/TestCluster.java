@@ -38,7 +38,8 @@ final class TestCluster {
     /** Sees every sent packet, and returns true to drop it. */
     Predicate<Packet> dropFilter = packet -> false;
 
-    boolean resumptionEnabled; private int machineCount;
+    boolean resumptionEnabled;
+    private int machineCount;
     long nowNs;
     private long proposalCount;
 
@@ -103,11 +104,11 @@ final class TestCluster {
     }
 
     TestVoter rebootMachine(TestVoter voter) {
- new ResumeRecord(voter.resumeMemory, voter.log).erase();
- return restartVoter(voter);
-}
+        new ResumeRecord(voter.resumeMemory, voter.log).erase();
+        return restartVoter(voter);
+    }
 
-TestVoter replaceMachine(TestVoter voter, MemoryLog.Image disk) {
+    TestVoter replaceMachine(TestVoter voter, MemoryLog.Image disk) {
         return startProcess(voter, disk, createResumeMemory());
     }
 
@@ -116,7 +117,9 @@ TestVoter replaceMachine(TestVoter voter, MemoryLog.Image disk) {
         return startProcess(voters.get(stopped.id), stopped.log.disk, stopped.resumeMemory);
     }
 
-    private ByteBuffer createResumeMemory() { return ResumeRecord.setLocation(ByteBuffer.allocate(ResumeRecord.SIZE_BYTES), new UUID(0, ++machineCount)); }
+    private ByteBuffer createResumeMemory() {
+        return ResumeRecord.setLocation(ByteBuffer.allocate(ResumeRecord.SIZE_BYTES), new UUID(0, ++machineCount));
+    }
 
     private TestVoter startProcess(TestVoter voter, MemoryLog.Image disk, ByteBuffer resumeMemory) {
         killVoter(voter);

@@ -75,7 +75,8 @@ public final class Replica {
                 directory,
                 settings.log(),
                 LogExecutors.start(platform, loop),
-                IoPacer.withDutyCycle(platform.getClock(), LOG_ALLOCATION_DUTY_PERCENT));
+                IoPacer.withDutyCycle(platform.getClock(), LOG_ALLOCATION_DUTY_PERCENT),
+                () -> StateStore.readCheckpointMetadata(directory));
         StoreEnvironment storeEnvironment = new StoreEnvironment(
                 platform,
                 loop,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.simulator.cluster.SimulatedReplica;
+import io.ruthven.storage.log.LogReader;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,29 @@ class RejoinScenarioTest extends ThreeReplicaFixture {
         assertThat(cluster.findLeader()).contains(c);
         a.start();
         restartReplica(b);
+    }
+
+    /** A's remaining segments start after an entry that no other voter has and that was never committed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaThatLosesItsOldestLogSegmentRejoins(boolean areOthersRestarted) {
+        scenario.commitFills(20);
+        if (areOthersRestarted) {
+            b.losePower();
+            c.losePower();
+        }
+        cluster.isolateReplicas(List.of(a));
+        for (int count = 0; count < 20; count++) {
+            var unused = scenario.client.submitCommand(scenario.createFill());
+            cluster.runFor(Duration.ofMillis(2));
+        }
+        while (new LogReader(a.getDisk()).getBaseIndex() <= new LogReader(b.getDisk()).getLastIndex()) {
+            a.deleteFile(a.getDisk().listFiles("log").get(0));
+        }
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.getNetwork().healPartition();
+        cluster.getReplicas().forEach(SimulatedReplica::start);
+        cluster.awaitHealthyReplicas();
     }
 
     /** Requires B to be isolated. Leaves A down with an empty disk, and C unable to write checkpoints. */

@@ -79,6 +79,12 @@ public final class BackupCommand extends BaseCommand {
             description = "With --data-directory: the replica's server.archive_directory.")
     private @Nullable Path archiveDirectory;
 
+    @Option(
+            names = "--allow-damaged-log",
+            description =
+                    "With --data-directory: back up the valid prefix of a damaged log, which can lack acknowledged fills.")
+    private boolean allowsDamagedLog;
+
     @Mixin
     private ClientOptions clientOptions;
 
@@ -166,6 +172,10 @@ public final class BackupCommand extends BaseCommand {
         try (DataDirectory source = DiskDirectory.open(disk);
                 DataDirectory target = DiskDirectory.open(outputDirectory)) {
             LogReader log = new LogReader(source);
+            if (log.getCorruption() != null && !allowsDamagedLog) {
+                throw new CommandFailedException(log.getCorruption() + ", so --data-directory " + disk
+                        + " can lack acknowledged fills; use another replica's disk, or pass --allow-damaged-log");
+            }
             Archive archive =
                     archiveDirectory == null ? null : new Archive(DiskDirectory.openReadOnly(archiveDirectory));
             long position;

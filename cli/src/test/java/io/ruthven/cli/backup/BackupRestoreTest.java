@@ -165,6 +165,27 @@ class BackupRestoreTest {
     }
 
     @Test
+    void offlineBackupOfACorruptLogFails() throws IOException {
+        Path log = Files.createDirectories(directory.resolve("disk/log"));
+        Path segment = log.resolveSibling(SealedFileNames.formatName("log", 1));
+        Files.copy(original.resolve("cluster/replica-1/log/hard-state"), log.resolve("hard-state"));
+        byte[] bytes =
+                Files.readAllBytes(original.resolve("cluster/replica-1/log").resolve(segment.getFileName()));
+        bytes[10] ^= 1;
+        Files.write(segment, bytes);
+
+        assertThat(CommandResult.runCommand(
+                                "backup",
+                                "--data-directory",
+                                log.getParent(),
+                                "--output-directory",
+                                directory.resolve("offline"))
+                        .assertExitStatus(1)
+                        .err())
+                .contains("the log is unreadable from block 0", "--allow-damaged-log");
+    }
+
+    @Test
     void replacesAnInterruptedRestoreUnlessAReplicaHasUsedIt() throws IOException {
         Files.createDirectories(directory.resolve(RestoreCommand.MARKER_NAME));
         Path leftover = Files.createFile(Files.createDirectories(directory.resolve("replica-1/checkpoints"))

@@ -1,6 +1,5 @@
 package io.ruthven.server.process;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -16,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.slf4j.Logger;
@@ -24,7 +24,9 @@ import org.slf4j.LoggerFactory;
 /** The shared memory that holds a replica's {@link ResumeRecord}, followed by the path of its data directory. */
 public final class ResumeMemory {
     private static final Logger LOG = LoggerFactory.getLogger(ResumeMemory.class);
-    private static final Path DIRECTORY = Path.of("/dev/shm"); private static final List<Path> MACHINE_IDENTITY_FILES = List.of(Path.of("/etc/machine-id"), Path.of("/proc/sys/kernel/hostname"));
+    private static final Path DIRECTORY = Path.of("/dev/shm");
+    private static final List<Path> MACHINE_IDENTITY_FILES =
+            List.of(Path.of("/etc/machine-id"), Path.of("/proc/sys/kernel/hostname"));
 
     private ResumeMemory() {}
 
@@ -39,7 +41,8 @@ public final class ResumeMemory {
                 throw new IOException("it is not a tmpfs");
             }
             deleteOrphanedFiles();
-            Path path = getPath(dataDirectory, replicaId); return ResumeRecord.setLocation(mapOwnFile(path, dataDirectory), identifyLocation(path));
+            Path path = getPath(dataDirectory, replicaId);
+            return ResumeRecord.setLocation(mapOwnFile(path, dataDirectory), identifyLocation(path));
         } catch (IOException e) {
             LOG.warn(
                     "Cannot keep a resume record in {}, so a restart will need a majority of other voters: {}",
@@ -50,14 +53,16 @@ public final class ResumeMemory {
     }
 
     private static UUID identifyLocation(Path recordPath) throws IOException {
- StringBuilder identity = new StringBuilder(recordPath.toString());
- for (Path file : MACHINE_IDENTITY_FILES) {
-   if (Files.isReadable(file)) { identity.append(Files.readAllLines(file)); }
- }
- return UUID.nameUUIDFromBytes(identity.toString().getBytes(UTF_8));
-}
+        StringBuilder identity = new StringBuilder(recordPath.toString());
+        for (Path file : MACHINE_IDENTITY_FILES) {
+            if (Files.isReadable(file)) {
+                identity.append(Files.readAllLines(file));
+            }
+        }
+        return UUID.nameUUIDFromBytes(identity.toString().getBytes(UTF_8));
+    }
 
-/** Deletes the records of data directories that no longer exist. */
+    /** Deletes the records of data directories that no longer exist. */
     private static void deleteOrphanedFiles() throws IOException {
         try (DirectoryStream<Path> paths =
                 Files.newDirectoryStream(DIRECTORY, "ruthven-*-????????-????-????-????-????????????")) {

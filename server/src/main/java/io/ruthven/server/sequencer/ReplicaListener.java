@@ -22,6 +22,6 @@ public interface ReplicaListener {
     /** {@code latencyNs} runs from the arrival at this leader until the last result is decided. */
     default void onSubmissionAnswered(int commandCount, long latencyNs) {}
 
-    /** A sealed file is missing, unreadable or corrupt, and awaits repair. */
+    /** A sealed file is missing, unreadable or corrupt, and awaits repair. Called on the thread that finds it. */
     default void onFileDamaged(String name) {}
 }

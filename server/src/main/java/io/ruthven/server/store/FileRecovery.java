@@ -42,6 +42,7 @@ final class FileRecovery {
 
         int installationCount;
         int retryCount;
+        boolean hasComparedFiles;
 
         Load(long logBaseIndex, Consumer<LoadedState> callback) {
             this.logBaseIndex = logBaseIndex;
@@ -60,6 +61,7 @@ final class FileRecovery {
     private final StateLoader loader;
     private final FileTransfer transfer;
     private final ColdFiles coldFiles;
+    private final Version1Checksums version1Checksums;
     private final List<Runnable> pendingUpdates = new ArrayList<>();
     private Step step = Step.IDLE;
     private volatile @Nullable Load load;
@@ -85,6 +87,7 @@ final class FileRecovery {
         executor = environment.platform().startWorkerPool("store-recovery", 1);
         loader = new StateLoader(environment, checkpointFiles, this::reportHistoryCorruption);
         transfer = environment.createTransfer("hot-copy", executor);
+        version1Checksums = new Version1Checksums(directory, peers.size() + 1);
         coldFiles = new ColdFiles(
                 environment, peers, damageListener, name -> updateState(() -> catalog.deleteArchivedFile(name)));
     }
@@ -181,6 +184,7 @@ final class FileRecovery {
         long position = catalog.findNewestCheckpoint();
         CheckpointHeader header = position > 0 ? checkpointFiles.readHeader(position) : CheckpointHeader.EMPTY;
         header.expectFiles(directory);
+        version1Checksums.expectFiles(header);
         List<String> hotNames = header.listHotNames();
         hotNames.stream()
                 .filter(name -> !directory.hasFile(name))
@@ -204,8 +208,29 @@ final class FileRecovery {
             // checkpoints cannot postpone the load indefinitely.
             request.installationCount++;
             collectOffers(offers -> installNewerCheckpoint(request, position, offers, this::finishStep));
+        } else if (!request.hasComparedFiles && version1Checksums.hasUnlistedFiles(header)) {
+            request.hasComparedFiles = true;
+            collectOffers(offers -> {
+                markMismatchedFiles(header, offers);
+                finishStep();
+            });
         } else {
             loadState(request, header);
+        }
+    }
+
+    /** Also discards the index file and the state, which may have been derived from the wrong contents. */
+    private void markMismatchedFiles(CheckpointHeader header, Offers offers) {
+        String problem = "differs from the copies of a majority of the voters";
+        for (SealedFileInfo file : version1Checksums.findMismatchedFiles(header, offers)) {
+            String indexName =
+                    SealedFileNames.formatName(SealedFileNames.INDEX, SealedFileNames.parseNumber(file.name()));
+            directory.expectFile(file);
+            catalog.markCorrupt(new CorruptFileException(indexName, problem));
+            catalog.markCorrupt(new CorruptFileException(file.name(), problem));
+            if (load == null) {
+                environment.sequencer().execute(host::reloadState);
+            }
         }
     }
 
@@ -256,6 +281,10 @@ final class FileRecovery {
         coldFiles.setFiles(header.listColdFiles());
         catalog.retainCheckpoint(header);
         catalog.takeCorruptFiles(directory::isColdFile).forEach(coldFiles::reportFailedRead);
+        version1Checksums.saveList(header);
+        if (header.contents() == null && header.position() > 0) {
+            Offers.collectOffers(peers, executor, offers -> updateState(() -> markMismatchedFiles(header, offers)));
+        }
     }
 
     private void collectOffers(Consumer<Offers> callback) {
@@ -317,7 +346,7 @@ final class FileRecovery {
 
     /** The peers' listings take precedence, because a file that they list may be known here only by a wrong footer. */
     private void downloadFile(String name, Offers offers, Runnable onSuccess, Runnable onFailure) {
-        SealedFileInfo offered = offers.findFile(name, 1);
+        SealedFileInfo offered = offers.findFile(name, version1Checksums.getRequiredCopyCount(name));
         SealedFileInfo file = offered != null ? offered : directory.findExpectedFile(name);
         if (file == null) {
             executor.execute(onFailure);

@@ -8,9 +8,12 @@ import io.ruthven.protocol.wire.Responder;
 import io.ruthven.state.StateSnapshot;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.HistorySegment;
+import io.ruthven.storage.file.CorruptFileException;
+import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.log.SegmentedLog;
 import io.ruthven.storage.sealed.SealedFileInfo;
+import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's state on disk. Methods and their callbacks run on the sequencer, unless a method states otherwise. */
@@ -54,7 +58,7 @@ public final class StateStore {
         this.environment = environment;
         this.log = log;
         this.host = host;
-        Consumer<String> damageListener = name -> environment.sequencer().execute(() -> host.onFileDamaged(name));
+        Consumer<String> damageListener = host::onFileDamaged;
         checkpointFiles = new CheckpointFiles(directory, environment.requiredReportCount());
         catalog = new FileCatalog(environment, damageListener);
         catalog.deleteScratchFiles("");
@@ -70,6 +74,19 @@ public final class StateStore {
         scrubber = new Scrubber(environment, log, catalog, host, recovery::reportCorruption);
         scrubber.scheduleSlice();
         checkDisk();
+    }
+
+    /** Blocks to read the Raft metadata of each checkpoint on {@code disk} that has a readable header. */
+    public static Stream<CheckpointMetadata> readCheckpointMetadata(DataDirectory disk) {
+        return disk.listFiles(SealedFileNames.CHECKPOINTS).stream().flatMap(name -> {
+            try {
+                return Stream.of(new CheckpointFiles(disk, 1)
+                        .readHeader(SealedFileNames.parseNumber(name))
+                        .metadata());
+            } catch (CorruptFileException e) {
+                return Stream.empty();
+            }
+        });
     }
 
     /**

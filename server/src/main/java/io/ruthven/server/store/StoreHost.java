@@ -2,7 +2,7 @@ package io.ruthven.server.store;
 
 /** What a {@link StateStore} needs from consensus. Called on the sequencer. */
 public interface StoreHost {
-    /** Reports a file that awaits repair. The log and the votes are intact, so the voter is not DAMAGED. */
+    /** Reports, on any thread, a file that awaits repair. The log and the votes are intact, so the voter is not DAMAGED. */
     void onFileDamaged(String name);
 
     /** Loads the newest checkpoint again and replays the log, which regenerates the open history segment. */

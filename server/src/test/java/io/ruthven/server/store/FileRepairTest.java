@@ -24,9 +24,12 @@ import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.SealedFileWriter;
 import java.time.LocalDate;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage that passes a block's own checksum, damage on every replica, and cold files. */
 class FileRepairTest {
@@ -56,18 +59,47 @@ class FileRepairTest {
     @Test
     void wrongFileWithValidChecksumsDoesNotSpread() {
         StoreFixture wrong = createAtIndex(40, peer);
-        try (SealedFileWriter writer = new SealedFileWriter(wrong.directory, "scratch/wrong", IoPacer.UNPACED)) {
-            for (long size = DataFile.BLOCK_BYTES;
-                    size < peer.directory.openFile(historyNames.get(1)).getSize();
-                    size += DataFile.BLOCK_BYTES) {
-                writer.appendBlock(new byte[] {7}, 0, 1);
-            }
-            writer.seal(historyNames.get(1));
-        }
+        replaceWithValidFile(wrong, historyNames.get(1));
         StoreFixture replica = createAtIndex(0, wrong, peer);
         replica.load(40);
         assertSameAsPeer(replica);
         assertSameAsPeer(wrong);
+    }
+
+    @Test
+    void version1FileThatWasReplacedIsRefusedWithoutAnyPeer() {
+        StoreFixture replica = createAtVersion1();
+        replaceWithValidFile(
+                replica, replica.directory.listFiles(SealedFileNames.HISTORY).get(1));
+        replica.restart();
+        replica.fireTimers();
+
+        assertThat(replica.store.getStorageStatus().corruptFileCount()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void version1FileThatWasNeverListedIsComparedWithTheMajority(boolean arePeersReachableAtStart) {
+        StoreFixture intact = createAtVersion1();
+        StoreFixture replica = createAtVersion1(intact, createAtVersion1());
+        List<FileSource> sources = List.copyOf(replica.sources);
+        replaceWithValidFile(
+                replica, replica.directory.listFiles(SealedFileNames.HISTORY).get(1));
+        replica.directory.listFiles("checksums").forEach(replica.directory::deleteFile);
+        if (!arePeersReachableAtStart) {
+            replica.sources.replaceAll(source -> request ->
+                    CompletableFuture.failedFuture(new RequestFailedException(ErrorCode.UNAVAILABLE, "closed")));
+        }
+        replica.restart();
+        assertThat(replica.damageCount).isEqualTo(arePeersReachableAtStart ? 1 : 0);
+
+        Collections.copy(replica.sources, sources);
+        intact.applyThrough(50);
+        replica.applyThrough(50);
+        assertThat(replica.verifyRequiredFiles())
+                .containsAll(intact.verifyRequiredFiles().stream()
+                        .filter(file -> file.name().startsWith(SealedFileNames.HISTORY))
+                        .toList());
     }
 
     @Test
@@ -224,6 +256,24 @@ class FileRepairTest {
         peer.fireTimers();
         assertThat(peer.state).isNull();
         assertThat(peer.directory.listAllFiles()).containsAll(names);
+    }
+
+    private static StoreFixture createAtVersion1(StoreFixture... peers) {
+        StoreFixture fixture = new StoreFixture(1, peers);
+        fixture.version = 1;
+        fixture.applyThrough(40);
+        return fixture;
+    }
+
+    private static void replaceWithValidFile(StoreFixture replica, String name) {
+        try (SealedFileWriter writer = new SealedFileWriter(replica.directory, "scratch/wrong", IoPacer.UNPACED)) {
+            for (long size = DataFile.BLOCK_BYTES;
+                    size < replica.directory.openFile(name).getSize();
+                    size += DataFile.BLOCK_BYTES) {
+                writer.appendBlock(new byte[] {7}, 0, 1);
+            }
+            writer.seal(name);
+        }
     }
 
     private static void releaseHistory(StoreFixture replica, Runnable beforeCheckpoint) {

@@ -2,10 +2,12 @@ package io.ruthven.server.store;
 
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.EntryType;
+import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Fill;
@@ -70,6 +72,7 @@ final class StoreFixture implements StoreHost, StateListener {
     LoadedState state;
     long appliedIndex;
     long elapsedMicros;
+    int version = StateMachine.VERSION;
     boolean leader;
 
     int damageCount;
@@ -94,6 +97,7 @@ final class StoreFixture implements StoreHost, StateListener {
         directory.losePower();
         platform = new QueuePlatform(directory.getMutationCount());
         log = SegmentedLog.open(directory, LogSettings.TINY, LogExecutors.start(platform, platform), IoPacer.UNPACED);
+        log.saveHardState(new HardState(1, List.of(1, 2, 3), new UUID(1, 2), 1, null, false));
         environment = new StoreEnvironment(
                 platform,
                 platform,
@@ -123,7 +127,7 @@ final class StoreFixture implements StoreHost, StateListener {
 
     void applyThrough(long lastIndex) {
         while (appliedIndex < lastIndex) {
-            byte[] commands = createCommands(++appliedIndex);
+            byte[] commands = createCommands(++appliedIndex, version);
             if (appliedIndex > log.getLastIndex()) {
                 log.append(new LogEntry(appliedIndex, 1, EntryType.COMMAND, commands));
                 runTasks();
@@ -142,13 +146,19 @@ final class StoreFixture implements StoreHost, StateListener {
     }
 
     static byte[] createCommands(long index) {
+        return createCommands(index, StateMachine.VERSION);
+    }
+
+    private static byte[] createCommands(long index, int version) {
         ByteWriter writer = new ByteWriter();
         if (index == 1) {
-            new Genesis(new UUID(1, 2), 3, StateMachine.VERSION).encode(writer);
+            new Genesis(new UUID(1, 2), 3, version).encode(writer);
             for (int id = 1; id <= FILLS_PER_ENTRY; id++) {
                 new PutInstrument(new Instrument(id, "S" + id, BigDecimal.TEN)).encode(writer);
                 new PutAccount(new Account(id, "A" + id, "desk")).encode(writer);
             }
+        } else if (index % ROUND_LENGTH == 0 && version == 1) {
+            new Checkpoint().encode(writer);
         } else if (index % ROUND_LENGTH == 0) {
             new PinEndOfDay(LocalDate.of(2026, 3, 2), "eod-" + index, "", CreateCut.FORMAT_VERSION, true, true)
                     .encode(writer);

@@ -10,11 +10,15 @@ record CorruptBlock(DataFile file, long offset, byte[] contents) {
         this(file, offset, readBlock(file, offset));
     }
 
-    /** Searches every name, because the file may have been renamed. */
-    boolean isPresent(MemoryDirectory disk) {
-        return disk.listAllFiles().stream().map(disk::openFile).anyMatch(file::equals)
+    boolean isPresent(MemoryDirectory disk, String name) {
+        return disk.openFile(name).equals(file)
                 && file.getSize() > offset
                 && Arrays.equals(readBlock(file, offset), contents);
+    }
+
+    /** Searches every name, because the file may have been renamed. */
+    boolean isPresent(MemoryDirectory disk) {
+        return disk.listAllFiles().stream().anyMatch(name -> isPresent(disk, name));
     }
 
     private static byte[] readBlock(DataFile file, long offset) {

@@ -19,12 +19,11 @@ import io.ruthven.storage.file.MemoryDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk, and the successive processes of the replica that uses it. */
@@ -50,9 +49,8 @@ public final class SimulatedReplica {
     private int maxStateMachineVersion = StateMachine.VERSION;
     private final List<CorruptBlock> corruptBlocks = new ArrayList<>();
 
-    private final Set<String> corruptedNames = new HashSet<>();
     private MemoryDirectory disk;
-    private ByteBuffer resumeMemory = ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
+    private ByteBuffer resumeMemory;
     private SimulatedProcess process;
     private @Nullable RaftStatus status;
 
@@ -70,6 +68,7 @@ public final class SimulatedReplica {
         this.cluster = cluster;
         this.trace = cluster.getTrace();
         this.id = id;
+        resumeMemory = createResumeMemory();
         disk = new MemoryDirectory(cluster.getRandom().nextLong());
         startProcess();
     }
@@ -146,7 +145,7 @@ public final class SimulatedReplica {
     /** Stops the machine without closing its connections, and drops or tears its unsynced writes. */
     public void losePower() {
         process.losePower();
-        resumeMemory = ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
+        resumeMemory = createResumeMemory();
         if (disk.losePower()) {
             trace.countEvent(Counter.UNSYNCED_WRITE_TORN);
         }
@@ -191,7 +190,7 @@ public final class SimulatedReplica {
 
     private void recordCorruption(String fileName, long blockIndex) {
         corruptBlocks.add(new CorruptBlock(disk.openFile(fileName), blockIndex * DataFile.BLOCK_BYTES));
-        corruptedNames.add(fileName);
+
         allowReload();
         expectRepair(fileName);
     }
@@ -208,6 +207,10 @@ public final class SimulatedReplica {
     @Override
     public String toString() {
         return getHost() + (process.isRunning() ? " last reported " + status : " is down");
+    }
+
+    private ByteBuffer createResumeMemory() {
+        return ResumeRecord.setLocation(ByteBuffer.allocate(ResumeRecord.SIZE_BYTES), new UUID(0, id));
     }
 
     private void startProcess() {
@@ -304,8 +307,10 @@ public final class SimulatedReplica {
 
         @Override
         public void onFileDamaged(String name) {
-            // A slow sequencer may deliver the report after the repair.
-            if (!corruptedNames.remove(name) && pendingRecovery == null) {
+            boolean isDamaged = disk.hasFile(name)
+                    ? corruptBlocks.stream().anyMatch(block -> block.isPresent(disk, name))
+                    : pendingRecovery != null;
+            if (!isDamaged) {
                 throw new AssertionError("the intact file " + name + " of " + getHost() + " is reported as damaged");
             }
             damageDetected = true;

@@ -1,6 +1,7 @@
 package io.ruthven.storage.file;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * The files of one replica, named {@code subdirectory/file}. Thread-safe. An I/O error is an {@link
@@ -21,6 +22,11 @@ public interface DataDirectory extends AutoCloseable {
     DataFile openFile(String name);
 
     boolean hasFile(String name);
+
+    /** Returns a {@link #hasFile} for one name, which is cheap enough to follow each sync of the log. */
+    default BooleanSupplier createPresenceCheck(String name) {
+        return () -> hasFile(name);
+    }
 
     /** Returns the full names of the files in {@code subdirectory}, in ascending order. */
     List<String> listFiles(String subdirectory);

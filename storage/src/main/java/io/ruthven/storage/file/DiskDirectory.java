@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -104,6 +105,12 @@ public final class DiskDirectory implements DataDirectory {
     @Override
     public boolean hasFile(String name) {
         return Files.isRegularFile(root.resolve(name));
+    }
+
+    /** Unlike the methods of {@link Files}, this one allocates nothing for each call. */
+    @Override
+    public BooleanSupplier createPresenceCheck(String name) {
+        return root.resolve(name).toFile()::isFile;
     }
 
     @Override

@@ -19,6 +19,11 @@ record Batch(long previousIndex, long previousTerm, List<LogEntry> entries) {
                 : entries.get(entries.size() - 1).term();
     }
 
+    /** Adds this batch to a hash of consecutive batches. In Raft, an index and its term identify all entries up to it. */
+    long extendFingerprint(long fingerprint) {
+        return mixHash(mixHash(mixHash(fingerprint, previousIndex), getLastIndex()), getLastTerm());
+    }
+
     void encode(ByteWriter writer) {
         writer.writeVarLong(previousIndex).writeVarLong(previousTerm);
         for (LogEntry entry : entries) {
@@ -36,5 +41,9 @@ record Batch(long previousIndex, long previousTerm, List<LogEntry> entries) {
                     reader.readBytes()));
         }
         return batch;
+    }
+
+    private static long mixHash(long hash, long value) {
+        return (Long.rotateLeft(hash, 29) ^ value) * 0x9E3779B97F4A7C15L;
     }
 }

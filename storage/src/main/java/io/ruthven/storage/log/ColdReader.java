@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /** Loads entries that have left the tail cache, an extent at a time and one extent ahead. The sequencer calls it. */
 final class ColdReader {
@@ -60,6 +59,7 @@ final class ColdReader {
     static List<LogEntry> readExtent(Extent extent, BlockBuffer buffer) {
         buffer.readBlocks(extent.segment(), extent.firstBlock(), extent.endBlock());
         List<LogEntry> entries = new ArrayList<>();
+        long fingerprint = 0;
         for (int blockIndex = extent.firstBlock(); blockIndex < extent.endBlock(); ) {
             StoredBatch stored = buffer.decodeBatch(blockIndex);
             if (stored == null) {
@@ -67,7 +67,14 @@ final class ColdReader {
                         extent.segment().getName(), "has a corrupt batch at block " + blockIndex);
             }
             entries.addAll(stored.batch().entries());
+            fingerprint = stored.batch().extendFingerprint(fingerprint);
             blockIndex = stored.endBlock();
+        }
+        // A stale block can hold an intact batch of an earlier file with the same name.
+        if (fingerprint != extent.fingerprint()) {
+            throw new CorruptFileException(
+                    extent.segment().getName(),
+                    "has a stale batch between blocks " + extent.firstBlock() + " and " + extent.endBlock());
         }
         return entries;
     }
@@ -96,13 +103,6 @@ final class ColdReader {
         try {
             List<LogEntry> entries = readExtent(extent, readerBuffer);
             int entryCount = (int) (range.lastIndex - extent.previousIndex());
-            // A stale block can hold an intact batch of an earlier file with the same name.
-            if (entries.size() < entryCount
-                    || IntStream.range(0, entryCount)
-                            .anyMatch(offset -> entries.get(offset).index() != range.firstIndex + offset)) {
-                throw new CorruptFileException(
-                        extent.segment().getName(), "lacks the entries " + range.firstIndex + " to " + range.lastIndex);
-            }
             return () -> range.entries = entries.subList(0, entryCount);
         } catch (CorruptFileException | UncheckedIOException e) {
             // The segment of an invalidated range may have been recycled. Any other failure is fatal: peers count on

@@ -10,8 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Locates the durable entries in the segments. Thread-safe; no method does I/O. */
 final class ExtentIndex {
-    /** Adjacent batches, which hold the entries above {@code previousIndex}. Those above {@code lastIndex} are void. */
-    record Extent(Segment segment, int firstBlock, int endBlock, long previousIndex, long lastIndex) {}
+    /**
+     * Adjacent batches, which hold the entries above {@code previousIndex}. Those above {@code lastIndex} are void.
+     *
+     * @param fingerprint the result of {@link Batch#extendFingerprint} over the batches
+     */
+    record Extent(
+            Segment segment, int firstBlock, int endBlock, long previousIndex, long lastIndex, long fingerprint) {}
 
     private static final class SegmentState {
         final Segment segment;
@@ -48,16 +53,21 @@ final class ExtentIndex {
         }
         SegmentState state = segments.get(segments.size() - 1);
         int firstBlock = state.blockCount;
+        long fingerprint = 0;
         if (firstBlock > 0 && !truncates) {
             Extent last = extentsByPreviousIndex.lastEntry().getValue();
             if (endBlock - last.firstBlock <= settings.getExtentBytes() / DataFile.BLOCK_BYTES) {
                 firstBlock = last.firstBlock;
                 previousIndex = last.previousIndex;
+                fingerprint = last.fingerprint;
             }
         }
         state.blockCount = endBlock;
         lastIndex = batch.getLastIndex();
-        extentsByPreviousIndex.put(previousIndex, new Extent(segment, firstBlock, endBlock, previousIndex, lastIndex));
+        extentsByPreviousIndex.put(
+                previousIndex,
+                new Extent(
+                        segment, firstBlock, endBlock, previousIndex, lastIndex, batch.extendFingerprint(fingerprint)));
     }
 
     synchronized @Nullable Extent findExtent(long index) {
@@ -147,7 +157,8 @@ final class ExtentIndex {
         if (last != null) {
             extentsByPreviousIndex.put(
                     last.previousIndex,
-                    new Extent(last.segment, last.firstBlock, last.endBlock, last.previousIndex, index));
+                    new Extent(
+                            last.segment, last.firstBlock, last.endBlock, last.previousIndex, index, last.fingerprint));
         }
         segments.get(0).baseIndex = Math.min(segments.get(0).baseIndex, index);
         for (SegmentState state : segments) {

@@ -15,10 +15,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The hard state, replaced with one in-place write and one sync. Updates alternate between two slots, so a torn write
  * leaves the previous value. A slot holds two copies, so one corrupt block cannot pass for a torn write and revert a
- * vote.
+ * vote. The log's writer and its allocator both update it.
  */
 final class HardStateFile {
     static final String NAME = Segment.SUBDIRECTORY + "/hard-state";
+
+    /** The compacted index of a file that release 0.1.0 wrote. */
+    static final long UNKNOWN_INDEX = -1;
 
     private static final int COPY_COUNT = 2;
     private static final int BLOCK_COUNT = 2 * COPY_COUNT;
@@ -28,6 +31,7 @@ final class HardStateFile {
     private long generation;
     private int formatVersion = 1;
     private @Nullable HardState hardState;
+    private long compactedIndex;
 
     HardStateFile(DataDirectory directory) {
         if (directory.hasFile(NAME)) {
@@ -51,12 +55,26 @@ final class HardStateFile {
         return formatVersion;
     }
 
+    /** Returns a committed index above which compaction has removed no entry, or {@link #UNKNOWN_INDEX}. */
+    long getCompactedIndex() {
+        return compactedIndex;
+    }
+
+    /** Without a hard state, {@code index} becomes durable with the first one. */
+    synchronized void saveCompactedIndex(long index) {
+        compactedIndex = index;
+        if (hardState != null) {
+            saveHardState(hardState, formatVersion);
+        }
+    }
+
     /** A release that does not support {@code newFormatVersion} refuses the data directory from then on. */
-    void saveHardState(HardState newHardState, int newFormatVersion) {
+    synchronized void saveHardState(HardState newHardState, int newFormatVersion) {
         formatVersion = newFormatVersion;
-        ByteWriter writer = new ByteWriter().writeLong(++generation);
+        ByteWriter writer = new ByteWriter().writeLong(generation + 1);
         newHardState.encode(writer);
-        long firstBlock = generation % 2 * COPY_COUNT;
+        writer.writeLong(compactedIndex);
+        long firstBlock = (generation + 1) % 2 * COPY_COUNT;
         for (int i = 0; i < COPY_COUNT; i++) {
             System.arraycopy(writer.getArray(), 0, buffer, i * BLOCK_BYTES, writer.getLength());
             Blocks.writeTrailer(
@@ -64,6 +82,7 @@ final class HardStateFile {
         }
         file.write(firstBlock * BLOCK_BYTES, buffer, 0, COPY_COUNT * BLOCK_BYTES);
         file.sync();
+        generation++;
         hardState = newHardState;
     }
 
@@ -85,6 +104,7 @@ final class HardStateFile {
                 generation = reader.readLong();
                 formatVersion = Blocks.getFormatVersion(buffer, offset);
                 hardState = HardState.decode(reader);
+                compactedIndex = reader.hasRemaining() ? reader.readLong() : UNKNOWN_INDEX;
             }
         }
     }

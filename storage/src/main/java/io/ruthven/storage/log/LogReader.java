@@ -27,7 +27,9 @@ public final class LogReader {
 
     /** Returns why synced entries above {@link #getLastIndex} are lost, or null if there is no evidence of that. */
     public @Nullable String getCorruption() {
-        return corruption;
+        return corruption == null && hardState != null && hardState.damaged() && hardState.clusterId() != null
+                ? "the replica found its log empty or corrupt and has not rejoined since"
+                : corruption;
     }
 
     public long getBaseIndex() {
@@ -41,7 +43,7 @@ public final class LogReader {
     /** Returns whether the entries above {@code checkpoint} continue it. */
     public boolean continuesFrom(CheckpointMetadata checkpoint) {
         long index = checkpoint.index();
-        return index >= getBaseIndex() && index <= getLastIndex() && termIndex.getTermAt(index) == checkpoint.term();
+        return index >= getBaseIndex() && termIndex.containsEntry(index, checkpoint.term());
     }
 
     /** Returns one or more entries from {@code firstIndex}, which the log must hold. */

@@ -50,6 +50,20 @@ final class LogRecovery {
         return corruption;
     }
 
+    /** Returns whether the first segment continues another, which was either compacted or lost. */
+    boolean lacksFirstPredecessor() {
+        BlockHeader first = liveEnd > liveStart ? firstHeaders.get(liveStart) : null;
+        return first != null && first.previousSequence() != BlockHeader.NO_SEGMENT;
+    }
+
+    /** Treats that predecessor as lost, which leaves no valid prefix. */
+    void discardAllSegments() {
+        corruption = "the log segment before " + segments.get(liveStart).getName() + " is missing";
+        liveEnd = liveStart;
+        termIndex.reset(0, 0);
+        extentIndex.removeAllSegments(removed -> {});
+    }
+
     @Nullable
     Segment getTailSegment() {
         return liveEnd > liveStart ? segments.get(liveEnd - 1) : null;
@@ -107,7 +121,10 @@ final class LogRecovery {
                 tailBlockCount = blockCount;
             }
             if (blockCount == 0 || blockCount != blockLimit) {
-                if (buffer.hasBatchAfter(blockCount) || hasUsedSegmentAfter(i)) {
+                // An intact batch that does not continue the log is stale, or follows a stale one.
+                if (buffer.decodeBatch(blockCount) != null
+                        || buffer.hasBatchAfter(blockCount)
+                        || hasUsedSegmentAfter(i)) {
                     corruption = "the log is unreadable from block " + blockCount + " of " + segment.getName();
                 }
                 return;

@@ -2,12 +2,15 @@ package io.ruthven.storage.log;
 
 import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.LogEntry;
+import io.ruthven.storage.file.CorruptFileException;
+import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DataFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * next batch. A batch starts at a new block, so a torn write cannot touch a synced entry.
  */
 final class LogWriter {
+    static final String DELETED_FILE_PROBLEM = "was deleted while the replica was running";
+
     sealed interface Operation {}
 
     record Append(LogEntry entry) implements Operation {}
@@ -32,6 +37,7 @@ final class LogWriter {
     private final AtomicBoolean scheduled = new AtomicBoolean();
     private final Runnable drainTask = this::drainOperations;
     private final BlockBuffer buffer = new BlockBuffer();
+    private final DataDirectory directory;
     private final LogSettings settings;
     private final LogExecutors executors;
     private final HardStateFile hardStateFile;
@@ -43,16 +49,19 @@ final class LogWriter {
     /** Null if the next batch must start a segment. */
     private @Nullable Segment segment;
 
+    private BooleanSupplier isSegmentPresent = () -> true;
     private int blockCount;
     private long previousSequence = BlockHeader.NO_SEGMENT;
     private int previousBlockCount;
 
     LogWriter(
+            DataDirectory directory,
             LogSettings settings,
             LogExecutors executors,
             HardStateFile hardStateFile,
             SegmentAllocator allocator,
             ExtentIndex extentIndex) {
+        this.directory = directory;
         this.settings = settings;
         this.executors = executors;
         this.hardStateFile = hardStateFile;
@@ -134,6 +143,10 @@ final class LogWriter {
                 target.file(),
                 new BlockHeader(target.sequence(), blockCount, batchBlockCount, previousSequence, previousBlockCount));
         target.file().sync();
+        // A write to a deleted file succeeds, but no later process finds it.
+        if (!isSegmentPresent.getAsBoolean()) {
+            throw new CorruptFileException(target.getName(), DELETED_FILE_PROBLEM);
+        }
         if (blockCount == 0 && previousSequence == BlockHeader.NO_SEGMENT) {
             extentIndex.removeAllSegments(allocator::releaseSegments);
         }
@@ -154,6 +167,7 @@ final class LogWriter {
         }
         blockCount = 0;
         segment = allocator.takeSegment();
+        isSegmentPresent = directory.createPresenceCheck(segment.getName());
         return segment;
     }
 

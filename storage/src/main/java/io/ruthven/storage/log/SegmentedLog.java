@@ -1,5 +1,6 @@
 package io.ruthven.storage.log;
 
+import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftLog;
@@ -9,7 +10,8 @@ import io.ruthven.storage.file.IoPacer;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +25,7 @@ public final class SegmentedLog implements RaftLog {
     private final TermIndex termIndex = new TermIndex();
     private final ExtentIndex extentIndex;
     private final SegmentAllocator allocator;
-    private final Executor sequencer;
+    private final LogExecutors executors;
     private final HardStateFile hardStateFile;
     private final LogWriter writer;
     private final ColdReader coldReader;
@@ -38,13 +40,19 @@ public final class SegmentedLog implements RaftLog {
     /** The durable index until the writer has completed {@code lastDiscardOperation}. */
     private long durableIndexAtDiscard;
 
-    private SegmentedLog(DataDirectory directory, LogSettings settings, LogExecutors executors, IoPacer pacer) {
+    private SegmentedLog(
+            DataDirectory directory,
+            LogSettings settings,
+            LogExecutors executors,
+            IoPacer pacer,
+            Supplier<Stream<CheckpointMetadata>> checkpoints) {
         this.directory = directory;
         this.settings = settings;
         extentIndex = new ExtentIndex(settings);
-        sequencer = executors.sequencer();
+        this.executors = executors;
         hardStateFile = new HardStateFile(directory);
         LogRecovery recovery = new LogRecovery(directory, termIndex, extentIndex);
+        verifyBase(recovery, checkpoints);
         hardState = hardStateFile.getHardState();
         formatVersion = hardStateFile.getFormatVersion();
         if (hardState != null && recovery.getCorruption() != null) {
@@ -56,7 +64,7 @@ public final class SegmentedLog implements RaftLog {
             hardStateFile.saveHardState(hardState, formatVersion);
         }
         allocator = new SegmentAllocator(directory, settings, executors.allocator(), pacer, recovery);
-        writer = new LogWriter(settings, executors, hardStateFile, allocator, extentIndex);
+        writer = new LogWriter(directory, settings, executors, hardStateFile, allocator, extentIndex);
         long lastIndex = termIndex.getLastIndex();
         Segment tail = recovery.getTailSegment();
         if (tail != null) {
@@ -67,10 +75,25 @@ public final class SegmentedLog implements RaftLog {
         baseIndex = extentIndex.getBaseIndex();
     }
 
-    /** Blocks while it recovers the log in {@code directory}. {@code pacer} paces zero-filling and deletion. */
+    /**
+     * Blocks while it recovers the log in {@code directory}.
+     *
+     * @param pacer paces zero-filling and deletion
+     * @param checkpoints reads the directory's checkpoints; called only if the oldest segment or the hard state is lost
+     */
+    public static SegmentedLog open(
+            DataDirectory directory,
+            LogSettings settings,
+            LogExecutors executors,
+            IoPacer pacer,
+            Supplier<Stream<CheckpointMetadata>> checkpoints) {
+        return new SegmentedLog(directory, settings, executors, pacer, checkpoints);
+    }
+
+    /** Opens the log of a directory that has no checkpoints. */
     public static SegmentedLog open(
             DataDirectory directory, LogSettings settings, LogExecutors executors, IoPacer pacer) {
-        return new SegmentedLog(directory, settings, executors, pacer);
+        return open(directory, settings, executors, pacer, Stream::empty);
     }
 
     @Override
@@ -159,7 +182,11 @@ public final class SegmentedLog implements RaftLog {
     @Override
     public void compact(long index) {
         long limit = Math.min(index, getDurableIndex());
-        extentIndex.removeSegmentsThrough(limit, allocator::releaseSegments);
+        extentIndex.removeSegmentsThrough(limit, segments -> {
+            // The allocator runs its tasks in order, so the index is durable before the first segment is removed.
+            executors.allocator().execute(() -> hardStateFile.saveCompactedIndex(limit));
+            allocator.releaseSegments(segments);
+        });
         long newBaseIndex = Math.min(limit, extentIndex.getBaseIndex());
         if (newBaseIndex > baseIndex) {
             baseIndex = newBaseIndex;
@@ -188,7 +215,7 @@ public final class SegmentedLog implements RaftLog {
     public boolean scrubEntries(IoPacer pacer) {
         if (!hardStateFile.areAllCopiesIntact()) {
             // Updates alternate between the slots, so two passes rewrite both.
-            sequencer.execute(this::rewriteHardState);
+            executors.sequencer().execute(this::rewriteHardState);
         }
         BlockBuffer buffer = new BlockBuffer();
         for (ExtentIndex.Extent extent : extentIndex.listExtents()) {
@@ -214,15 +241,31 @@ public final class SegmentedLog implements RaftLog {
      * @throws CorruptFileException if a file of the log has lost its name
      */
     public void requireFilesPresent() {
-        String problem = "was deleted while the replica was running";
         if (!directory.hasFile(HardStateFile.NAME)) {
-            throw new CorruptFileException(HardStateFile.NAME, problem);
+            throw new CorruptFileException(HardStateFile.NAME, LogWriter.DELETED_FILE_PROBLEM);
         }
         for (Segment segment : extentIndex.listSegments()) {
             // Compaction removes a segment from the index before it renames the file.
             if (!directory.hasFile(segment.getName()) && extentIndex.markCorrupt(segment)) {
-                throw new CorruptFileException(segment.getName(), problem);
+                throw new CorruptFileException(segment.getName(), LogWriter.DELETED_FILE_PROBLEM);
             }
+        }
+    }
+
+    /** Raft takes the base entry as committed. After the loss of the oldest segment, only a checkpoint proves that. */
+    private void verifyBase(LogRecovery recovery, Supplier<Stream<CheckpointMetadata>> checkpoints) {
+        long index = extentIndex.getBaseIndex();
+        if (!recovery.lacksFirstPredecessor() || index <= hardStateFile.getCompactedIndex()) {
+            return;
+        }
+        if (hardStateFile.getCompactedIndex() == HardStateFile.UNKNOWN_INDEX
+                || checkpoints
+                        .get()
+                        .anyMatch(checkpoint -> checkpoint.index() >= index
+                                && termIndex.containsEntry(checkpoint.index(), checkpoint.term()))) {
+            hardStateFile.saveCompactedIndex(index);
+        } else {
+            recovery.discardAllSegments();
         }
     }
 

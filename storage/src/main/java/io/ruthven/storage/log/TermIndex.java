@@ -23,6 +23,11 @@ final class TermIndex {
                 : termsByFirstIndex.floorEntry(index).getValue();
     }
 
+    /** Requires an {@code index} at or above the log's base. */
+    boolean containsEntry(long index, long term) {
+        return index <= lastIndex && getTermAt(index) == term;
+    }
+
     void appendTerm(long term) {
         lastIndex++;
         if (term != lastTerm) {

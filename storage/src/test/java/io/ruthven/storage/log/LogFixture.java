@@ -1,5 +1,6 @@
 package io.ruthven.storage.log;
 
+import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.EntryType;
 import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.LogEntry;
@@ -18,6 +19,7 @@ final class LogFixture {
     final MemoryDirectory directory;
     final List<Queue<Runnable>> queues =
             List.of(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
+    final List<CheckpointMetadata> checkpoints = new ArrayList<>();
     SegmentedLog log;
 
     LogFixture(MemoryDirectory directory) {
@@ -51,7 +53,7 @@ final class LogFixture {
         queues.forEach(Queue::clear);
         LogExecutors executors =
                 new LogExecutors(queues.get(0)::add, queues.get(1)::add, queues.get(2)::add, queues.get(3)::add);
-        log = SegmentedLog.open(directory, LogSettings.TINY, executors, IoPacer.UNPACED);
+        log = SegmentedLog.open(directory, LogSettings.TINY, executors, IoPacer.UNPACED, checkpoints::stream);
     }
 
     void appendDurably(int entryCount) {
