@@ -15,7 +15,8 @@ final class ColumnScanner {
     private final SourceFile file;
     private final Header header;
     private final Map<Question, Double> shares = new ConcurrentHashMap<>();
-    private final Map<Integer, Boolean> trailingSeparatorsByFieldCount = new ConcurrentHashMap<>();
+    private final Map<Question, Boolean> matches = new ConcurrentHashMap<>();
+private final Map<Integer, Boolean> trailingSeparatorsByFieldCount = new ConcurrentHashMap<>();
 
     ColumnScanner(SourceFile file, Header header) {
         this.file = file;
@@ -49,6 +50,20 @@ final class ColumnScanner {
                 }
             }
             return (double) matchCount / Math.max(1, valueCount);
+        });
+    }
+
+    boolean hasValue(int columnIndex, Predicate<String> predicate) {
+        return matches.computeIfAbsent(new Question(columnIndex, predicate), question -> {
+            try (RowReader scan = openRows()) {
+                while (scan.nextRow()) {
+                    String value = scan.getRow().getString(columnIndex);
+                    if (!value.isEmpty() && predicate.test(value) && !RowStructure.startsWithTotalLabel(scan.getRow())) {
+                        return true;
+                    }
+                }
+            }
+            return false;
         });
     }
 

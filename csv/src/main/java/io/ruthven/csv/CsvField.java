@@ -49,6 +49,9 @@ public final class CsvField implements InputField {
     private final String normalizedName;
     private final NumberParser numberParser;
     private @Nullable DateParser dateParser;
+    /** The last text that needed no normalization. A repeated value costs no allocation, validation or hashing. */
+    private String asciiText = "";
+
     private String keyword = "";
     private char[] keywordSource = {};
 
@@ -118,6 +121,11 @@ public final class CsvField implements InputField {
         return input.getScanner().computeShare(source.index(), predicate);
     }
 
+    /** Returns whether a non-empty value of the whole column matches, apart from totals. It scans once per {@code predicate} instance, up to the first match. */
+    public boolean hasColumnValue(Predicate<String> predicate) {
+        return source.constant() != null ? predicate.test(row.getString(index)) : input.getScanner().hasValue(source.index(), predicate);
+    }
+
     @Override
     public String getIdText() {
         String text = getText();
@@ -141,6 +149,9 @@ public final class CsvField implements InputField {
     @Override
     public String getText() {
         requireValue();
+        if (row.hasValue(index, asciiText)) {
+            return asciiText;
+        }
         String text = row.getString(index);
         boolean ascii = true;
         for (int i = 0; i < text.length(); i++) {
@@ -155,7 +166,9 @@ public final class CsvField implements InputField {
                 ascii = false;
             }
         }
-        return ascii ? text : normalizeText(text);
+        if (!ascii) { return normalizeText(text); }
+ asciiText = text;
+ return text;
     }
 
     /** Spells {@code text} as {@link #getText} would. */
@@ -189,7 +202,7 @@ public final class CsvField implements InputField {
     /** Returns whether a currency sign or code accompanies the number. */
     public boolean hasCurrencySign() {
         requireValue();
-        return numberParser.parsePlainNumber(row.getCharacters(), row.getOffset(index), row.getLength(index)) == null
+        return parseDigits() < 0 && numberParser.parsePlainNumber(row.getCharacters(), row.getOffset(index), row.getLength(index)) == null
                 && CurrencySign.findSign(row.getString(index)).isPresent();
     }
 
@@ -269,7 +282,8 @@ public final class CsvField implements InputField {
         return value;
     }
 
-    private String getHeader() {
+    /** Returns the header as the file spells it. */
+public String getHeader() {
         return source.index() == Header.ABSENT
                 ? source.name()
                 : input.getColumnNames().get(source.index());

@@ -127,6 +127,11 @@ public final class CsvInput implements AutoCloseable {
         return Optional.ofNullable(requestedFields.get(column.names().get(0))).filter(CsvField::isPresent);
     }
 
+    /** Returns whether the reader has requested {@code column}, which the file may lack. */
+    public boolean isRequested(CsvColumn column) {
+        return requestedFields.containsKey(column.names().get(0));
+    }
+
     /** Returns the accessor of the numeric column at {@code index} of {@link #getColumnNames}. */
     public CsvField getNumberField(int index) {
         selection.selectIndex(index, CsvColumn.Type.NUMBER);

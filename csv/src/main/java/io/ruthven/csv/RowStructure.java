@@ -42,10 +42,7 @@ final class RowStructure {
 
     /** A total starts with its label and has no other key. A row whose only key is the label may be a symbol's. */
     boolean isTotalRow() {
-        int labelIndex = 0;
-        while (row.getLength(labelIndex) == 0) {
-            labelIndex++;
-        }
+        int labelIndex = findFirstValue(row);
         if (labelIndex == dateIndex && Character.isLetter(row.getCharacters()[row.getOffset(labelIndex)])) {
             // A spreadsheet also sums the numeric IDs.
             return isTotalLabel(row.getString(labelIndex))
@@ -63,6 +60,18 @@ final class RowStructure {
             }
         }
         return lacksKey && isTotalLabel(row.getString(labelIndex));
+    }
+
+    static boolean startsWithTotalLabel(RowBuffer fields) {
+        return isTotalLabel(fields.getString(findFirstValue(fields)));
+    }
+
+    private static int findFirstValue(RowBuffer fields) {
+        int index = 0;
+        while (fields.getLength(index) == 0) {
+            index++;
+        }
+        return index;
     }
 
     static boolean isTotalLabel(String text) {

@@ -1,5 +1,6 @@
 package io.ruthven.cli.load;
 
+import io.ruthven.csv.booking.SideCheck;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.CsvFormatOptions;
@@ -56,7 +57,6 @@ abstract class CsvLoadCommand extends BaseCommand {
     @Mixin
     private ClientOptions clientOptions;
 
-    private boolean hasStartedSubmitting;
 
     private interface ResultProducer {
         void produceResults(LoadReport report) throws IOException;
@@ -80,38 +80,18 @@ abstract class CsvLoadCommand extends BaseCommand {
                 clients.add(clientOptions.openClient());
             }
             return loadFile(clients);
-        } catch (CompletionException e) {
-            if (hasStartedSubmitting
-                    || !Files.isRegularFile(file)
-                    || !(e.getCause() instanceof RequestFailedException failure
-                            && failure.getCode().isRetryable())
-                    || file.toString().endsWith(".cut")) {
-                throw e;
-            }
-            printMessage("cannot check the file against the cluster's reference data: "
-                    + e.getCause().getMessage());
-            return reportRows(clients, file + ", line ", this::reportAllRowsUnknown);
         } finally {
             clients.forEach(RuthvenClient::close);
         }
     }
 
     ExitStatus loadFile(List<RuthvenClient> clients) throws IOException {
-        RuthvenClient client = clients.get(0);
-        FieldResolver resolver =
-                new FieldResolver(ClusterReferences.indexAccounts(client), ClusterReferences.indexInstruments(client));
-        try (CsvInput input = CsvInput.open(file, formatOptions.toCsvOptions(), getRequiredColumns())) {
-            int segmentCount = createCheckedParser(input, resolver).getMaxSegmentCount();
-            input.requireOverridesUsed();
-            List<CommandSource> segments = new ArrayList<>();
-            for (Supplier<CsvInput> opener : input.splitRows(segmentCount, MIN_SEGMENT_BYTES)) {
-                segments.add(consumer -> {
-                    try (CsvInput segment = opener.get()) {
-                        new CsvCommandReader(segment, createCheckedParser(segment, resolver)).readCommands(consumer);
-                    }
-                });
-            }
-            return submitCommands(clients, file + ", line ", segments);
+        String locationPrefix = file + ", line ";
+        try (CsvInput input = CsvInput.open(file, formatOptions.toCsvOptions(), getRequiredColumns());
+                CheckedInput commands = new CheckedInput()) {
+            return tryResolveRows(clients.get(0), input, commands)
+                    ? submitInput(clients, locationPrefix, commands)
+                    : reportRows(clients, locationPrefix, report -> reportAllRowsUnknown(input, report));
         }
     }
 
@@ -123,34 +103,71 @@ abstract class CsvLoadCommand extends BaseCommand {
         }
     }
 
+    /**
+     * Fetches the reference data that the rows need, and turns them into {@code commands}. Returns false if the cluster
+     * is unavailable. Only a row can show that it needs a whole table, because an ID column may hold names.
+     */
+    private boolean tryResolveRows(RuthvenClient client, CsvInput input, CheckedInput commands) throws IOException {
+        FieldResolver resolver =
+                new FieldResolver(ClusterReferences.indexAccounts(client), ClusterReferences.indexInstruments(client));
+        try {
+            commands.readSegments(splitInput(input, resolver), startProgress("lines checked"));
+            return true;
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof RequestFailedException failure && failure.getCode().isRetryable()) {
+                printMessage("cannot check the file against the cluster's reference data: " + failure.getMessage());
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    private List<CommandSource> splitInput(CsvInput input, FieldResolver resolver) {
+        int segmentCount = createCheckedParser(input, resolver).getMaxSegmentCount();
+        input.requireOverridesUsed();
+        List<CommandSource> segments = new ArrayList<>();
+        for (Supplier<CsvInput> opener : input.splitRows(segmentCount, MIN_SEGMENT_BYTES)) {
+            segments.add(consumer -> {
+                try (CsvInput segment = opener.get()) {
+                    new CsvCommandReader(segment, createCheckedParser(segment, resolver)).readCommands(consumer);
+                }
+            });
+        }
+        return segments;
+    }
+
+    /** Reads a new segment, which has none of the checks that need reference data. */
+    private static void reportAllRowsUnknown(CsvInput input, LoadReport report) throws IOException {
+        try (CsvInput rows = input.splitRows(1, MIN_SEGMENT_BYTES).get(0).get()) {
+            while (rows.nextRow()) {
+                report.onResult(rows.getLineNumber(), 1, Result.ofUnknown(Reason.NO_QUORUM));
+            }
+        }
+    }
+
     /** Adds the checks that the parser's columns call for, so that no loader can omit them. */
     private RowParser createCheckedParser(CsvInput input, FieldResolver resolver) {
         RowParser parser = createParser(input, resolver);
-        input.findRequestedField(Columns.QUANTITY).ifPresent(quantity -> ColumnChecks.checkSides(input, quantity));
-        if (!definesReferenceData()) {
+        
+        // A reversal, which has no instrument, is itself a cancel.
+if (input.isRequested(BackOfficeCommands.REASON) && input.isRequested(ReferenceIndex.INSTRUMENT_COLUMN)) { ColumnChecks.checkVoidRows(input); }
+if (!definesReferenceData()) {
             input.findRequestedField(ReferenceIndex.INSTRUMENT_COLUMN)
                     .ifPresent(instrument -> ColumnChecks.checkInstrument(input, instrument, resolver.instruments()));
         }
-        return parser;
+        // Last, because the other checks can say more exactly what a column holds.
+input.findRequestedField(Columns.QUANTITY).ifPresent(quantity -> SideCheck.checkSides(input, quantity, parser.getQuantities()));
+return parser;
     }
 
     private ExitStatus submitInput(List<RuthvenClient> clients, String locationPrefix, CheckedInput input)
             throws IOException {
-        hasStartedSubmitting = true;
         return reportRows(clients, locationPrefix, report -> {
             CommandSubmitter submitter = new CommandSubmitter(clients, new RateLimiter(rowsPerSecond), report);
             input.replayCommands(submitter);
             submitter.waitForResults();
             report.checkRebookings(input);
         });
-    }
-
-    private void reportAllRowsUnknown(LoadReport report) throws IOException {
-        try (CsvInput input = CsvInput.open(file, formatOptions.toCsvOptions(), getRequiredColumns())) {
-            while (input.nextRow()) {
-                report.onResult(input.getLineNumber(), 1, Result.ofUnknown(Reason.NO_QUORUM));
-            }
-        }
     }
 
     private ExitStatus reportRows(List<RuthvenClient> clients, String locationPrefix, ResultProducer producer)

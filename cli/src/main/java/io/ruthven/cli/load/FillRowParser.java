@@ -1,5 +1,6 @@
 package io.ruthven.cli.load;
 
+import io.ruthven.csv.booking.SideCheck;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.booking.ColumnChecks;
@@ -37,7 +38,10 @@ final class FillRowParser implements RowParser {
     }
 
     @Override
-    public int getMaxSegmentCount() {
+public SideCheck.Quantities getQuantities() { return SideCheck.Quantities.TRADES; }
+
+@Override
+public int getMaxSegmentCount() {
         return hasGroups ? 1 : Math.min(MAX_SEGMENT_COUNT, Runtime.getRuntime().availableProcessors());
     }
 }

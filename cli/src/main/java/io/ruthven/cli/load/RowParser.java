@@ -1,5 +1,6 @@
 package io.ruthven.cli.load;
 
+import io.ruthven.csv.booking.SideCheck;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Group;
@@ -20,7 +21,9 @@ interface RowParser {
         return new Group(members.stream().map(Booking.class::cast).toList());
     }
 
-    /** Returns how many parsers may share the input; 1 if a row's meaning or validity depends on earlier rows. */
+    default SideCheck.Quantities getQuantities() { return SideCheck.Quantities.POSITIONS; }
+
+/** Returns how many parsers may share the input; 1 if a row's meaning or validity depends on earlier rows. */
     default int getMaxSegmentCount() {
         return 1;
     }

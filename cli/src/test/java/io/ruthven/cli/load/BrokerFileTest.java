@@ -1,6 +1,7 @@
 package io.ruthven.cli.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
@@ -10,7 +11,9 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.csv.CsvOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -61,7 +64,10 @@ class BrokerFileTest {
             Exec ID,Symbol,Action,Shares,T. Price / a,ACME,Sell to Close,4,$11.00 | | 1 -4 44
             fill_id,symbol,Way,Lots,price / a,ACME,S,4,1 | --column side=Way --column quantity=lots | 1 -4 4
             fill_id,symbol,qty / a,ACME,4 | --value side=sell --value price=1.5 | 1 -4 6
-            fill_id,symbol,Row,Code,qty,price / a,ACME,1,2,1,1 / b,ACME,2,3,1,1 | | 1 2 -2
+            fill_id,symbol,Row,OrderID,Fees,qty,price / a,ACME,1,2,0,1,1 / b,ACME,2,31,1,1,1 | | 1 2 -2
+            fill_id,symbol,Code,qty,price / a,ACME,0,4,1 / b,ACME,1,-1,1 | | 1 3 -3
+            fill_id,symbol,Code,qty,price / a,ACME,2,1,1 / b,ACME,3,1,1 | --value side=buy | 1 2 -2
+            fill_id,symbol,Way,qty,price / a,ACME,Buy,4,1 | | 1 4 -4
             fill_id,symbol,Way,qty,price / a,ACME,sell,-4,1 | | 1 -4 4
             fill_id,symbol,Rating,qty,price / a,ACME,sell,4,1 | --ignore-column rating | 1 4 -4
             fill_id,symbol,Venue,qty,price / a,ACME,S,1,1 / b,ACME,N,1,1 / c,ACME,Q,1,1 | | 1 3 -3
@@ -84,6 +90,13 @@ class BrokerFileTest {
             fill_id,symbol,Side Code,qty,price / a,ACME,2,4,1 | | --column side='Side Code'
             fill_id,symbol,Code,qty,price / a,ACME,1,4,1 / b,ACME,2,4,1 | | --column side='Code'
             fill_id,symbol,Way,qty,price / a,ACME,1,4,1 / b,ACME,-1,4,1 | | --column side='Way'
+            fill_id,symbol,Code,qty,price / a,ACME,0,4,1 / b,ACME,1,4,1 | | --column side='Code'
+            fill_id,symbol,Code,qty,price / a,ACME,2,4,1 / b,ACME,2,4E-0,1 | | --value side=buy
+            fill_id,symbol,ActionID,qty,price / a,ACME,1,4,1 / b,ACME,2,4,1 | | --column side='ActionID'
+            fill_id,symbol,type_id,qty,price / a,ACME,5.0,4,1 / b,ACME,5.0,4,1 / Total,,10,8, | | --column side='type_id'
+            fill_id,symbol,Side ID,qty,price / a,ACME,102,4,1 | | --column side='Side ID'
+            fill_id,symbol,Tapahtuma,qty,price / a,ACME,Myynti,4,1 | | --column side='Tapahtuma'
+            fill_id,symbol,qty,price,Net Amount / a,ACME,40,1,-40 / b,ACME,40,1,40 | | --ignore-column 'Net Amount'
             fill_id,symbol,Tag 54,qty,price / a,ACME,2,4,1 | | --column side='Tag 54'
             fill_id,symbol,Type,qty,price / a,ACME,S,4,1 | | --column side='Type'
             fill_id,symbol,side,Order,qty,price / a,ACME,Short,Buy,4,1 | | --column side='Order'
@@ -124,6 +137,29 @@ class BrokerFileTest {
                         "trade_date,source,fill_id,action,original_fill_id / 2026-03-02," + accountId + ",x,cancel,a")
                 .assertExitStatus(0);
         assertThat(readRows()).isEqualTo("1 0 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Is Short | Y | give the quantities their signs
+            Entry | CR | give the quantities their signs
+            Status | Voided | mark the row as cancelled
+            """)
+    void refusesAnAdjustmentThatItCouldMisread(String header, String value, String expectedMessage) {
+        String lines = "trade_date,booking_id,account_id,symbol,quantity,cash,reason,Category,%s / 2026-03-02,b%d,%<d,ACME,4,0,r,Correction,%s"
+                .formatted(header, accountId, value);
+        assertThat(loadLines("adjustments", lines).assertExitStatus(2).err()).contains(expectedMessage);
+        assertThat(readRows()).isEmpty();
+
+        loadLines("adjustments", lines, "--ignore-column", header).assertExitStatus(0);
+        assertThat(readRows()).isEqualTo("1 4 0");
+    }
+
+    @Test
+    void refusesRatesThatAreQuotedForSeveralUnits() throws IOException {
+        Path rates = Files.writeString(directory.resolve("rates.csv"), "from,to,Nominal,rate\nEUR,CHF,1,0.94\nJPY,CHF,100,0.55\n");
+        assertThatThrownBy(() -> MarksFiles.readExchangeRates(rates, CsvOptions.DEFAULT))
+                .hasMessageContaining("line 3, field Nominal, value '100'");
     }
 
     @Test

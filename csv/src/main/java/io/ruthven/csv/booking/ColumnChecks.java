@@ -24,92 +24,20 @@ import java.util.stream.Stream;
  * on, so the values decide. One that has other meanings, such as "S" or "ALL", counts only if most of its column agrees.
  */
 public final class ColumnChecks {
-    private static final double MAJORITY = 0.5;
-    private static final int MAX_ABBREVIATION_LENGTH = 3;
-    private static final Pattern SIDE_HEADER = Pattern.compile(
-            "side.*|(?!in|out|up|down).*side|(is)?(buy|sell)(sell)?(flag|code|ind|indicator)?|direction|sign|(fix)?(tag)?54");
-    /** Sides that are recognized but never interpreted: ledger terms, and German, French, Spanish and Portuguese. */
-    private static final Set<String> OTHER_SALE_KEYWORDS =
-            Set.of("sl", "sh", "v", "verkauf", "vente", "venta", "venda", "deliver");
-
-    private static final Set<String> OTHER_PURCHASE_KEYWORDS =
-            Set.of("by", "p", "k", "a", "c", "kauf", "achat", "compra", "receive");
-    /** The sales of FIX tag 54, and a sign. A purchase is 1 in both encodings. */
-    private static final Set<String> SALE_CODES = Set.of("2", "5", "6", "-1");
-
-    private static final Predicate<String> IS_PURCHASE_CODE = Set.of("1", "+1")::contains;
-    private static final Predicate<String> IS_PLAIN_SALE_CODE = Set.of("2", "-1")::contains;
-    private static final Predicate<String> IS_SIDE_CODE = IS_PURCHASE_CODE.or(SALE_CODES::contains);
-
-    /** Headers that explain small integers: counters, identifiers and amounts. */
-    private static final Pattern NUMBER_HEADER = Pattern.compile(
-            "^$|(id|no|leg|lots?)$|row|line|seq|num|index|unnamed|count|version|source|qty|quantity|price|amount|comm|fee|tax");
-
-    private static final Set<String> CLOSING_KEYWORDS = Set.of("close", "closing", "exit");
-    private static final Predicate<String> MENTIONS_SIDE = ColumnChecks::mentionsSide;
-    private static final Predicate<String> IS_NEGATIVE =
-            Pattern.compile("[-(\u2212]").asPredicate();
+    static final double MAJORITY = 0.5;
     private static final Predicate<String> IS_CURRENCY = Currencies::isKnownCode;
     private static final Pattern OTHER_AMOUNT_HEADER = Pattern.compile("comm|fee|tax|settle|base|account|report");
-    private static final Pattern NON_LETTERS = Pattern.compile("\\P{L}+");
-    private static final Set<String> AMENDMENT_KEYWORDS = Set.of(
-            "cancel",
-            "canceled",
-            "cancelled",
-            "cancellation",
-            "tradecancel",
-            "cxl",
-            "canc",
-            "bust",
-            "busted",
-            "void",
-            "voided",
-            "rejected",
-            "delete",
-            "deleted",
-            "reversal",
-            "reversed",
-            "correct",
-            "corrected",
-            "correction",
-            "tradecorrect",
-            "amend",
-            "amended");
+    private static final Set<String> VOID_KEYWORDS = Set.of("cancel canceled cancelled cxl canc bust busted void voided rejected delete deleted reversed".split(" "));
+    /** For a fill these mean an amendment. For a back-office booking they may describe its purpose. */
+    private static final Set<String> AMENDMENT_KEYWORDS = Set.of("cancellation tradecancel reversal correct corrected correction tradecorrect amend amended".split(" "));
+
+    private static final Pattern POWER_OF_TEN = Pattern.compile("10*([.,]0+)?");
+    private static final Predicate<String> IS_NO_POWER_OF_TEN = POWER_OF_TEN.asMatchPredicate().negate();
     private static final Set<String> CONTRACT_HEADERS =
             Set.of("strike", "strikeprice", "contractmonth", "maturitymonthyear");
     private static final Pattern NONZERO_DIGIT = Pattern.compile("[1-9]");
 
     private ColumnChecks() {}
-
-    /** Refuses sides in an ignored column, unless a side column is read or the signs of {@code quantity} agree with them. Call it after selecting the side. */
-    public static void checkSides(CsvInput input, CsvField quantity) {
-        input.addRowCheck(() -> {
-            if (!quantity.isEmpty() && quantity.hasCurrencySign()) {
-                throw quantity.createError("expected a number of units, not an amount of money");
-            }
-        });
-        CsvField side = input.findRequestedField(SignedQuantity.SIDE)
-                .filter(field -> field.getIndex() >= 0)
-                .orElse(null);
-        BitSet sideHeaders = findHeaders(input, SIDE_HEADER.asMatchPredicate());
-        BitSet numberHeaders = findHeaders(input, NUMBER_HEADER.asPredicate());
-        input.addIgnoredFieldCheck(field -> {
-            if (quantity.isEmpty()) {
-                return;
-            }
-            boolean changesSign = side != null
-                    ? contradictsPositionSide(field, side.getKeyword())
-                    : (holdsSale(field)
-                                    || ((sideHeaders.get(field.getIndex())
-                                                    ? !isPurchase(field)
-                                                    : !numberHeaders.get(field.getIndex()) && holdsSaleCode(field))
-                                            && quantity.computeShare(IS_NEGATIVE) == 0))
-                            && quantity.getDecimal().signum() > 0;
-            if (changesSign) {
-                throw createRefusal(field, "sides, which decide the sign of a quantity", "side");
-            }
-        });
-    }
 
     /** Refuses a currency, multiplier or contract that is not that of the row's instrument, and accepts its currency sign. */
     public static void checkInstrument(CsvInput input, CsvField instrumentField, ReferenceIndex instruments) {
@@ -157,8 +85,27 @@ public final class ColumnChecks {
     /** Refuses a row without an {@code action} that an ignored column marks as cancelled or corrected. */
     public static void checkActions(CsvInput input, CsvField action) {
         input.addIgnoredFieldCheck(field -> {
-            if (action.isEmpty() && AMENDMENT_KEYWORDS.contains(field.getKeyword())) {
+            String keyword = field.getKeyword();
+ if (action.isEmpty() && (VOID_KEYWORDS.contains(keyword) || AMENDMENT_KEYWORDS.contains(keyword))) {
                 throw createRefusal(field, "cancels or corrections, which would be booked as new fills", "action");
+            }
+        });
+    }
+
+    /** Refuses a row that an ignored column marks as cancelled, in an input that has no column for that. */
+    public static void checkVoidRows(CsvInput input) {
+        input.addIgnoredFieldCheck(field -> {
+            if (VOID_KEYWORDS.contains(field.getKeyword())) {
+                throw field.createError("this column is not read but seems to mark the row as cancelled; remove the row, or pass --ignore-column " + field.getQuotedHeader());
+            }
+        });
+    }
+
+    /** Refuses an ignored column of powers of ten: central banks quote some rates per 100 or 1,000 units. */
+    public static void checkQuoteUnits(CsvInput input) {
+        input.addIgnoredFieldCheck(field -> {
+            if (!field.hasColumnValue(IS_NO_POWER_OF_TEN) && field.getText().startsWith("10")) {
+                throw field.createError("this column is not read but seems to hold the number of units that a rate is quoted for; state each rate per unit, and pass --ignore-column " + field.getQuotedHeader());
             }
         });
     }
@@ -191,53 +138,7 @@ public final class ColumnChecks {
                 && !NONZERO_DIGIT.matcher(instrument.symbol()).find();
     }
 
-    /** Long and short may describe the position, which a purchase, a sale or a closing trade then changes either way. */
-    private static boolean contradictsPositionSide(CsvField field, String side) {
-        return switch (side) {
-            case "long", "l" -> CLOSING_KEYWORDS.contains(field.getKeyword()) || holdsSale(field);
-            case "short" ->
-                CLOSING_KEYWORDS.contains(field.getKeyword())
-                        || (isPurchase(field) && field.computeShare(MENTIONS_SIDE) > MAJORITY);
-            default -> false;
-        };
-    }
-
-    private static boolean mayBeSale(String keyword) {
-        return !keyword.isEmpty() && (isSaleKeyword(keyword) || keyword.contains("sell") || keyword.contains("sold"));
-    }
-
-    private static boolean isSaleKeyword(String keyword) {
-        return SignedQuantity.SIGNS_BY_KEYWORD.getOrDefault(keyword, 0) < 0 || OTHER_SALE_KEYWORDS.contains(keyword);
-    }
-
-    private static boolean isPurchase(CsvField field) {
-        return SignedQuantity.SIGNS_BY_KEYWORD.getOrDefault(field.getKeyword(), 0) > 0;
-    }
-
-    private static boolean holdsSale(CsvField field) {
-        String keyword = field.getKeyword();
-        return (isSaleKeyword(keyword) && keyword.length() > MAX_ABBREVIATION_LENGTH)
-                || (mayBeSale(keyword) && field.computeShare(MENTIONS_SIDE) > MAJORITY);
-    }
-
-    private static boolean holdsSaleCode(CsvField field) {
-        return SALE_CODES.contains(field.getText())
-                && field.computeShare(IS_SIDE_CODE) == 1
-                && field.computeShare(IS_PURCHASE_CODE) > 0
-                && field.computeShare(IS_PLAIN_SALE_CODE) > 0;
-    }
-
-    private static boolean mentionsSide(String value) {
-        Stream<String> longWords = NON_LETTERS
-                .splitAsStream(value.toLowerCase(Locale.ROOT))
-                .filter(word -> word.length() >= MAX_ABBREVIATION_LENGTH);
-        return Stream.concat(Stream.of(CsvColumn.normalizeName(value)), longWords)
-                .anyMatch(word -> SignedQuantity.SIGNS_BY_KEYWORD.containsKey(word)
-                        || OTHER_SALE_KEYWORDS.contains(word)
-                        || OTHER_PURCHASE_KEYWORDS.contains(word));
-    }
-
-    private static BitSet findHeaders(CsvInput input, Predicate<String> normalizedNameFilter) {
+    static BitSet findHeaders(CsvInput input, Predicate<String> normalizedNameFilter) {
         BitSet indexes = new BitSet();
         List<String> names = input.getColumnNames();
         IntStream.range(0, names.size())

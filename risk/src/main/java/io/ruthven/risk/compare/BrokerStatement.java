@@ -1,5 +1,6 @@
 package io.ruthven.risk.compare;
 
+import io.ruthven.csv.booking.SideCheck;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
@@ -73,7 +74,7 @@ public record BrokerStatement(List<Line> lines) {
             CsvField instrument = input.getField(ReferenceIndex.INSTRUMENT_COLUMN);
             CsvField cash = input.getField(CASH);
             CsvField detail = input.getField(DETAIL);
-            ColumnChecks.checkSides(input, netQuantity);
+            SideCheck.checkSides(input, netQuantity, SideCheck.Quantities.POSITIONS);
             ColumnChecks.checkInstrument(input, instrument, instruments);
             List<Line> lines = new ArrayList<>();
             List<Line> lots = new ArrayList<>();
