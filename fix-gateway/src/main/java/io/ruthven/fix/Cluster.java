@@ -19,14 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What the gateway needs from a cluster. */
 public interface Cluster {
-    /** Submits a command, blocking while too many are in flight. */
+    /** The reference position of replicas of release 0.1.0, which do not track it. */
+long UNKNOWN_POSITION = 0;
+
+/** Submits a command, blocking while too many are in flight. */
     CompletableFuture<Result> submit(Command command);
 
     List<Account> fetchAccounts();
 
     List<Instrument> fetchInstruments();
 
-    /** Returns a position that changes whenever an account or instrument does, or 0 if the replicas are too old to say. */
+    /** Returns a position that changes whenever an account or instrument does, or {@link #UNKNOWN_POSITION}. */
     long fetchReferencePosition();
 
     /** Returns the booking with this identity, or nothing if no open trade date has it or the cluster may not say. */
@@ -60,7 +63,7 @@ public interface Cluster {
             public long fetchReferencePosition() {
                 return Futures.awaitResult(client.query(Query.Table.REFERENCE_POSITION)
                         .handle((answer, failure) -> hasFailedWith(failure, ErrorCode.MALFORMED_REQUEST)
-                                ? 0L
+                                ? UNKNOWN_POSITION
                                 : new ByteReader(answer.value()).readVarLong()));
             }
 

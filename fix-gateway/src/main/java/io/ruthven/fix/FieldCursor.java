@@ -6,7 +6,12 @@ final class FieldCursor {
 
     private static final int MAX_DIGIT_COUNT = 9;
 
-    private final String message;
+    /** Every other data field has the tag after that of its length. */
+private static final int SIGNATURE = 89;
+
+private static final int SIGNATURE_LENGTH = 93;
+
+private final String message;
     private int dataLength;
 
     int tag;
@@ -22,11 +27,12 @@ final class FieldCursor {
     boolean nextField() {
         fieldStart = valueEnd + 1;
         valueStart = message.indexOf('=', fieldStart) + 1;
-        tag = parseDigits(fieldStart, valueStart - 1);
+        int dataTag = tag == SIGNATURE_LENGTH ? SIGNATURE : tag + 1;
+tag = parseDigits(fieldStart, valueStart - 1);
         if (tag == 0) {
             return false;
         }
-        valueEnd = message.indexOf(DELIMITER, valueStart + dataLength);
+        valueEnd = message.indexOf(DELIMITER, valueStart + (tag == dataTag ? dataLength : 0));
         dataLength = isDataLength(tag) ? parseValue() : 0;
         return valueEnd >= 0;
     }

@@ -12,7 +12,7 @@ import quickfix.FieldConvertError;
 import quickfix.field.converter.UtcTimestampConverter;
 
 /**
- * An index over the text of a message. Getters read a tag's first occurrence. Every method throws
+ * An index over the text of a message. Every method throws
  * {@link UnbookableReportException} for invalid input.
  */
 final class FieldList {
@@ -28,7 +28,10 @@ final class FieldList {
     /** Spares the scan for an absent tag, which most of the tags that the mapper reads are. */
     private final BitSet tagFilter = new BitSet(TAG_FILTER_BITS);
 
-    private FieldList(String message) {
+    /** The bits of {@link #tagFilter} that several fields have set. */
+private final BitSet repeatFilter = new BitSet(TAG_FILTER_BITS);
+
+private FieldList(String message) {
         this.message = message;
     }
 
@@ -44,7 +47,7 @@ final class FieldList {
         return list;
     }
 
-    /** Returns the value of {@code tag}, or an empty string if it is absent. */
+    /** Returns the first value of {@code tag}, or an empty string if it is absent. */
     String findText(int tag) {
         if (!tagFilter.get(tag % TAG_FILTER_BITS)) {
             return "";
@@ -61,10 +64,22 @@ final class FieldList {
         return !findText(tag).isEmpty();
     }
 
+    /** Returns the distinct values of {@code tag}, of which there is at least one. */
+    List<String> listTexts(int tag) {
+        if (!mayRepeat(tag) || !hasTag(tag)) {
+            return List.of(getText(tag));
+        }
+        return fields.stream().filter(field -> field.tag() == tag).map(field -> message.substring(field.valueStart(), field.valueEnd())).distinct().toList();
+    }
+
+    /** Refuses a tag with several values, which FIX allows only in the entries of a repeating group. */
     String getText(int tag) {
         String text = findText(tag);
         if (text.isEmpty()) {
             throw new UnbookableReportException("tag " + tag + " is missing");
+        }
+        if (mayRepeat(tag) && listTexts(tag).size() > 1) {
+            throw new UnbookableReportException("tag " + tag + " has the values " + listTexts(tag));
         }
         return text;
     }
@@ -120,8 +135,13 @@ final class FieldList {
         return new UnbookableReportException("tag " + tag + " value \"" + findText(tag) + "\" " + problem);
     }
 
+    private boolean mayRepeat(int tag) {
+        return repeatFilter.get(tag % TAG_FILTER_BITS);
+    }
+
     private void addField(Field field) {
         fields.add(field);
-        tagFilter.set(field.tag() % TAG_FILTER_BITS);
+        int bitIndex = field.tag() % TAG_FILTER_BITS;
+        (tagFilter.get(bitIndex) ? repeatFilter : tagFilter).set(bitIndex);
     }
 }

@@ -35,7 +35,7 @@ final class NameCache {
     /** Makes the names include every change that the cluster acknowledged before this call, or throws. */
     void synchronizeNames() {
         long position = cluster.fetchReferencePosition();
-        if (position != referencePosition) {
+        if (position != referencePosition || position == Cluster.UNKNOWN_POSITION) {
             synchronized (this) {
                 names = loadNames();
                 referencePosition = position;

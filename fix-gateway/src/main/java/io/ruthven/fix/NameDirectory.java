@@ -1,5 +1,7 @@
 package io.ruthven.fix;
 
+import java.util.Optional;
+import java.math.BigDecimal;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
@@ -16,21 +18,24 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Maps the venue's account names and symbols to IDs. Immutable. */
-record NameDirectory(
-        Map<String, Integer> accountIds, Map<String, Integer> instrumentIds, Map<Integer, String> currencies) {
+/**
+ * Maps the venue's account names and symbols to IDs. Immutable.
+ *
+ * @param priceFactors what the symbol map multiplies the venue's prices by, for each instrument key that states it
+ */
+record NameDirectory(Map<String, Integer> accountIds, Map<String, Integer> instrumentIds, Map<String, BigDecimal> priceFactors, Map<Integer, String> currencies) {
+    private static final CsvColumn ACCOUNT = CsvColumn.ofText("account");
+    private static final CsvColumn ACCOUNT_ID = CsvColumn.ofText("account_id");
+    private static final CsvColumn SYMBOL = CsvColumn.ofText("symbol");
+    private static final CsvColumn INSTRUMENT_ID = CsvColumn.ofText("instrument_id");
+    private static final CsvColumn PRICE_FACTOR = CsvColumn.ofAmount("price_factor", "display_factor");
+
     /** Stands for a name that several IDs share. */
     private static final int AMBIGUOUS = 0;
 
     static NameDirectory readMapFiles(GatewaySettings settings) {
-        return new NameDirectory(
-                settings.accountMapFile
-                        .map(file -> readMapFile(file, "account", "account_id"))
-                        .orElse(Map.of()),
-                settings.symbolMapFile
-                        .map(file -> readMapFile(file, "symbol", "instrument_id"))
-                        .orElse(Map.of()),
-                Map.of());
+        Map<String, Integer> accountIds = settings.accountMapFile.map(NameDirectory::readAccountMap).orElse(Map.of());
+        return settings.symbolMapFile.map(file -> readSymbolMap(file, accountIds)).orElse(new NameDirectory(accountIds, Map.of(), Map.of(), Map.of()));
     }
 
     /** Returns the names of the cluster's reference data, overridden by those of this directory. */
@@ -44,16 +49,26 @@ record NameDirectory(
         instrumentIds.putAll(this.instrumentIds);
         return new NameDirectory(
                 accountIds,
-                instrumentIds,
-                instruments.stream().collect(Collectors.toMap(Instrument::id, Instrument::currency)));
+                instrumentIds, priceFactors, instruments.stream().collect(Collectors.toMap(Instrument::id, Instrument::currency)));
     }
 
+    /** A tag of a repeating group, such as PartyID, must name exactly one account in all its entries. */
     int getAccountId(FieldList fields, int tag) {
-        Integer id = accountIds.get(fields.getText(tag));
+        Integer id = null;
+        for (String name : fields.listTexts(tag)) {
+            Integer found = accountIds.get(name);
+            if (found != null) {
+                id = id == null || id.equals(found) ? found : AMBIGUOUS;
+            }
+        }
         if (id == null || id == AMBIGUOUS) {
             throw fields.createError(tag, describeFailure(id, "account"));
         }
         return id;
+    }
+
+    Optional<BigDecimal> findPriceFactor(FieldList fields, InstrumentKey recipe, boolean isLeg) {
+        return priceFactors.isEmpty() ? Optional.empty() : Optional.ofNullable(priceFactors.get(recipe.formatKey(fields, isLeg)));
     }
 
     int getInstrumentId(FieldList fields, InstrumentKey recipe, boolean isLeg) {
@@ -106,17 +121,35 @@ record NameDirectory(
         return (id == null ? "names no " : "names more than one ") + kind;
     }
 
-    private static Map<String, Integer> readMapFile(Path file, String nameHeader, String idHeader) {
-        CsvColumn nameColumn = CsvColumn.ofText(nameHeader);
-        CsvColumn idColumn = CsvColumn.ofText(idHeader);
-        try (CsvInput input = CsvInput.open(file, CsvOptions.DEFAULT, List.of(nameColumn, idColumn))) {
-            CsvField name = input.getField(nameColumn);
-            CsvField id = input.getField(idColumn);
-            KeyedRows<String, Integer> rows = new KeyedRows<>(name);
+    private static Map<String, Integer> readAccountMap(Path file) {
+        try (CsvInput input = CsvInput.open(file, CsvOptions.DEFAULT, List.of(ACCOUNT, ACCOUNT_ID))) {
+            CsvField name = input.getField(ACCOUNT);
+            CsvField id = input.getField(ACCOUNT_ID);
+            KeyedRows<String, Integer> ids = new KeyedRows<>(name);
             while (input.nextRow()) {
-                rows.addRow(name.getText(), id.getInt(1, Integer.MAX_VALUE));
+                ids.addRow(name.getText(), id.getInt(1, Integer.MAX_VALUE));
             }
-            return rows.toMap();
+            return ids.toMap();
+        }
+    }
+
+    private static NameDirectory readSymbolMap(Path file, Map<String, Integer> accountIds) {
+        try (CsvInput input = CsvInput.open(file, CsvOptions.DEFAULT, List.of(SYMBOL, INSTRUMENT_ID))) {
+            CsvField symbol = input.getField(SYMBOL);
+            CsvField id = input.getField(INSTRUMENT_ID);
+            CsvField factor = input.getField(PRICE_FACTOR);
+            KeyedRows<String, Integer> ids = new KeyedRows<>(symbol);
+            KeyedRows<String, BigDecimal> factors = new KeyedRows<>(symbol);
+            while (input.nextRow()) {
+                ids.addRow(symbol.getText(), id.getInt(1, Integer.MAX_VALUE));
+                if (!factor.isEmpty()) {
+                    if (factor.getDecimal().signum() <= 0) {
+                        throw factor.createError("expected a positive number");
+                    }
+                    factors.addRow(symbol.getText(), factor.getDecimal().stripTrailingZeros());
+                }
+            }
+            return new NameDirectory(accountIds, ids.toMap(), factors.toMap(), Map.of());
         }
     }
 }

@@ -16,6 +16,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
@@ -35,7 +36,10 @@ final class ReportMapper {
 
     private static final String WRAPPER_END = "</RTRF>";
 
-    /** Cancel and business rejects, news, email, quote and mass action acknowledgements and status never carry a trade. */
+    /** The SenderCompID of CME Globex, whose prices lack their decimal point for many products: 113700 for 1137.00. */
+private static final String CME = "CME";
+
+/** Cancel and business rejects, news, email, quote and mass action acknowledgements and status never carry a trade. */
     private static final Set<String> INFORMATIONAL_TYPES = Set.of("9", "j", "B", "C", "b", "r", "BZ", "f", "h");
 
     /** Buy and buy minus. */
@@ -51,7 +55,8 @@ final class ReportMapper {
     private static final Set<String> PRICE_TYPES = Set.of("", "1", "2");
 
     private static final String PARTIALLY_FILLED = "1";
-    private static final String LEG_REPORT = "2";
+    private static final String SINGLE_REPORT = "1";
+private static final String LEG_REPORT = "2";
     private static final String SUMMARY_REPORT = "3";
 
     private enum Action {
@@ -128,7 +133,10 @@ final class ReportMapper {
         boolean isLeg = reportingType.equals(LEG_REPORT);
         boolean isSpread = isLeg
                 || reportingType.equals(SUMMARY_REPORT)
-                || (reportingType.isEmpty() && body.hasTag(Tags.LEG_SYMBOL));
+                || (reportingType.isEmpty() && (body.hasTag(Tags.LEG_SYMBOL) || differsFrom(body, Tags.NO_LEGS, BigDecimal.ZERO)));
+if (!isSpread && !reportingType.isEmpty() && !reportingType.equals(SINGLE_REPORT)) {
+ throw body.createError(Tags.MULTI_LEG_REPORTING_TYPE, "is not a MultiLegReportingType");
+}
         if (isSpread && settings.multilegMode == MultilegMode.UNSET) {
             throw body.createError(
                     reportingType.isEmpty() ? Tags.NO_LEGS : Tags.MULTI_LEG_REPORTING_TYPE,
@@ -173,7 +181,7 @@ final class ReportMapper {
                     case "1", "2", "F" -> Action.FILL;
                     case "G" -> Action.CORRECT;
                     case "H" -> Action.CANCEL;
-                    case "0", "3", "4", "5", "6", "7", "8", "9", "A", "B", "C", "D", "E", "I" -> Action.NONE;
+                    case "0", "3", "4", "5", "6", "7", "8", "9", "A", "B", "C", "D", "E", "I", "L" -> Action.NONE;
                     default -> throw body.createError(Tags.EXEC_TYPE, "is not an ExecType of FIX 4.2 or 4.4");
                 };
             case "1" -> Action.CANCEL;
@@ -249,12 +257,12 @@ final class ReportMapper {
                     terms.findText(trade.isLeg() ? Tags.LEG_SYMBOL : Tags.SYMBOL),
                     instrumentId);
         }
-        if (!PRICE_TYPES.contains(body.findText(Tags.PRICE_TYPE))) {
-            throw body.createError(Tags.PRICE_TYPE, "is neither a price per unit nor a percentage");
-        }
+        if (!trade.isLeg() && differsFrom(body, Tags.ORDER_QTY_2, BigDecimal.ZERO)) {
+ throw body.createError(Tags.ORDER_QTY_2, "is the far leg of a swap, which one fill cannot hold");
+}
         BigDecimal quantity =
                 trade.isLeg() ? getLegQuantity(body, terms) : getSignedQuantity(body, Tags.SIDE, Tags.LAST_QTY);
-        BigDecimal price = terms.getDecimal(trade.isLeg() ? Tags.LEG_LAST_PX : Tags.LAST_PX);
+        BigDecimal price = getPrice(trade);
         Instant time = body.hasTag(Tags.TRANSACT_TIME) ? body.getTimestamp(Tags.TRANSACT_TIME) : Instant.EPOCH;
         return new Execution(
                 names.getAccountId(body, settings.accountTag),
@@ -262,6 +270,29 @@ final class ReportMapper {
                 quantity,
                 price,
                 EpochMicros.fromInstant(time));
+    }
+
+    private BigDecimal getPrice(TradeFields trade) {
+        FieldList body = trade.body();
+        FieldList terms = trade.terms();
+        if (!PRICE_TYPES.contains(body.findText(Tags.PRICE_TYPE))) {
+            throw body.createError(Tags.PRICE_TYPE, "is neither a price per unit nor a percentage");
+        }
+        Optional<BigDecimal> factor = names.findPriceFactor(terms, getKey(trade), trade.isLeg());
+int factorTag = trade.isLeg() ? Tags.LEG_FACTOR : Tags.FACTOR;
+        if (factor.isEmpty() && differsFrom(terms, factorTag, BigDecimal.ONE)) {
+            throw terms.createError(factorTag, "scales the trade's value; state the instrument's price_factor in RuthvenSymbolMap");
+        }
+        int priceTag = trade.isLeg() ? Tags.LEG_LAST_PX : Tags.LAST_PX;
+        if (factor.isEmpty() && body.findText(Tags.SENDER_COMP_ID).equals(CME)) {
+            throw terms.createError(priceTag, "is a CME Globex price; state the instrument's DisplayFactor as price_factor in RuthvenSymbolMap");
+        }
+        BigDecimal price = terms.getDecimal(priceTag);
+        return factor.map(price::multiply).orElse(price);
+    }
+
+    private static boolean differsFrom(FieldList fields, int tag, BigDecimal defaultValue) {
+        return fields.hasTag(tag) && fields.getDecimal(tag).compareTo(defaultValue) != 0;
     }
 
     /** LegQty is the leg's quantity in the order, which is the executed one only if this report fills the whole order. */
@@ -277,8 +308,7 @@ final class ReportMapper {
     private static boolean isPartialFill(FieldList body) {
         return body.findText(Tags.ORD_STATUS).equals(PARTIALLY_FILLED)
                 || body.findText(Tags.EXEC_TYPE).equals(PARTIALLY_FILLED)
-                || (body.hasTag(Tags.LEAVES_QTY)
-                        && body.getDecimal(Tags.LEAVES_QTY).signum() != 0)
+                || differsFrom(body, Tags.LEAVES_QTY, BigDecimal.ZERO)
                 || Stream.of(Tags.ORDER_QTY, Tags.CUM_QTY)
                         .filter(body::hasTag)
                         .anyMatch(tag -> body.getDecimal(tag).compareTo(body.getDecimal(Tags.LAST_QTY)) != 0);

@@ -1,5 +1,6 @@
 package io.ruthven.fix;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.ruthven.fix.GatewayFixture.PURCHASE;
 import static io.ruthven.fix.GatewayFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -190,8 +191,10 @@ class FixSessionTest {
                 .isEqualTo(11);
     }
 
-    @Test
-    void firstReportAfterAReassignmentUsesTheNewInstrument() throws Exception {
+    @ParameterizedTest
+@ValueSource(ints = {1, 2})
+void firstReportAfterAReassignmentUsesTheNewInstrument(int version) throws Exception {
+cluster.version = version;
         try (ScriptedVenue venue = startSession(1)) {
             venue.sendFill(2, "E1");
             awaitBookings("E1:1");

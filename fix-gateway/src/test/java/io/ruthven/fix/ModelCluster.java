@@ -60,7 +60,7 @@ final class ModelCluster implements Cluster {
 
     @Override
     public long fetchReferencePosition() {
-        return instruments.hashCode();
+        return version == 1 ? UNKNOWN_POSITION : instruments.hashCode();
     }
 
     @Override

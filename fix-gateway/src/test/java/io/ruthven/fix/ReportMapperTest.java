@@ -146,9 +146,9 @@ class ReportMapperTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"15=GBp", "423=9", "32=1E3"})
+    @ValueSource(strings = {"15=GBp", "423=9", "32=1E3", "228=0.85", "192=100", "442=4", "555=2"})
     void refusesOtherUnits(String field) {
-        assertThatThrownBy(() -> mapReport("17=E1|150=F|" + field + "|" + PURCHASE))
+        assertThatThrownBy(() -> mapReport("17=E1|150=F|" + field + "|" + (field.startsWith("32=") ? PURCHASE.replace("32=100|", "") : PURCHASE)))
                 .hasMessageContaining(field.replace("=", " value \""));
     }
 
@@ -186,6 +186,34 @@ class ReportMapperTest {
                 .isEqualTo(new Fill(id, EXECUTION));
         assertThat(mapReport("17=43TN0000017|19=TN0000017|37=O1|20=1|150=H|" + PURCHASE, lines))
                 .isEqualTo(new Cancel(createId("43TN0000017:O1"), id, 1, 10, true));
+    }
+
+    @Test
+    void scalesGlobexPricesByTheMappedFactor() throws Exception {
+        String fill = "49=CME|17=E1|150=F|" + PURCHASE.replace("10.50", "1050");
+        Files.writeString(directory.resolve("symbols.csv"), "symbol,instrument_id,price_factor\nIBM,10,0.01\nKO,11,\n");
+
+        assertThat(mapReport(fill, "RuthvenSymbolMap=symbols.csv")).isEqualTo(new Fill(createId("E1:1"), EXECUTION));
+        assertThatThrownBy(() -> mapReport(fill.replace("IBM", "KO"), "RuthvenSymbolMap=symbols.csv")).hasMessageContaining("price_factor");
+    }
+
+    @Test
+    void repeatedTagMustHaveOneMeaning() throws Exception {
+        String fill = "17=E1|150=F|" + PURCHASE;
+        Files.writeString(directory.resolve("accounts.csv"), "account,account_id\nbeta,2\n");
+        String[] lines = {"RuthvenAccountTag=448", "RuthvenAccountMap=accounts.csv"};
+
+        assertThat(mapReport(fill + "32=100|453=2|448=BROKER|448=alpha|", lines)).isEqualTo(mapReport(fill));
+        assertThatThrownBy(() -> mapReport(fill + "453=2|448=beta|448=alpha|", lines)).hasMessageContaining("more than one account");
+        assertThatThrownBy(() -> mapReport(fill + "32=7|")).hasMessage("tag 32 has the values [100, 7]");
+    }
+
+    @Test
+    void lengthAppliesOnlyToItsOwnDataField() throws Exception {
+        String fill = "17=E1|150=F|" + PURCHASE;
+
+        assertThat(mapReport(fill + "93=6|89=x|65=A|")).isEqualTo(mapReport(fill));
+        assertThatThrownBy(() -> mapReport(fill + "354=6|58=x|223=4.250|")).hasMessageContaining("IBM|223=4.25\"");
     }
 
     private Command mapReport(String body, String... settingLines) throws Exception {

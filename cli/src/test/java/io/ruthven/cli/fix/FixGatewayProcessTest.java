@@ -1,5 +1,13 @@
 package io.ruthven.cli.fix;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.LongStream;
+import java.nio.file.StandardOpenOption;
+import java.time.ZoneOffset;
+import java.time.OffsetDateTime;
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.cli.Main;
@@ -41,15 +49,16 @@ class FixGatewayProcessTest {
         DISCONNECT,
         GAP_FILL,
         ANNOUNCED_RESET,
-        UNANNOUNCED_RESET
-    }
+        UNANNOUNCED_RESET,
+VENUE_SESSION_END,
+SHARED_SESSION_END }
 
     private enum Failure {
         NONE,
         GATEWAY_CRASH,
         LEADER_CRASH,
-        OUTAGE_AND_GATEWAY_CRASH
-    }
+        OUTAGE_AND_GATEWAY_CRASH,
+OUTAGE }
 
     /** The sequence numbers of the current round's reports, by ExecID. */
     private final Map<String, Integer> sentReports = new HashMap<>();
@@ -113,11 +122,11 @@ class FixGatewayProcessTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1})
+    @MethodSource("listSeeds")
     void everyReportIsBookedOnceOrUnbookedOrInAGap(long seed) throws Exception {
         Random random = new Random(seed);
-        List<SessionEvent> events = Arrays.asList(SessionEvent.values());
-        List<Failure> failures = Arrays.asList(Failure.values());
+        List<SessionEvent> events = new ArrayList<>(EnumSet.range(SessionEvent.DISCONNECT, SessionEvent.UNANNOUNCED_RESET));
+        List<Failure> failures = new ArrayList<>(EnumSet.range(Failure.NONE, Failure.OUTAGE_AND_GATEWAY_CRASH));
         Collections.shuffle(events, random);
         Collections.shuffle(failures, random);
         try (ClusterFixture fixture = ClusterFixture.start(directory);
@@ -127,26 +136,51 @@ class FixGatewayProcessTest {
             Path settings = prepareSession(fixture, "FIX.4.4", "acceptor", getFixPort(client));
             startGateway(fixture, settings, venue);
             for (int round = 0; round < events.size(); round++) {
-                injectFaults(fixture, venue, events.get(round), failures.get(round), random);
-                if (!gateway.isAlive()) {
-                    startGateway(fixture, settings, venue);
-                }
-                venue.awaitDelivery();
-                // Batches are booked in order, so every earlier report has an outcome once this one has.
-                String lastId = "last-" + round;
-                venue.sendReport(createFields("FIX.4.4", lastId, 1), false);
-                waitUntil(() -> isBooked(client, lastId));
-                expectedBookingCount++;
-                accountForReports(fixture, settings, client, events.get(round) != SessionEvent.DISCONNECT);
+                runRound(fixture, venue, settings, client, events.get(round), failures.get(round), random);
             }
+            Failure failure = Failure.values()[random.nextInt(Failure.values().length)];
+            runRound(fixture, venue, settings, client, SessionEvent.VENUE_SESSION_END, failure, random);
+
+            restartWithSchedule(fixture, settings, venue);
+            Failure outage = random.nextBoolean() ? Failure.OUTAGE : Failure.OUTAGE_AND_GATEWAY_CRASH;
+            runRound(fixture, venue, settings, client, SessionEvent.SHARED_SESSION_END, outage, random);
         }
+    }
+
+    private static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("ruthven.venue.seeds", 1));
+    }
+
+    private void runRound(ClusterFixture fixture, Venue venue, Path settings, RuthvenClient client, SessionEvent event, Failure failure, Random random) throws Exception {
+        injectFaults(fixture, venue, event, failure, random);
+        if (!gateway.isAlive()) {
+            startGateway(fixture, settings, venue);
+        }
+        venue.awaitDelivery();
+        // Batches are booked in order, so every earlier report has an outcome once this one has.
+        String lastId = "last-" + event;
+        venue.sendReport(createFields("FIX.4.4", lastId, 1), false);
+        waitUntil(() -> isBooked(client, lastId));
+        expectedBookingCount++;
+        accountForReports(fixture, settings, client, event != SessionEvent.DISCONNECT);
+    }
+
+    /** Gives the venue and the gateway a daily session that ends in a few seconds. */
+    private void restartWithSchedule(ClusterFixture fixture, Path settings, Venue venue) throws Exception {
+        killGateway();
+        waitUntil(() -> !venue.isLoggedOn());
+        OffsetDateTime end = OffsetDateTime.now(ZoneOffset.UTC).withNano(0).plusSeconds(8);
+        OffsetDateTime start = end.plusSeconds(2);
+        Files.writeString(settings, "NonStopSession=N\nStartTime=%tT\nEndTime=%tT\n".formatted(start, end), StandardOpenOption.APPEND);
+        venue.scheduleBreak(new VenueSchedule.Break(end.toInstant(), start.toInstant()));
+        startGateway(fixture, settings, venue);
     }
 
     private void injectFaults(ClusterFixture fixture, Venue venue, SessionEvent event, Failure failure, Random random)
             throws Exception {
         LocalReplica leader =
                 fixture.getCluster().getReplica(fixture.getCluster().waitForLeader());
-        List<LocalReplica> paused = failure == Failure.OUTAGE_AND_GATEWAY_CRASH
+        List<LocalReplica> paused = failure == Failure.OUTAGE || failure == Failure.OUTAGE_AND_GATEWAY_CRASH
                 ? List.of(leader, fixture.getCluster().getReplica(leader.getId() % 3 + 1))
                 : List.of();
         sendBurst(venue, random);
@@ -154,7 +188,7 @@ class FixGatewayProcessTest {
         sendBurst(venue, random);
         Thread.sleep(random.nextInt(paused.isEmpty() ? 20 : 2000));
         switch (failure) {
-            case NONE -> {}
+            case NONE, OUTAGE -> {}
             case LEADER_CRASH -> leader.kill();
             case GATEWAY_CRASH, OUTAGE_AND_GATEWAY_CRASH -> killGateway();
         }
@@ -168,6 +202,12 @@ class FixGatewayProcessTest {
                 venue.discardReports(1);
             }
             case ANNOUNCED_RESET, UNANNOUNCED_RESET -> venue.resetSequence(event == SessionEvent.ANNOUNCED_RESET);
+case VENUE_SESSION_END -> {
+ Instant end = Instant.now().plusMillis(random.nextInt(2000));
+ venue.scheduleBreak(new VenueSchedule.Break(end, end.plusSeconds(1)));
+ venue.awaitSessionAfterBreak();
+}
+case SHARED_SESSION_END -> venue.awaitSessionAfterBreak();
         }
         if (event != SessionEvent.ANNOUNCED_RESET) {
             sendBurst(venue, random);
@@ -180,7 +220,8 @@ class FixGatewayProcessTest {
     }
 
     /** One report in 50 names an undefined instrument. */
-    private void sendBurst(Venue venue, Random random) {
+    private void sendBurst(Venue venue, Random random) throws IOException, InterruptedException {
+venue.awaitOpenSession();
         for (int remaining = 1 + random.nextInt(200); remaining > 0; remaining--) {
             String executionId = "R" + reportCount++;
             Map<Integer, String> fields = createFields("FIX.4.4", executionId, 1);

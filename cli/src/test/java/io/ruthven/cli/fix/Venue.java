@@ -1,5 +1,7 @@
 package io.ruthven.cli.fix;
 
+import quickfix.DefaultSessionFactory;
+import quickfix.SessionFactory;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -26,8 +28,11 @@ import quickfix.field.TestReqID;
 
 /** A QuickFIX/J counterparty on a loopback socket. It stores what it sends and resends it on request. */
 final class Venue implements AutoCloseable {
-    private final Connector connector;
+    private static final int QUEUE_CAPACITY = 10_000;
+
+private final Connector connector;
     private final Session session;
+private final VenueSchedule schedule = new VenueSchedule();
     private final AtomicBoolean announcesReset = new AtomicBoolean();
     private final Set<String> answeredProbes = ConcurrentHashMap.newKeySet();
 
@@ -53,10 +58,8 @@ final class Venue implements AutoCloseable {
                 announcesReset.set(false);
             }
         };
-        connector = connectionType.equals("acceptor")
-                ? new SocketAcceptor(application, new MemoryStoreFactory(), settings, logs, new DefaultMessageFactory())
-                : new SocketInitiator(
-                        application, new MemoryStoreFactory(), settings, logs, new DefaultMessageFactory());
+        SessionFactory sessions = new DefaultSessionFactory(application, new MemoryStoreFactory(), logs, new DefaultMessageFactory(), (sessionId, unused) -> schedule);
+connector = connectionType.equals("acceptor") ? new SocketAcceptor(sessions, settings, QUEUE_CAPACITY) : new SocketInitiator(sessions, settings, QUEUE_CAPACITY);
         connector.start();
         session = Session.lookupSession(connector.getSessions().get(0));
     }
@@ -111,6 +114,24 @@ final class Venue implements AutoCloseable {
     void resetSequence(boolean isAnnounced) throws IOException {
         announcesReset.set(isAnnounced);
         session.getStore().reset();
+    }
+
+    /** Makes QuickFIX/J log out and reset the sequence at the start of {@code sessionBreak}. */
+    void scheduleBreak(VenueSchedule.Break sessionBreak) {
+        schedule.latestBreak = sessionBreak;
+    }
+
+    /** Waits out a break that is less than a second away. FIX cannot reveal a report that is created after the Logout. */
+    void awaitOpenSession() throws IOException, InterruptedException {
+        if (schedule.latestBreak.compareTime(Instant.now().plusSeconds(1)) >= 0) {
+            awaitSessionAfterBreak();
+        }
+    }
+
+    void awaitSessionAfterBreak() throws IOException, InterruptedException {
+        while (schedule.latestBreak.compareTime(session.getStore().getCreationTime().toInstant()) <= 0) {
+            Thread.sleep(20);
+        }
     }
 
     /** Sends an execution report, or only stores it while the gateway is disconnected. */
