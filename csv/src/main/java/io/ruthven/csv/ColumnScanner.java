@@ -16,7 +16,7 @@ final class ColumnScanner {
     private final Header header;
     private final Map<Question, Double> shares = new ConcurrentHashMap<>();
     private final Map<Question, Boolean> matches = new ConcurrentHashMap<>();
-private final Map<Integer, Boolean> trailingSeparatorsByFieldCount = new ConcurrentHashMap<>();
+    private final Map<Integer, Boolean> trailingSeparatorsByFieldCount = new ConcurrentHashMap<>();
 
     ColumnScanner(SourceFile file, Header header) {
         this.file = file;
@@ -58,7 +58,9 @@ private final Map<Integer, Boolean> trailingSeparatorsByFieldCount = new Concurr
             try (RowReader scan = openRows()) {
                 while (scan.nextRow()) {
                     String value = scan.getRow().getString(columnIndex);
-                    if (!value.isEmpty() && predicate.test(value) && !RowStructure.startsWithTotalLabel(scan.getRow())) {
+                    if (!value.isEmpty()
+                            && predicate.test(value)
+                            && !RowStructure.startsWithTotalLabel(scan.getRow())) {
                         return true;
                     }
                 }

@@ -123,7 +123,9 @@ public final class CsvField implements InputField {
 
     /** Returns whether a non-empty value of the whole column matches, apart from totals. It scans once per {@code predicate} instance, up to the first match. */
     public boolean hasColumnValue(Predicate<String> predicate) {
-        return source.constant() != null ? predicate.test(row.getString(index)) : input.getScanner().hasValue(source.index(), predicate);
+        return source.constant() != null
+                ? predicate.test(row.getString(index))
+                : input.getScanner().hasValue(source.index(), predicate);
     }
 
     @Override
@@ -166,9 +168,11 @@ public final class CsvField implements InputField {
                 ascii = false;
             }
         }
-        if (!ascii) { return normalizeText(text); }
- asciiText = text;
- return text;
+        if (!ascii) {
+            return normalizeText(text);
+        }
+        asciiText = text;
+        return text;
     }
 
     /** Spells {@code text} as {@link #getText} would. */
@@ -202,7 +206,9 @@ public final class CsvField implements InputField {
     /** Returns whether a currency sign or code accompanies the number. */
     public boolean hasCurrencySign() {
         requireValue();
-        return parseDigits() < 0 && numberParser.parsePlainNumber(row.getCharacters(), row.getOffset(index), row.getLength(index)) == null
+        return parseDigits() < 0
+                && numberParser.parsePlainNumber(row.getCharacters(), row.getOffset(index), row.getLength(index))
+                        == null
                 && CurrencySign.findSign(row.getString(index)).isPresent();
     }
 
@@ -283,7 +289,7 @@ public final class CsvField implements InputField {
     }
 
     /** Returns the header as the file spells it. */
-public String getHeader() {
+    public String getHeader() {
         return source.index() == Header.ABSENT
                 ? source.name()
                 : input.getColumnNames().get(source.index());

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** What the gateway needs from a cluster. */
 public interface Cluster {
     /** The reference position of replicas of release 0.1.0, which do not track it. */
-long UNKNOWN_POSITION = 0;
+    long UNKNOWN_POSITION = 0;
 
-/** Submits a command, blocking while too many are in flight. */
+    /** Submits a command, blocking while too many are in flight. */
     CompletableFuture<Result> submit(Command command);
 
     List<Account> fetchAccounts();

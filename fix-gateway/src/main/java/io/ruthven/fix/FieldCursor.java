@@ -7,11 +7,11 @@ final class FieldCursor {
     private static final int MAX_DIGIT_COUNT = 9;
 
     /** Every other data field has the tag after that of its length. */
-private static final int SIGNATURE = 89;
+    private static final int SIGNATURE = 89;
 
-private static final int SIGNATURE_LENGTH = 93;
+    private static final int SIGNATURE_LENGTH = 93;
 
-private final String message;
+    private final String message;
     private int dataLength;
 
     int tag;
@@ -28,7 +28,7 @@ private final String message;
         fieldStart = valueEnd + 1;
         valueStart = message.indexOf('=', fieldStart) + 1;
         int dataTag = tag == SIGNATURE_LENGTH ? SIGNATURE : tag + 1;
-tag = parseDigits(fieldStart, valueStart - 1);
+        tag = parseDigits(fieldStart, valueStart - 1);
         if (tag == 0) {
             return false;
         }

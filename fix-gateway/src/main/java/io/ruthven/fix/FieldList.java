@@ -29,9 +29,9 @@ final class FieldList {
     private final BitSet tagFilter = new BitSet(TAG_FILTER_BITS);
 
     /** The bits of {@link #tagFilter} that several fields have set. */
-private final BitSet repeatFilter = new BitSet(TAG_FILTER_BITS);
+    private final BitSet repeatFilter = new BitSet(TAG_FILTER_BITS);
 
-private FieldList(String message) {
+    private FieldList(String message) {
         this.message = message;
     }
 
@@ -69,7 +69,11 @@ private FieldList(String message) {
         if (!mayRepeat(tag) || !hasTag(tag)) {
             return List.of(getText(tag));
         }
-        return fields.stream().filter(field -> field.tag() == tag).map(field -> message.substring(field.valueStart(), field.valueEnd())).distinct().toList();
+        return fields.stream()
+                .filter(field -> field.tag() == tag)
+                .map(field -> message.substring(field.valueStart(), field.valueEnd()))
+                .distinct()
+                .toList();
     }
 
     /** Refuses a tag with several values, which FIX allows only in the entries of a repeating group. */

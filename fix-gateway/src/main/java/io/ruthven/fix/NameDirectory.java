@@ -1,7 +1,5 @@
 package io.ruthven.fix;
 
-import java.util.Optional;
-import java.math.BigDecimal;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
@@ -10,10 +8,12 @@ import io.ruthven.csv.KeyedRows;
 import io.ruthven.csv.booking.Currencies;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param priceFactors what the symbol map multiplies the venue's prices by, for each instrument key that states it
  */
-record NameDirectory(Map<String, Integer> accountIds, Map<String, Integer> instrumentIds, Map<String, BigDecimal> priceFactors, Map<Integer, String> currencies) {
+record NameDirectory(
+        Map<String, Integer> accountIds,
+        Map<String, Integer> instrumentIds,
+        Map<String, BigDecimal> priceFactors,
+        Map<Integer, String> currencies) {
     private static final CsvColumn ACCOUNT = CsvColumn.ofText("account");
     private static final CsvColumn ACCOUNT_ID = CsvColumn.ofText("account_id");
     private static final CsvColumn SYMBOL = CsvColumn.ofText("symbol");
@@ -34,8 +38,11 @@ record NameDirectory(Map<String, Integer> accountIds, Map<String, Integer> instr
     private static final int AMBIGUOUS = 0;
 
     static NameDirectory readMapFiles(GatewaySettings settings) {
-        Map<String, Integer> accountIds = settings.accountMapFile.map(NameDirectory::readAccountMap).orElse(Map.of());
-        return settings.symbolMapFile.map(file -> readSymbolMap(file, accountIds)).orElse(new NameDirectory(accountIds, Map.of(), Map.of(), Map.of()));
+        Map<String, Integer> accountIds =
+                settings.accountMapFile.map(NameDirectory::readAccountMap).orElse(Map.of());
+        return settings.symbolMapFile
+                .map(file -> readSymbolMap(file, accountIds))
+                .orElse(new NameDirectory(accountIds, Map.of(), Map.of(), Map.of()));
     }
 
     /** Returns the names of the cluster's reference data, overridden by those of this directory. */
@@ -49,7 +56,9 @@ record NameDirectory(Map<String, Integer> accountIds, Map<String, Integer> instr
         instrumentIds.putAll(this.instrumentIds);
         return new NameDirectory(
                 accountIds,
-                instrumentIds, priceFactors, instruments.stream().collect(Collectors.toMap(Instrument::id, Instrument::currency)));
+                instrumentIds,
+                priceFactors,
+                instruments.stream().collect(Collectors.toMap(Instrument::id, Instrument::currency)));
     }
 
     /** A tag of a repeating group, such as PartyID, must name exactly one account in all its entries. */
@@ -68,7 +77,9 @@ record NameDirectory(Map<String, Integer> accountIds, Map<String, Integer> instr
     }
 
     Optional<BigDecimal> findPriceFactor(FieldList fields, InstrumentKey recipe, boolean isLeg) {
-        return priceFactors.isEmpty() ? Optional.empty() : Optional.ofNullable(priceFactors.get(recipe.formatKey(fields, isLeg)));
+        return priceFactors.isEmpty()
+                ? Optional.empty()
+                : Optional.ofNullable(priceFactors.get(recipe.formatKey(fields, isLeg)));
     }
 
     int getInstrumentId(FieldList fields, InstrumentKey recipe, boolean isLeg) {

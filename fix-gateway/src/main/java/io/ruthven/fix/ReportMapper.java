@@ -37,9 +37,9 @@ final class ReportMapper {
     private static final String WRAPPER_END = "</RTRF>";
 
     /** The SenderCompID of CME Globex, whose prices lack their decimal point for many products: 113700 for 1137.00. */
-private static final String CME = "CME";
+    private static final String CME = "CME";
 
-/** Cancel and business rejects, news, email, quote and mass action acknowledgements and status never carry a trade. */
+    /** Cancel and business rejects, news, email, quote and mass action acknowledgements and status never carry a trade. */
     private static final Set<String> INFORMATIONAL_TYPES = Set.of("9", "j", "B", "C", "b", "r", "BZ", "f", "h");
 
     /** Buy and buy minus. */
@@ -56,7 +56,7 @@ private static final String CME = "CME";
 
     private static final String PARTIALLY_FILLED = "1";
     private static final String SINGLE_REPORT = "1";
-private static final String LEG_REPORT = "2";
+    private static final String LEG_REPORT = "2";
     private static final String SUMMARY_REPORT = "3";
 
     private enum Action {
@@ -133,10 +133,11 @@ private static final String LEG_REPORT = "2";
         boolean isLeg = reportingType.equals(LEG_REPORT);
         boolean isSpread = isLeg
                 || reportingType.equals(SUMMARY_REPORT)
-                || (reportingType.isEmpty() && (body.hasTag(Tags.LEG_SYMBOL) || differsFrom(body, Tags.NO_LEGS, BigDecimal.ZERO)));
-if (!isSpread && !reportingType.isEmpty() && !reportingType.equals(SINGLE_REPORT)) {
- throw body.createError(Tags.MULTI_LEG_REPORTING_TYPE, "is not a MultiLegReportingType");
-}
+                || (reportingType.isEmpty()
+                        && (body.hasTag(Tags.LEG_SYMBOL) || differsFrom(body, Tags.NO_LEGS, BigDecimal.ZERO)));
+        if (!isSpread && !reportingType.isEmpty() && !reportingType.equals(SINGLE_REPORT)) {
+            throw body.createError(Tags.MULTI_LEG_REPORTING_TYPE, "is not a MultiLegReportingType");
+        }
         if (isSpread && settings.multilegMode == MultilegMode.UNSET) {
             throw body.createError(
                     reportingType.isEmpty() ? Tags.NO_LEGS : Tags.MULTI_LEG_REPORTING_TYPE,
@@ -258,8 +259,8 @@ if (!isSpread && !reportingType.isEmpty() && !reportingType.equals(SINGLE_REPORT
                     instrumentId);
         }
         if (!trade.isLeg() && differsFrom(body, Tags.ORDER_QTY_2, BigDecimal.ZERO)) {
- throw body.createError(Tags.ORDER_QTY_2, "is the far leg of a swap, which one fill cannot hold");
-}
+            throw body.createError(Tags.ORDER_QTY_2, "is the far leg of a swap, which one fill cannot hold");
+        }
         BigDecimal quantity =
                 trade.isLeg() ? getLegQuantity(body, terms) : getSignedQuantity(body, Tags.SIDE, Tags.LAST_QTY);
         BigDecimal price = getPrice(trade);
@@ -279,13 +280,16 @@ if (!isSpread && !reportingType.isEmpty() && !reportingType.equals(SINGLE_REPORT
             throw body.createError(Tags.PRICE_TYPE, "is neither a price per unit nor a percentage");
         }
         Optional<BigDecimal> factor = names.findPriceFactor(terms, getKey(trade), trade.isLeg());
-int factorTag = trade.isLeg() ? Tags.LEG_FACTOR : Tags.FACTOR;
+        int factorTag = trade.isLeg() ? Tags.LEG_FACTOR : Tags.FACTOR;
         if (factor.isEmpty() && differsFrom(terms, factorTag, BigDecimal.ONE)) {
-            throw terms.createError(factorTag, "scales the trade's value; state the instrument's price_factor in RuthvenSymbolMap");
+            throw terms.createError(
+                    factorTag, "scales the trade's value; state the instrument's price_factor in RuthvenSymbolMap");
         }
         int priceTag = trade.isLeg() ? Tags.LEG_LAST_PX : Tags.LAST_PX;
         if (factor.isEmpty() && body.findText(Tags.SENDER_COMP_ID).equals(CME)) {
-            throw terms.createError(priceTag, "is a CME Globex price; state the instrument's DisplayFactor as price_factor in RuthvenSymbolMap");
+            throw terms.createError(
+                    priceTag,
+                    "is a CME Globex price; state the instrument's DisplayFactor as price_factor in RuthvenSymbolMap");
         }
         BigDecimal price = terms.getDecimal(priceTag);
         return factor.map(price::multiply).orElse(price);

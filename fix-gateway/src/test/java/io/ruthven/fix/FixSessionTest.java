@@ -1,6 +1,5 @@
 package io.ruthven.fix;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.ruthven.fix.GatewayFixture.PURCHASE;
 import static io.ruthven.fix.GatewayFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plays the venue byte by byte against an initiating gateway. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -192,9 +192,9 @@ class FixSessionTest {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {1, 2})
-void firstReportAfterAReassignmentUsesTheNewInstrument(int version) throws Exception {
-cluster.version = version;
+    @ValueSource(ints = {1, 2})
+    void firstReportAfterAReassignmentUsesTheNewInstrument(int version) throws Exception {
+        cluster.version = version;
         try (ScriptedVenue venue = startSession(1)) {
             venue.sendFill(2, "E1");
             awaitBookings("E1:1");

@@ -148,7 +148,8 @@ class ReportMapperTest {
     @ParameterizedTest
     @ValueSource(strings = {"15=GBp", "423=9", "32=1E3", "228=0.85", "192=100", "442=4", "555=2"})
     void refusesOtherUnits(String field) {
-        assertThatThrownBy(() -> mapReport("17=E1|150=F|" + field + "|" + (field.startsWith("32=") ? PURCHASE.replace("32=100|", "") : PURCHASE)))
+        assertThatThrownBy(() -> mapReport("17=E1|150=F|" + field + "|"
+                        + (field.startsWith("32=") ? PURCHASE.replace("32=100|", "") : PURCHASE)))
                 .hasMessageContaining(field.replace("=", " value \""));
     }
 
@@ -194,7 +195,8 @@ class ReportMapperTest {
         Files.writeString(directory.resolve("symbols.csv"), "symbol,instrument_id,price_factor\nIBM,10,0.01\nKO,11,\n");
 
         assertThat(mapReport(fill, "RuthvenSymbolMap=symbols.csv")).isEqualTo(new Fill(createId("E1:1"), EXECUTION));
-        assertThatThrownBy(() -> mapReport(fill.replace("IBM", "KO"), "RuthvenSymbolMap=symbols.csv")).hasMessageContaining("price_factor");
+        assertThatThrownBy(() -> mapReport(fill.replace("IBM", "KO"), "RuthvenSymbolMap=symbols.csv"))
+                .hasMessageContaining("price_factor");
     }
 
     @Test
@@ -203,8 +205,10 @@ class ReportMapperTest {
         Files.writeString(directory.resolve("accounts.csv"), "account,account_id\nbeta,2\n");
         String[] lines = {"RuthvenAccountTag=448", "RuthvenAccountMap=accounts.csv"};
 
-        assertThat(mapReport(fill + "32=100|453=2|448=BROKER|448=alpha|", lines)).isEqualTo(mapReport(fill));
-        assertThatThrownBy(() -> mapReport(fill + "453=2|448=beta|448=alpha|", lines)).hasMessageContaining("more than one account");
+        assertThat(mapReport(fill + "32=100|453=2|448=BROKER|448=alpha|", lines))
+                .isEqualTo(mapReport(fill));
+        assertThatThrownBy(() -> mapReport(fill + "453=2|448=beta|448=alpha|", lines))
+                .hasMessageContaining("more than one account");
         assertThatThrownBy(() -> mapReport(fill + "32=7|")).hasMessage("tag 32 has the values [100, 7]");
     }
 

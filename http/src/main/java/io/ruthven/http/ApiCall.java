@@ -3,6 +3,7 @@ package io.ruthven.http;
 import io.ruthven.http.transport.Exchange;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
@@ -69,6 +70,10 @@ final class ApiCall implements AutoCloseable {
         return status;
     }
 
+    String getPrincipalName() {
+        return principal.name();
+    }
+
     UUID getClusterId() {
         UUID clusterId = status.clusterId();
         if (clusterId == null) {
@@ -133,10 +138,11 @@ final class ApiCall implements AutoCloseable {
     }
 
     /** Submits encoded commands. A follower forwards them or, until version 2 is active, redirects the client. */
-    Response.Results submitCommands(byte[] commands) {
+    Response.Results submitCommands(ClientSequence sequence, byte[] commands) {
+        Request submit = new Request.Submit(
+                status.term(), Request.Submit.UNNUMBERED_ATTEMPT, getWatermark(), sequence, commands);
         try {
-            return openSession(Purpose.SESSION)
-                    .call(new Request.Submit(status.term(), 1, getWatermark(), commands), Response.Results.class);
+            return openSession(Purpose.SESSION).call(submit, Response.Results.class);
         } catch (ApiException e) {
             int leaderId = status.leaderId();
             boolean isFollower = leaderId != 0 && leaderId != status.replicaId();

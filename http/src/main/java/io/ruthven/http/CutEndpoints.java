@@ -13,6 +13,7 @@ import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.CutManifest;
 import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.Request;
@@ -67,8 +68,8 @@ final class CutEndpoints {
         String requestId =
                 body.findText("request_id").orElseGet(() -> UUID.randomUUID().toString());
         Command command = createCommand(call, body, requestId);
-        Result result = Result.decode(
-                new ByteReader(call.submitCommands(command.toBytes()).results()));
+        Result result = Result.decode(new ByteReader(
+                call.submitCommands(ClientSequence.NONE, command.toBytes()).results()));
         if (!result.isSuccess()) {
             throw new ApiException(
                     ErrorCode.FAILED_PRECONDITION,
@@ -109,7 +110,7 @@ final class CutEndpoints {
     }
 
     private static long findPosition(ApiCall call, Instant time) {
-        call.submitCommands(new AdvanceLogTime().toBytes());
+        call.submitCommands(ClientSequence.NONE, new AdvanceLogTime().toBytes());
         return new ByteReader(call.runQuery(new Query.PositionAt(EpochMicros.fromInstant(time)))
                         .fragment())
                 .readVarLong();

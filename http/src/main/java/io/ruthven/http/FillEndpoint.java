@@ -15,13 +15,19 @@ import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Trade;
+import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -33,6 +39,7 @@ final class FillEndpoint {
     private static final int MAX_FILL_COUNT = 1024;
 
     private static final int MAX_BODY_BYTES = 1 << 20;
+    private static final long MAX_REQUEST_NUMBER = (1L << 52) - 1;
 
     record ResultsBody(UUID clusterId, long position, long term, List<ResultBody> results) {}
 
@@ -50,9 +57,9 @@ final class FillEndpoint {
         final String groupId;
         final List<Trade> trades = new ArrayList<>();
         int fillCount;
-        /** Set if a fill has an unknown name, in which case the unit is not submitted. */
+        /** Set during parsing if a fill has an unknown name, in which case the unit is not submitted. */
         @Nullable
-        Result rejection;
+        Result result;
 
         Unit(String groupId) {
             this.groupId = groupId;
@@ -63,7 +70,7 @@ final class FillEndpoint {
             try {
                 trades.add(parser.parseTrade());
             } catch (RowRejectedException e) {
-                rejection = Result.ofRejected(e.getReason());
+                result = Result.ofRejected(e.getReason());
             }
         }
 
@@ -76,28 +83,59 @@ final class FillEndpoint {
 
     static void submitFills(ApiCall call) throws IOException {
         call.requireCategory(CommandType.Category.TRADE);
+        ClientSequence sequence = parseSequence(call);
         List<Unit> units =
                 parseUnits(call, call.readBody(Set.of("fills"), MAX_BODY_BYTES).getObjects("fills"));
-        ByteWriter commands = new ByteWriter();
-        units.stream()
-                .filter(unit -> unit.rejection == null)
-                .forEach(unit -> unit.toCommand().encode(commands));
-        Watermark watermark;
-        ByteReader reader;
-        if (commands.getLength() == 0) {
-            watermark = call.verifyHistory();
-            reader = new ByteReader(new byte[0]);
-        } else {
-            Response.Results response = call.submitCommands(commands.toByteArray());
-            watermark = response.watermark();
-            reader = new ByteReader(response.results());
-        }
+        Watermark watermark = submitUnits(call, sequence, units);
         List<ResultBody> results = new ArrayList<>();
         for (Unit unit : units) {
-            results.addAll(Collections.nCopies(
-                    unit.fillCount, new ResultBody(unit.rejection != null ? unit.rejection : Result.decode(reader))));
+            results.addAll(Collections.nCopies(unit.fillCount, new ResultBody(Objects.requireNonNull(unit.result))));
         }
         call.sendJson(new ResultsBody(call.getClusterId(), watermark.position(), watermark.term(), results));
+    }
+
+    /** Each request has {@link #MAX_FILL_COUNT} command numbers, and acknowledges the results of the earlier ones. */
+    private static ClientSequence parseSequence(ApiCall call) {
+        Optional<String> clientName = call.findParameter("client_id").filter(name -> !name.isEmpty());
+        Optional<Long> requestNumber = call.findParameter("sequence", 0, MAX_REQUEST_NUMBER);
+        if (clientName.isPresent() != requestNumber.isPresent()) {
+            throw ApiException.ofBadRequest("the parameters client_id and sequence are valid only together");
+        }
+        if (clientName.isEmpty()) {
+            return ClientSequence.NONE;
+        }
+        UUID hash = UUID.nameUUIDFromBytes(
+                (call.getPrincipalName() + "/" + clientName.get()).getBytes(StandardCharsets.UTF_8));
+        long firstNumber = requestNumber.orElseThrow() * MAX_FILL_COUNT;
+        return new ClientSequence(hash.getMostSignificantBits(), firstNumber, firstNumber);
+    }
+
+    /** A unit's number must not depend on which names are known, so a unit with an unknown name leaves a gap. */
+    private static Watermark submitUnits(ApiCall call, ClientSequence sequence, List<Unit> units) {
+        Map<Integer, List<Unit>> submissionsByStartIndex = new LinkedHashMap<>();
+        int startIndex = 0;
+        for (int index = 0; index < units.size(); index++) {
+            if (units.get(index).result == null) {
+                submissionsByStartIndex
+                        .computeIfAbsent(startIndex, key -> new ArrayList<>())
+                        .add(units.get(index));
+            } else if (sequence.isPresent()) {
+                startIndex = index + 1;
+            }
+        }
+        Watermark watermark = null;
+        for (Map.Entry<Integer, List<Unit>> submission : submissionsByStartIndex.entrySet()) {
+            ByteWriter commands = new ByteWriter();
+            submission.getValue().forEach(unit -> unit.toCommand().encode(commands));
+            Response.Results response = call.submitCommands(
+                    new ClientSequence(
+                            sequence.clientId(), sequence.first() + submission.getKey(), sequence.oldestPending()),
+                    commands.toByteArray());
+            ByteReader results = new ByteReader(response.results());
+            submission.getValue().forEach(unit -> unit.result = Result.decode(results));
+            watermark = response.watermark();
+        }
+        return watermark != null ? watermark : call.verifyHistory();
     }
 
     private static List<Unit> parseUnits(ApiCall call, List<JsonFields> fills) {

@@ -65,7 +65,14 @@ public final class HttpService implements AutoCloseable {
                         "desk",
                         "min_position",
                         "min_term")
-                .addRoute("POST", "/v1/fills", FillEndpoint::submitFills, "min_position", "min_term")
+                .addRoute(
+                        "POST",
+                        "/v1/fills",
+                        FillEndpoint::submitFills,
+                        "client_id",
+                        "sequence",
+                        "min_position",
+                        "min_term")
                 .addRoute("GET", "/v1/cuts", CutEndpoints::listCuts, "limit", "max_position")
                 .addRoute("POST", "/v1/cuts", CutEndpoints::createCut, "min_position", "min_term")
                 .addRoute("GET", "/v1/cuts/{position}", cuts::downloadCut, "min_position", "min_term");

@@ -108,6 +108,11 @@ paths:
       summary: Submits fills, cancels and corrections, which apply in order
       description: After status 503 or no response, the outcome is unknown; send the same request again.
       parameters:
+        - {name: client_id, in: query, description: New for each start of the client., schema: {type: string}}
+        - name: sequence
+          in: query
+          description: With client_id; higher for each new request. A retry then applies no fill after a later one.
+          schema: {$ref: "#/components/schemas/Count"}
         - $ref: "#/components/parameters/ClusterId"
         - $ref: "#/components/parameters/MinPosition"
         - $ref: "#/components/parameters/MinTerm"

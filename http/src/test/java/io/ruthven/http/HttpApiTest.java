@@ -107,6 +107,27 @@ class HttpApiTest {
     }
 
     @Test
+    void retryAppliesNoFillAfterALaterOne() throws Exception {
+        String path = "/v1/fills?client_id=c&sequence=";
+        String body = formatBody(
+                formatFill("by-name", 20, "").replace("\"account_id\": 20", "\"account_name\": \"late\""),
+                formatFill("by-id", 20, ""),
+                formatFill("last", 4, ""));
+        assertThat(postFills(1, path + 1, body, "status")).containsExactly("rejected", "rejected", "applied");
+        cluster.loadReferenceData(List.of(new Account(20, "late", "")), List.of());
+
+        for (int id = 1; id <= 3; id++) {
+            assertThat(postFills(id, path + 1, body, "reason")).containsExactly("out_of_order", "unknown_account", "");
+        }
+        assertThat(postFills(2, path + 3, body, "status")).containsExactly("applied", "applied", "duplicate");
+        String delayed = formatBody(formatFill("delayed", 4, ""));
+        assertThat(postFills(3, path + 2, delayed, "reason")).containsExactly("out_of_order");
+        assertThat(postFills(3, "/v1/fills?client_id=d&sequence=2", delayed, "status"))
+                .containsExactly("applied");
+        gateway.postJson(1, "/v1/fills?sequence=4", body).assertError(400, "client_id and sequence");
+    }
+
+    @Test
     void acceptsTheFieldsOfACsvFile() throws Exception {
         String sale = """
     {"trade_date": "2027-01-08", "source": 1, "fill_id": "sale", "account_name": "Account-5", "symbol": "A",
@@ -208,6 +229,11 @@ class HttpApiTest {
                         .results())
                 .isNotEmpty()
                 .allSatisfy(field -> assertThat(specification).contains(field.group(1) + ":"));
+    }
+
+    private static List<String> postFills(int replicaId, String path, String body, String resultField)
+            throws Exception {
+        return gateway.postJson(replicaId, path, body).getJson().findValuesAsString(resultField);
     }
 
     private static int findFollower() throws IOException {

@@ -1,6 +1,5 @@
 package io.ruthven.cli.load;
 
-import io.ruthven.csv.booking.SideCheck;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.CsvFormatOptions;
@@ -15,6 +14,7 @@ import io.ruthven.csv.booking.ColumnChecks;
 import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.csv.booking.ReferenceIndex;
+import io.ruthven.csv.booking.SideCheck;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -56,7 +56,6 @@ abstract class CsvLoadCommand extends BaseCommand {
 
     @Mixin
     private ClientOptions clientOptions;
-
 
     private interface ResultProducer {
         void produceResults(LoadReport report) throws IOException;
@@ -114,7 +113,8 @@ abstract class CsvLoadCommand extends BaseCommand {
             commands.readSegments(splitInput(input, resolver), startProgress("lines checked"));
             return true;
         } catch (CompletionException e) {
-            if (e.getCause() instanceof RequestFailedException failure && failure.getCode().isRetryable()) {
+            if (e.getCause() instanceof RequestFailedException failure
+                    && failure.getCode().isRetryable()) {
                 printMessage("cannot check the file against the cluster's reference data: " + failure.getMessage());
                 return false;
             }
@@ -148,16 +148,19 @@ abstract class CsvLoadCommand extends BaseCommand {
     /** Adds the checks that the parser's columns call for, so that no loader can omit them. */
     private RowParser createCheckedParser(CsvInput input, FieldResolver resolver) {
         RowParser parser = createParser(input, resolver);
-        
+
         // A reversal, which has no instrument, is itself a cancel.
-if (input.isRequested(BackOfficeCommands.REASON) && input.isRequested(ReferenceIndex.INSTRUMENT_COLUMN)) { ColumnChecks.checkVoidRows(input); }
-if (!definesReferenceData()) {
+        if (input.isRequested(BackOfficeCommands.REASON) && input.isRequested(ReferenceIndex.INSTRUMENT_COLUMN)) {
+            ColumnChecks.checkVoidRows(input);
+        }
+        if (!definesReferenceData()) {
             input.findRequestedField(ReferenceIndex.INSTRUMENT_COLUMN)
                     .ifPresent(instrument -> ColumnChecks.checkInstrument(input, instrument, resolver.instruments()));
         }
         // Last, because the other checks can say more exactly what a column holds.
-input.findRequestedField(Columns.QUANTITY).ifPresent(quantity -> SideCheck.checkSides(input, quantity, parser.getQuantities()));
-return parser;
+        input.findRequestedField(Columns.QUANTITY)
+                .ifPresent(quantity -> SideCheck.checkSides(input, quantity, parser.getQuantities()));
+        return parser;
     }
 
     private ExitStatus submitInput(List<RuthvenClient> clients, String locationPrefix, CheckedInput input)

@@ -1,12 +1,12 @@
 package io.ruthven.cli.load;
 
-import io.ruthven.csv.booking.SideCheck;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.booking.ColumnChecks;
 import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.csv.booking.FillParser;
+import io.ruthven.csv.booking.SideCheck;
 import io.ruthven.protocol.command.Command;
 import java.util.function.IntSupplier;
 
@@ -38,10 +38,12 @@ final class FillRowParser implements RowParser {
     }
 
     @Override
-public SideCheck.Quantities getQuantities() { return SideCheck.Quantities.TRADES; }
+    public SideCheck.Quantities getQuantities() {
+        return SideCheck.Quantities.TRADES;
+    }
 
-@Override
-public int getMaxSegmentCount() {
+    @Override
+    public int getMaxSegmentCount() {
         return hasGroups ? 1 : Math.min(MAX_SEGMENT_COUNT, Runtime.getRuntime().availableProcessors());
     }
 }

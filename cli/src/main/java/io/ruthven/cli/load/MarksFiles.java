@@ -64,7 +64,7 @@ final class MarksFiles {
             CsvField fromCurrency = input.getField(FROM_CURRENCY);
             CsvField toCurrency = input.getField(TO_CURRENCY);
             CsvField rate = input.getField(RATE);
-ColumnChecks.checkQuoteUnits(input);
+            ColumnChecks.checkQuoteUnits(input);
             KeyedRows<List<String>, ExchangeRate> rates = new KeyedRows<>(fromCurrency);
             while (input.nextRow()) {
                 String from = Currencies.parseCode(fromCurrency);

@@ -21,9 +21,11 @@ interface RowParser {
         return new Group(members.stream().map(Booking.class::cast).toList());
     }
 
-    default SideCheck.Quantities getQuantities() { return SideCheck.Quantities.POSITIONS; }
+    default SideCheck.Quantities getQuantities() {
+        return SideCheck.Quantities.POSITIONS;
+    }
 
-/** Returns how many parsers may share the input; 1 if a row's meaning or validity depends on earlier rows. */
+    /** Returns how many parsers may share the input; 1 if a row's meaning or validity depends on earlier rows. */
     default int getMaxSegmentCount() {
         return 1;
     }

@@ -1,13 +1,5 @@
 package io.ruthven.cli.fix;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.LongStream;
-import java.nio.file.StandardOpenOption;
-import java.time.ZoneOffset;
-import java.time.OffsetDateTime;
-import java.time.Instant;
-import java.util.EnumSet;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.cli.Main;
@@ -19,9 +11,14 @@ import io.ruthven.protocol.command.SourceStatistics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.time.LocalDate;
-import java.util.Arrays;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +26,13 @@ import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
 /** Kills the gateway process and the leader while a QuickFIX/J counterparty streams reports. */
@@ -50,15 +48,17 @@ class FixGatewayProcessTest {
         GAP_FILL,
         ANNOUNCED_RESET,
         UNANNOUNCED_RESET,
-VENUE_SESSION_END,
-SHARED_SESSION_END }
+        VENUE_SESSION_END,
+        SHARED_SESSION_END
+    }
 
     private enum Failure {
         NONE,
         GATEWAY_CRASH,
         LEADER_CRASH,
         OUTAGE_AND_GATEWAY_CRASH,
-OUTAGE }
+        OUTAGE
+    }
 
     /** The sequence numbers of the current round's reports, by ExecID. */
     private final Map<String, Integer> sentReports = new HashMap<>();
@@ -125,7 +125,8 @@ OUTAGE }
     @MethodSource("listSeeds")
     void everyReportIsBookedOnceOrUnbookedOrInAGap(long seed) throws Exception {
         Random random = new Random(seed);
-        List<SessionEvent> events = new ArrayList<>(EnumSet.range(SessionEvent.DISCONNECT, SessionEvent.UNANNOUNCED_RESET));
+        List<SessionEvent> events =
+                new ArrayList<>(EnumSet.range(SessionEvent.DISCONNECT, SessionEvent.UNANNOUNCED_RESET));
         List<Failure> failures = new ArrayList<>(EnumSet.range(Failure.NONE, Failure.OUTAGE_AND_GATEWAY_CRASH));
         Collections.shuffle(events, random);
         Collections.shuffle(failures, random);
@@ -151,7 +152,15 @@ OUTAGE }
         return LongStream.rangeClosed(1, Long.getLong("ruthven.venue.seeds", 1));
     }
 
-    private void runRound(ClusterFixture fixture, Venue venue, Path settings, RuthvenClient client, SessionEvent event, Failure failure, Random random) throws Exception {
+    private void runRound(
+            ClusterFixture fixture,
+            Venue venue,
+            Path settings,
+            RuthvenClient client,
+            SessionEvent event,
+            Failure failure,
+            Random random)
+            throws Exception {
         injectFaults(fixture, venue, event, failure, random);
         if (!gateway.isAlive()) {
             startGateway(fixture, settings, venue);
@@ -171,7 +180,10 @@ OUTAGE }
         waitUntil(() -> !venue.isLoggedOn());
         OffsetDateTime end = OffsetDateTime.now(ZoneOffset.UTC).withNano(0).plusSeconds(8);
         OffsetDateTime start = end.plusSeconds(2);
-        Files.writeString(settings, "NonStopSession=N\nStartTime=%tT\nEndTime=%tT\n".formatted(start, end), StandardOpenOption.APPEND);
+        Files.writeString(
+                settings,
+                "NonStopSession=N\nStartTime=%tT\nEndTime=%tT\n".formatted(start, end),
+                StandardOpenOption.APPEND);
         venue.scheduleBreak(new VenueSchedule.Break(end.toInstant(), start.toInstant()));
         startGateway(fixture, settings, venue);
     }
@@ -202,12 +214,12 @@ OUTAGE }
                 venue.discardReports(1);
             }
             case ANNOUNCED_RESET, UNANNOUNCED_RESET -> venue.resetSequence(event == SessionEvent.ANNOUNCED_RESET);
-case VENUE_SESSION_END -> {
- Instant end = Instant.now().plusMillis(random.nextInt(2000));
- venue.scheduleBreak(new VenueSchedule.Break(end, end.plusSeconds(1)));
- venue.awaitSessionAfterBreak();
-}
-case SHARED_SESSION_END -> venue.awaitSessionAfterBreak();
+            case VENUE_SESSION_END -> {
+                Instant end = Instant.now().plusMillis(random.nextInt(2000));
+                venue.scheduleBreak(new VenueSchedule.Break(end, end.plusSeconds(1)));
+                venue.awaitSessionAfterBreak();
+            }
+            case SHARED_SESSION_END -> venue.awaitSessionAfterBreak();
         }
         if (event != SessionEvent.ANNOUNCED_RESET) {
             sendBurst(venue, random);
@@ -221,7 +233,7 @@ case SHARED_SESSION_END -> venue.awaitSessionAfterBreak();
 
     /** One report in 50 names an undefined instrument. */
     private void sendBurst(Venue venue, Random random) throws IOException, InterruptedException {
-venue.awaitOpenSession();
+        venue.awaitOpenSession();
         for (int remaining = 1 + random.nextInt(200); remaining > 0; remaining--) {
             String executionId = "R" + reportCount++;
             Map<Integer, String> fields = createFields("FIX.4.4", executionId, 1);

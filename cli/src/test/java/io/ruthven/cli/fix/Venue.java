@@ -1,8 +1,7 @@
 package io.ruthven.cli.fix;
 
-import quickfix.DefaultSessionFactory;
-import quickfix.SessionFactory;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -12,10 +11,12 @@ import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.Connector;
 import quickfix.DefaultMessageFactory;
+import quickfix.DefaultSessionFactory;
 import quickfix.MemoryStoreFactory;
 import quickfix.Message;
 import quickfix.ScreenLogFactory;
 import quickfix.Session;
+import quickfix.SessionFactory;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.SocketAcceptor;
@@ -30,9 +31,9 @@ import quickfix.field.TestReqID;
 final class Venue implements AutoCloseable {
     private static final int QUEUE_CAPACITY = 10_000;
 
-private final Connector connector;
+    private final Connector connector;
     private final Session session;
-private final VenueSchedule schedule = new VenueSchedule();
+    private final VenueSchedule schedule = new VenueSchedule();
     private final AtomicBoolean announcesReset = new AtomicBoolean();
     private final Set<String> answeredProbes = ConcurrentHashMap.newKeySet();
 
@@ -58,8 +59,15 @@ private final VenueSchedule schedule = new VenueSchedule();
                 announcesReset.set(false);
             }
         };
-        SessionFactory sessions = new DefaultSessionFactory(application, new MemoryStoreFactory(), logs, new DefaultMessageFactory(), (sessionId, unused) -> schedule);
-connector = connectionType.equals("acceptor") ? new SocketAcceptor(sessions, settings, QUEUE_CAPACITY) : new SocketInitiator(sessions, settings, QUEUE_CAPACITY);
+        SessionFactory sessions = new DefaultSessionFactory(
+                application,
+                new MemoryStoreFactory(),
+                logs,
+                new DefaultMessageFactory(),
+                (sessionId, unused) -> schedule);
+        connector = connectionType.equals("acceptor")
+                ? new SocketAcceptor(sessions, settings, QUEUE_CAPACITY)
+                : new SocketInitiator(sessions, settings, QUEUE_CAPACITY);
         connector.start();
         session = Session.lookupSession(connector.getSessions().get(0));
     }
@@ -129,7 +137,9 @@ connector = connectionType.equals("acceptor") ? new SocketAcceptor(sessions, set
     }
 
     void awaitSessionAfterBreak() throws IOException, InterruptedException {
-        while (schedule.latestBreak.compareTime(session.getStore().getCreationTime().toInstant()) <= 0) {
+        while (schedule.latestBreak.compareTime(
+                        session.getStore().getCreationTime().toInstant())
+                <= 0) {
             Thread.sleep(20);
         }
     }

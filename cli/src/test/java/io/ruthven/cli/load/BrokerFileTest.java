@@ -9,12 +9,12 @@ import io.ruthven.cli.testing.CommandResult;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.csv.CsvOptions;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
-import io.ruthven.csv.CsvOptions;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -146,8 +146,9 @@ class BrokerFileTest {
             Status | Voided | mark the row as cancelled
             """)
     void refusesAnAdjustmentThatItCouldMisread(String header, String value, String expectedMessage) {
-        String lines = "trade_date,booking_id,account_id,symbol,quantity,cash,reason,Category,%s / 2026-03-02,b%d,%<d,ACME,4,0,r,Correction,%s"
-                .formatted(header, accountId, value);
+        String lines =
+                "trade_date,booking_id,account_id,symbol,quantity,cash,reason,Category,%s / 2026-03-02,b%d,%<d,ACME,4,0,r,Correction,%s"
+                        .formatted(header, accountId, value);
         assertThat(loadLines("adjustments", lines).assertExitStatus(2).err()).contains(expectedMessage);
         assertThat(readRows()).isEmpty();
 
@@ -157,7 +158,8 @@ class BrokerFileTest {
 
     @Test
     void refusesRatesThatAreQuotedForSeveralUnits() throws IOException {
-        Path rates = Files.writeString(directory.resolve("rates.csv"), "from,to,Nominal,rate\nEUR,CHF,1,0.94\nJPY,CHF,100,0.55\n");
+        Path rates = Files.writeString(
+                directory.resolve("rates.csv"), "from,to,Nominal,rate\nEUR,CHF,1,0.94\nJPY,CHF,100,0.55\n");
         assertThatThrownBy(() -> MarksFiles.readExchangeRates(rates, CsvOptions.DEFAULT))
                 .hasMessageContaining("line 3, field Nominal, value '100'");
     }

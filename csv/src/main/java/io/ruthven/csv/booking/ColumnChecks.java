@@ -9,7 +9,6 @@ import io.ruthven.protocol.command.Instrument;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -17,7 +16,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Refuses a file in which a column that the reader does not use would change a row's meaning. A header cannot be relied
@@ -27,12 +25,15 @@ public final class ColumnChecks {
     static final double MAJORITY = 0.5;
     private static final Predicate<String> IS_CURRENCY = Currencies::isKnownCode;
     private static final Pattern OTHER_AMOUNT_HEADER = Pattern.compile("comm|fee|tax|settle|base|account|report");
-    private static final Set<String> VOID_KEYWORDS = Set.of("cancel canceled cancelled cxl canc bust busted void voided rejected delete deleted reversed".split(" "));
+    private static final Set<String> VOID_KEYWORDS = Set.of(
+            "cancel canceled cancelled cxl canc bust busted void voided rejected delete deleted reversed".split(" "));
     /** For a fill these mean an amendment. For a back-office booking they may describe its purpose. */
-    private static final Set<String> AMENDMENT_KEYWORDS = Set.of("cancellation tradecancel reversal correct corrected correction tradecorrect amend amended".split(" "));
+    private static final Set<String> AMENDMENT_KEYWORDS = Set.of(
+            "cancellation tradecancel reversal correct corrected correction tradecorrect amend amended".split(" "));
 
     private static final Pattern POWER_OF_TEN = Pattern.compile("10*([.,]0+)?");
-    private static final Predicate<String> IS_NO_POWER_OF_TEN = POWER_OF_TEN.asMatchPredicate().negate();
+    private static final Predicate<String> IS_NO_POWER_OF_TEN =
+            POWER_OF_TEN.asMatchPredicate().negate();
     private static final Set<String> CONTRACT_HEADERS =
             Set.of("strike", "strikeprice", "contractmonth", "maturitymonthyear");
     private static final Pattern NONZERO_DIGIT = Pattern.compile("[1-9]");
@@ -86,7 +87,7 @@ public final class ColumnChecks {
     public static void checkActions(CsvInput input, CsvField action) {
         input.addIgnoredFieldCheck(field -> {
             String keyword = field.getKeyword();
- if (action.isEmpty() && (VOID_KEYWORDS.contains(keyword) || AMENDMENT_KEYWORDS.contains(keyword))) {
+            if (action.isEmpty() && (VOID_KEYWORDS.contains(keyword) || AMENDMENT_KEYWORDS.contains(keyword))) {
                 throw createRefusal(field, "cancels or corrections, which would be booked as new fills", "action");
             }
         });
@@ -96,7 +97,9 @@ public final class ColumnChecks {
     public static void checkVoidRows(CsvInput input) {
         input.addIgnoredFieldCheck(field -> {
             if (VOID_KEYWORDS.contains(field.getKeyword())) {
-                throw field.createError("this column is not read but seems to mark the row as cancelled; remove the row, or pass --ignore-column " + field.getQuotedHeader());
+                throw field.createError(
+                        "this column is not read but seems to mark the row as cancelled; remove the row, or pass --ignore-column "
+                                + field.getQuotedHeader());
             }
         });
     }
@@ -105,7 +108,9 @@ public final class ColumnChecks {
     public static void checkQuoteUnits(CsvInput input) {
         input.addIgnoredFieldCheck(field -> {
             if (!field.hasColumnValue(IS_NO_POWER_OF_TEN) && field.getText().startsWith("10")) {
-                throw field.createError("this column is not read but seems to hold the number of units that a rate is quoted for; state each rate per unit, and pass --ignore-column " + field.getQuotedHeader());
+                throw field.createError(
+                        "this column is not read but seems to hold the number of units that a rate is quoted for; state each rate per unit, and pass --ignore-column "
+                                + field.getQuotedHeader());
             }
         });
     }

@@ -16,18 +16,25 @@ enum HeaderKind {
     /** Any other, including amounts of money, whose sign or presence can state a side. */
     UNKNOWN;
 
-    private static final Pattern WORD_BOUNDARY = Pattern.compile("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})");
+    private static final Pattern WORD_BOUNDARY =
+            Pattern.compile("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})");
     private static final Set<String> SIDE_WORDS = splitWords("side buy sell bought sold direction sign");
-    private static final Set<String> NUMBER_WORDS = splitWords("row line seq sequence index unnamed count version leg lot source "
-            + "commission comm fee tax interest price px strike rate multiplier date time timestamp datetime expiry");
-    private static final Set<String> LABEL_WORDS = splitWords("id no num number ref reference orderid execid tradeid isin cusip sedol figi "
-            + "name symbol ticker security underlying sector country currency ccy venue exchange market mic broker counterparty "
-            + "trader user desk book portfolio strategy algo account liquidity capacity status "
-            + "note comment memo remark text description reason info extra unused");
+    private static final Set<String> NUMBER_WORDS = splitWords(
+            "row line seq sequence index unnamed count version leg lot source "
+                    + "commission comm fee tax interest price px strike rate multiplier date time timestamp datetime expiry");
+    private static final Set<String> LABEL_WORDS =
+            splitWords("id no num number ref reference orderid execid tradeid isin cusip sedol figi "
+                    + "name symbol ticker security underlying sector country currency ccy venue exchange market mic broker counterparty "
+                    + "trader user desk book portfolio strategy algo account liquidity capacity status "
+                    + "note comment memo remark text description reason info extra unused");
 
     /** The last word of a header is its subject: "Order ID" is an identifier, and "ID Type" is not. */
     static HeaderKind classifyHeader(String header) {
-        List<String> words = WORD_BOUNDARY.splitAsStream(header).filter(word -> !word.isEmpty()).map(word -> word.toLowerCase(Locale.ROOT)).toList();
+        List<String> words = WORD_BOUNDARY
+                .splitAsStream(header)
+                .filter(word -> !word.isEmpty())
+                .map(word -> word.toLowerCase(Locale.ROOT))
+                .toList();
         if (words.isEmpty()) {
             // A data frame's index has no header.
             return header.isEmpty() || header.equals("#") ? NUMBER : UNKNOWN;
@@ -43,7 +50,9 @@ enum HeaderKind {
     }
 
     private static boolean containsWord(Set<String> singulars, String word) {
-        return singulars.stream().anyMatch(singular -> word.equals(singular) || word.equals(singular + "s") || word.equals(singular + "es"));
+        return singulars.stream()
+                .anyMatch(singular ->
+                        word.equals(singular) || word.equals(singular + "s") || word.equals(singular + "es"));
     }
 
     private static Set<String> splitWords(String words) {

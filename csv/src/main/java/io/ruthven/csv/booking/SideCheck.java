@@ -30,11 +30,15 @@ public final class SideCheck {
     private static final Set<String> CLOSING_KEYWORDS = Set.of("close", "closing", "exit");
     private static final Pattern NON_LETTERS = Pattern.compile("\\P{L}+");
     private static final String FLAG = "[-+]?0?\\d([.,]0+)?|[-+]|(?i:true|false)";
-    private static final Predicate<String> IS_NO_FLAG = Pattern.compile(FLAG).asMatchPredicate().negate();
-    private static final Predicate<String> IS_NO_CODE = Pattern.compile(FLAG + "|\\p{L}{1,2}|(?i:yes|debit|credit)").asMatchPredicate().negate();
-    private static final Predicate<String> IS_NEGATIVE = Pattern.compile("(?<![eE])[-(\u2212].*[1-9]|[1-9].*-$").asPredicate();
+    private static final Predicate<String> IS_NO_FLAG =
+            Pattern.compile(FLAG).asMatchPredicate().negate();
+    private static final Predicate<String> IS_NO_CODE = Pattern.compile(FLAG + "|\\p{L}{1,2}|(?i:yes|debit|credit)")
+            .asMatchPredicate()
+            .negate();
+    private static final Predicate<String> IS_NEGATIVE =
+            Pattern.compile("(?<![eE])[-(\u2212].*[1-9]|[1-9].*-$").asPredicate();
     private static final Predicate<String> IS_NO_PURCHASE = value -> !isPurchase(CsvColumn.normalizeName(value));
-private static final Predicate<String> MENTIONS_SIDE = SideCheck::mentionsSide;
+    private static final Predicate<String> MENTIONS_SIDE = SideCheck::mentionsSide;
 
     /** What a file's quantities are. */
     public enum Quantities {
@@ -74,11 +78,14 @@ private static final Predicate<String> MENTIONS_SIDE = SideCheck::mentionsSide;
         if (side != null && side.getIndex() >= 0
                 ? contradictsPositionSide(field, side.getKeyword())
                 : holdsSale(field) && quantity.getDecimal().signum() > 0) {
-            throw createRefusal(field, "this column is not read but seems to hold sides, which decide the sign of a quantity", "");
+            throw createRefusal(
+                    field, "this column is not read but seems to hold sides, which decide the sign of a quantity", "");
         }
         if (side == null && !acceptedIndexes.get(field.getIndex())) {
             if (mayHoldSides(field) && !quantity.hasColumnValue(IS_NEGATIVE)) {
-                throw createRefusal(field, "the file has no side column and no negative quantity, so this column, which is not read, may hold its sides",
+                throw createRefusal(
+                        field,
+                        "the file has no side column and no negative quantity, so this column, which is not read, may hold its sides",
                         canReadSide ? ", or --value side=buy if no row is a sale or a short position" : "");
             }
             acceptedIndexes.set(field.getIndex());
@@ -90,13 +97,17 @@ private static final Predicate<String> MENTIONS_SIDE = SideCheck::mentionsSide;
             case SIDE -> field.hasColumnValue(IS_NO_PURCHASE);
             case NUMBER -> false;
             case LABEL -> !field.hasColumnValue(IS_NO_FLAG);
-            case UNKNOWN -> (quantities == Quantities.TRADES || !field.hasColumnValue(IS_NO_CODE)) && field.hasColumnValue(IS_NO_PURCHASE);
+            case UNKNOWN ->
+                (quantities == Quantities.TRADES || !field.hasColumnValue(IS_NO_CODE))
+                        && field.hasColumnValue(IS_NO_PURCHASE);
         };
     }
 
     private CsvException createRefusal(CsvField field, String problem, String lastRemedy) {
         String header = field.getQuotedHeader();
-        String firstRemedy = canReadSide ? "pass --column side=" + header + " to use it, or" : "give the quantities their signs, or pass";
+        String firstRemedy = canReadSide
+                ? "pass --column side=" + header + " to use it, or"
+                : "give the quantities their signs, or pass";
         return field.createError(problem + "; " + firstRemedy + " --ignore-column " + header + lastRemedy);
     }
 
@@ -138,5 +149,4 @@ private static final Predicate<String> MENTIONS_SIDE = SideCheck::mentionsSide;
                         || OTHER_SALE_KEYWORDS.contains(word)
                         || OTHER_PURCHASE_KEYWORDS.contains(word));
     }
-
 }

@@ -18,6 +18,9 @@ public sealed interface Request extends Message {
             implements Request {
         public static final int MAX_COMMAND_BYTES = 256 << 10;
 
+        /** For a client that cannot count its attempts: each of its batches waits until the previous one is applied. */
+        public static final long UNNUMBERED_ATTEMPT = Long.MAX_VALUE;
+
         /** Creates a submission whose commands the cluster evaluates anew if they are resent. */
         public Submit(long term, long attempt, Watermark watermark, byte[] commands) {
             this(term, attempt, watermark, ClientSequence.NONE, commands);

@@ -1,12 +1,12 @@
 package io.ruthven.risk.compare;
 
-import io.ruthven.csv.booking.SideCheck;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.csv.booking.ColumnChecks;
 import io.ruthven.csv.booking.ReferenceIndex;
+import io.ruthven.csv.booking.SideCheck;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowKey;
 import java.math.BigDecimal;

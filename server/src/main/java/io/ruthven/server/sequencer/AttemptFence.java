@@ -65,6 +65,9 @@ final class AttemptFence {
             return false;
         }
         client.entryNumber = proposals.getEntryNumberFor(batch);
+        if (request.attempt() == Request.Submit.UNNUMBERED_ATTEMPT) {
+            client.fenceIndex = UNKNOWN_INDEX;
+        }
         return true;
     }
 }
