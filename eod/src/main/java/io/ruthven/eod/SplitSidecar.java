@@ -41,12 +41,13 @@ public final class SplitSidecar {
         }
     }
 
+    public static void saveSplits(RuthvenClient client, Cut cut, Path cutFile) throws IOException {
+        saveSplits(fetchSplits(client, Awaiter.BLOCKING, cut), cut, cutFile);
+    }
+
     /** Writes nothing if the splits are unknown. */
-    public static SplitHistory saveSplits(RuthvenClient client, Cut cut, Path cutFile) throws IOException {
-        SplitHistory splits = fetchSplits(client, Awaiter.BLOCKING, cut);
+    public static void saveSplits(SplitHistory splits, Cut cut, Path cutFile) throws IOException {
         if (splits.isKnown()) {
             OutputFile.writeFile(SplitHistory.getSidecarFile(cutFile), output -> splits.writeSidecar(cut, output));
-        }
-        return splits;
-    }
+        } }
 }

@@ -69,12 +69,25 @@ public final class JsonObject {
 
     static String formatScalar(Object value) {
         if (value instanceof BigDecimal decimal) {
-            return decimal.stripTrailingZeros().toPlainString();
+            return formatDecimal(decimal);
         }
         if (value instanceof Enum<?> constant) {
             return constant.name().toLowerCase(Locale.ROOT);
         }
         return value.toString();
+    }
+
+    /** Equals {@code stripTrailingZeros().toPlainString()}, which would divide once per zero. */
+    private static String formatDecimal(BigDecimal decimal) {
+        String text = decimal.toPlainString();
+        if (decimal.scale() <= 0) {
+            return text;
+        }
+        int length = text.length();
+        while (text.charAt(length - 1) == '0') {
+            length--;
+        }
+        return text.substring(0, text.charAt(length - 1) == '.' ? length - 1 : length);
     }
 
     private void writeLine(JsonGenerator generator) {

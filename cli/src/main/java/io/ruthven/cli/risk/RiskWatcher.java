@@ -1,5 +1,8 @@
 package io.ruthven.cli.risk;
 
+import io.ruthven.client.Awaiter;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Executor;
 import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.client.RuthvenClient;
@@ -36,7 +39,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RiskWatcher {
 
-    private static final int WARM_UP_ROUND_COUNT = 2;
+    private static final int WARM_UP_ROUND_COUNT = 4;
+
+    /** Keeps blocking calls out of the common pool, which computes the report. */
+    private static final Executor IO_EXECUTOR = task -> new Thread(task, "risk-io").start();
 
     private final RuthvenClient client;
     private final CutClient cuts;
@@ -87,7 +93,7 @@ public final class RiskWatcher {
         try {
             refreshMarketData();
             try (Cut cut = cutSupplier.takeCut()) {
-                run = writeReport(cut, startTime, startNs);
+                run = saveCutAndReport(cut, startTime, startNs);
             }
         } catch (IOException | RuntimeException e) {
             directory.unlinkLatest();
@@ -107,8 +113,19 @@ public final class RiskWatcher {
         return run;
     }
 
-    private RiskRun writeReport(Cut cut, Instant startTime, long startNs) throws IOException {
-        RiskReport report = saveCutAndComputeReport(cut);
+    private RiskRun saveCutAndReport(Cut cut, Instant startTime, long startNs) throws IOException {
+        CompletableFuture<SplitHistory> splits = CompletableFuture.supplyAsync(() -> SplitSidecar.fetchSplits(client, Awaiter.BLOCKING, cut), IO_EXECUTOR);
+        CompletableFuture<?> cutSaved = splits.thenAcceptAsync(history -> saveCut(cut, history), IO_EXECUTOR);
+        try {
+            return writeReport(cut, computeReport(cut, splits), cutSaved, startTime, startNs);
+        } finally {
+            // The write must end before the caller releases the cut's buffers.
+            cutSaved.exceptionally(error -> null).join();
+        }
+    }
+
+    /** The report appears only after {@code cutSaved} has completed. */
+    private RiskRun writeReport(Cut cut, RiskReport report, CompletableFuture<?> cutSaved, Instant startTime, long startNs) throws IOException {
         RiskReport previous =
                 previousReport != null && previousReport.currency().equals(report.currency()) ? previousReport : null;
         EndOfDayBaseline baseline = fetchBaseline(cut, report);
@@ -118,7 +135,10 @@ public final class RiskWatcher {
                 .put("status", classifyRun(report, measureElapsed(startNs)))
                 .put("start_time", startTime);
         Path reportFile = directory.getReportFile(startTime);
-        (error == null ? json : json.put("error", error)).writeFile(reportFile);
+        OutputFile.writeFile(reportFile, output -> {
+(error == null ? json : json.put("error", error)).writeJson(output);
+cutSaved.join();
+});
         previousReport = report;
         Duration elapsed = measureElapsed(startNs);
         RiskFigures firm = report.firm();
@@ -133,18 +153,25 @@ public final class RiskWatcher {
                 error);
     }
 
-    private RiskReport saveCutAndComputeReport(Cut cut) throws IOException {
-        Path cutFile = directory.getCutFile(cut.getPosition());
-        SplitHistory splits = SplitSidecar.saveSplits(client, cut, cutFile);
-        CompletableFuture<RiskReport> report =
-                CompletableFuture.supplyAsync(() -> RiskCalculator.computeReport(cut, splits, marketData, settings));
-        try {
-            OutputFile.writeFile(cutFile, cut::writeTo);
-        } finally {
-            // The computation must end before the caller releases the cut's buffers.
-            report.exceptionally(error -> null).join();
+    /** Splits are rare, so the computation starts with those of the last report instead of waiting for the replicas. */
+    private RiskReport computeReport(Cut cut, CompletableFuture<SplitHistory> splits) {
+        if (previousReport != null) {
+            RiskReport report = RiskCalculator.computeReport(cut, previousReport.splits(), marketData, settings);
+            if (report.splits().equals(splits.join())) {
+                return report;
+            }
         }
-        return report.join();
+        return RiskCalculator.computeReport(cut, splits.join(), marketData, settings);
+    }
+
+    private void saveCut(Cut cut, SplitHistory splits) {
+        Path cutFile = directory.getCutFile(cut.getPosition());
+        try {
+            SplitSidecar.saveSplits(splits, cut, cutFile);
+            OutputFile.writeFile(cutFile, cut::writeTo);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A baseline that is unavailable must not fail a whole day's reports. */

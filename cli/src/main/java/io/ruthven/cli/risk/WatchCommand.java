@@ -25,6 +25,10 @@ import picocli.CommandLine.Option;
 final class WatchCommand extends ClientCommand {
     private static final Duration MIN_INTERVAL = Duration.ofMillis(1);
     private static final int WARM_UP_TIMEOUT_SECONDS = 2;
+private static final long MIN_IDLE_NS_FOR_COLLECTION = 250_000_000;
+
+/** At peak, the changes of a longer interval have more bytes than a download of the cut. */
+private static final Duration MAX_STREAMING_INTERVAL = Duration.ofSeconds(5);
 
     @Option(
             names = "--output-directory",
@@ -63,27 +67,30 @@ final class WatchCommand extends ClientCommand {
         if (interval.compareTo(MIN_INTERVAL) < 0 || runCount < 1 || keptRunCount < 1) {
             throw new UsageException("--interval must be at least 1ms, and --count and --keep at least 1");
         }
-        try (CutClient cuts = new CutClient(client)) {
+        
+try (PeriodicCuts periodicCuts = new PeriodicCuts(client, marksVersion, runCount > 1 && interval.compareTo(MAX_STREAMING_INTERVAL) <= 0)) {
             RiskWatcher watcher = new RiskWatcher(
-                    client,
-                    cuts,
+                    client, client.getCutClient(),
                     riskOptions.toMarketDataFiles(),
                     riskOptions.toSettings(),
                     new ReportDirectory(outputDirectory, keptRunCount),
                     interval);
             if (runCount > 1) {
-                warmUpOnNewCut(cuts, watcher);
+                warmUpOnNewCut(periodicCuts, watcher);
             }
-            CutSupplier cutSupplier = () ->
-                    cuts.createCut("risk-" + UUID.randomUUID(), marksVersion).join();
+            
             boolean succeeded = true;
             long nextStartNs = System.nanoTime();
             for (long runIndex = 0; runIndex < runCount; runIndex++) {
-                // A late run delays the schedule; the runs that it displaced are not made up for.
+                if (runCount > 1 && (runIndex == 0 || nextStartNs - System.nanoTime() > MIN_IDLE_NS_FOR_COLLECTION)) {
+// A collection during a report would copy that report's arrays.
+System.gc();
+}
+// A late run delays the schedule; the runs that it displaced are not made up for.
                 long delayNs = nextStartNs - System.nanoTime();
                 TimeUnit.NANOSECONDS.sleep(delayNs);
                 nextStartNs += interval.toNanos() - Math.min(0, delayNs);
-                RiskRun run = watcher.runReport(cutSupplier);
+                RiskRun run = watcher.runReport(periodicCuts);
                 printResult(run.toJson(), out -> out.println(run.formatSummary()));
                 succeeded &= run.error() == null;
             }
@@ -92,9 +99,8 @@ final class WatchCommand extends ClientCommand {
     }
 
     /** Delays the first report, whose positions are in return as recent as those of later reports. */
-    private void warmUpOnNewCut(CutClient cuts, RiskWatcher watcher) {
-        try (Cut cut = cuts.createCut("risk-warm-up-" + UUID.randomUUID(), marksVersion)
-                .copy()
+    private void warmUpOnNewCut(PeriodicCuts cuts, RiskWatcher watcher) {
+        try (Cut cut = cuts.requestCut("risk-warm-up-")
                 .orTimeout(WARM_UP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join()) {
             watcher.warmUp(cut);

@@ -1,0 +1,51 @@
+package io.ruthven.cli.risk;
+
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.changes.LiveBook;
+import io.ruthven.protocol.cut.Cut;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import org.jspecify.annotations.Nullable;
+
+/** The cuts of one {@code risk watch}. With {@code followsChanges}, all but the first are rendered from a live book. */
+final class PeriodicCuts implements CutSupplier, AutoCloseable {
+    private final RuthvenClient client;
+    private final String marksVersion;
+    private final boolean followsChanges;
+
+    private @Nullable LiveBook book;
+
+    PeriodicCuts(RuthvenClient client, String marksVersion, boolean followsChanges) {
+        this.client = client;
+        this.marksVersion = marksVersion;
+        this.followsChanges = followsChanges;
+    }
+
+    @Override
+    public Cut takeCut() {
+        return requestCut("risk-").join();
+    }
+
+    synchronized CompletableFuture<Cut> requestCut(String requestIdPrefix) {
+        String requestId = requestIdPrefix + UUID.randomUUID();
+        return book != null
+                ? book.createCut(requestId, marksVersion)
+                : client.getCutClient().createCut(requestId, marksVersion).thenApplyAsync(this::startBook);
+    }
+
+    @Override
+    public synchronized void close() {
+        if (book != null) {
+            book.close();
+        }
+    }
+
+    private synchronized Cut startBook(Cut cut) {
+        if (followsChanges && book == null) {
+            // In the common pool the book would fall behind during each report. The pool's threads are daemons.
+            book = LiveBook.start(client, cut, new ForkJoinPool(), new LiveBook.Listener() {});
+        }
+        return cut;
+    }
+}
