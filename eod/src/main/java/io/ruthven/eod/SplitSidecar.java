@@ -49,5 +49,6 @@ public final class SplitSidecar {
     public static void saveSplits(SplitHistory splits, Cut cut, Path cutFile) throws IOException {
         if (splits.isKnown()) {
             OutputFile.writeFile(SplitHistory.getSidecarFile(cutFile), output -> splits.writeSidecar(cut, output));
-        } }
+        }
+    }
 }

@@ -1,10 +1,8 @@
 package io.ruthven.cli.risk;
 
-import io.ruthven.client.Awaiter;
-import java.io.UncheckedIOException;
-import java.util.concurrent.Executor;
 import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.file.OutputFile;
@@ -21,6 +19,7 @@ import io.ruthven.risk.scenario.MissingDataException;
 import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,7 +114,8 @@ public final class RiskWatcher {
     }
 
     private RiskRun saveCutAndReport(Cut cut, Instant startTime, long startNs) throws IOException {
-        CompletableFuture<SplitHistory> splits = CompletableFuture.supplyAsync(() -> SplitSidecar.fetchSplits(client, Awaiter.BLOCKING, cut), IO_EXECUTOR);
+        CompletableFuture<SplitHistory> splits = CompletableFuture.supplyAsync(
+                () -> SplitSidecar.fetchSplits(client, Awaiter.BLOCKING, cut), IO_EXECUTOR);
         CompletableFuture<?> cutSaved = splits.thenAcceptAsync(history -> saveCut(cut, history), IO_EXECUTOR);
         try {
             return writeReport(cut, computeReport(cut, splits), cutSaved, startTime, startNs);
@@ -125,7 +126,9 @@ public final class RiskWatcher {
     }
 
     /** The report appears only after {@code cutSaved} has completed. */
-    private RiskRun writeReport(Cut cut, RiskReport report, CompletableFuture<?> cutSaved, Instant startTime, long startNs) throws IOException {
+    private RiskRun writeReport(
+            Cut cut, RiskReport report, CompletableFuture<?> cutSaved, Instant startTime, long startNs)
+            throws IOException {
         RiskReport previous =
                 previousReport != null && previousReport.currency().equals(report.currency()) ? previousReport : null;
         EndOfDayBaseline baseline = fetchBaseline(cut, report);
@@ -136,9 +139,9 @@ public final class RiskWatcher {
                 .put("start_time", startTime);
         Path reportFile = directory.getReportFile(startTime);
         OutputFile.writeFile(reportFile, output -> {
-(error == null ? json : json.put("error", error)).writeJson(output);
-cutSaved.join();
-});
+            (error == null ? json : json.put("error", error)).writeJson(output);
+            cutSaved.join();
+        });
         previousReport = report;
         Duration elapsed = measureElapsed(startNs);
         RiskFigures firm = report.firm();

@@ -5,13 +5,11 @@ import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.client.cut.CutClient;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.risk.scenario.MissingDataException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -25,10 +23,10 @@ import picocli.CommandLine.Option;
 final class WatchCommand extends ClientCommand {
     private static final Duration MIN_INTERVAL = Duration.ofMillis(1);
     private static final int WARM_UP_TIMEOUT_SECONDS = 2;
-private static final long MIN_IDLE_NS_FOR_COLLECTION = 250_000_000;
+    private static final long MIN_IDLE_NS_FOR_COLLECTION = 250_000_000;
 
-/** At peak, the changes of a longer interval have more bytes than a download of the cut. */
-private static final Duration MAX_STREAMING_INTERVAL = Duration.ofSeconds(5);
+    /** At peak, the changes of a longer interval have more bytes than a download of the cut. */
+    private static final Duration MAX_STREAMING_INTERVAL = Duration.ofSeconds(5);
 
     @Option(
             names = "--output-directory",
@@ -67,10 +65,12 @@ private static final Duration MAX_STREAMING_INTERVAL = Duration.ofSeconds(5);
         if (interval.compareTo(MIN_INTERVAL) < 0 || runCount < 1 || keptRunCount < 1) {
             throw new UsageException("--interval must be at least 1ms, and --count and --keep at least 1");
         }
-        
-try (PeriodicCuts periodicCuts = new PeriodicCuts(client, marksVersion, runCount > 1 && interval.compareTo(MAX_STREAMING_INTERVAL) <= 0)) {
+
+        try (PeriodicCuts periodicCuts = new PeriodicCuts(
+                client, marksVersion, runCount > 1 && interval.compareTo(MAX_STREAMING_INTERVAL) <= 0)) {
             RiskWatcher watcher = new RiskWatcher(
-                    client, client.getCutClient(),
+                    client,
+                    client.getCutClient(),
                     riskOptions.toMarketDataFiles(),
                     riskOptions.toSettings(),
                     new ReportDirectory(outputDirectory, keptRunCount),
@@ -78,15 +78,15 @@ try (PeriodicCuts periodicCuts = new PeriodicCuts(client, marksVersion, runCount
             if (runCount > 1) {
                 warmUpOnNewCut(periodicCuts, watcher);
             }
-            
+
             boolean succeeded = true;
             long nextStartNs = System.nanoTime();
             for (long runIndex = 0; runIndex < runCount; runIndex++) {
                 if (runCount > 1 && (runIndex == 0 || nextStartNs - System.nanoTime() > MIN_IDLE_NS_FOR_COLLECTION)) {
-// A collection during a report would copy that report's arrays.
-System.gc();
-}
-// A late run delays the schedule; the runs that it displaced are not made up for.
+                    // A collection during a report would copy that report's arrays.
+                    System.gc();
+                }
+                // A late run delays the schedule; the runs that it displaced are not made up for.
                 long delayNs = nextStartNs - System.nanoTime();
                 TimeUnit.NANOSECONDS.sleep(delayNs);
                 nextStartNs += interval.toNanos() - Math.min(0, delayNs);

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A failure costs only latency, so it is logged and ignored.
  */
-final class DiskCpuTuner {
+public final class DiskCpuTuner {
     private static final Logger LOG = LoggerFactory.getLogger(DiskCpuTuner.class);
     private static final long SAMPLE_INTERVAL_NS = 100_000_000;
     private static final long MIN_ENTRIES_PER_SAMPLE = 50;
@@ -41,19 +41,16 @@ final class DiskCpuTuner {
 
     /** Runs until {@code isRunning} is false, or returns at once if the disk is of another kind. */
     static void tuneDisk(Path dataDirectory, Supplier<ReplicaActivity> activity, BooleanSupplier isRunning) {
-        SystemFiles system = new SystemFiles(Path.of("/"));
+
         try {
-            OptionalInt cpu = system.findInterruptCpu((Long) Files.getAttribute(dataDirectory, "unix:dev"));
+            OptionalInt cpu = pinThreads(dataDirectory, LogExecutors.WRITER_THREAD_NAME);
             if (cpu.isEmpty()) {
                 return;
             }
-            LinuxCalls linux = new LinuxCalls();
-            for (int threadId : system.findThreadIds(LogExecutors.WRITER_THREAD_NAME)) {
-                linux.pinThread(threadId, cpu.getAsInt());
-            }
+
             LOG.info("The log writer runs on CPU {}, which receives the disk's interrupts", cpu.getAsInt());
-            DiskCpuTuner tuner =
-                    new DiskCpuTuner(linux, cpu.getAsInt(), Path.of("/sys/devices/system/cpu/cpu" + cpu.getAsInt()));
+            DiskCpuTuner tuner = new DiskCpuTuner(
+                    new LinuxCalls(), cpu.getAsInt(), Path.of("/sys/devices/system/cpu/cpu" + cpu.getAsInt()));
             while (isRunning.getAsBoolean()) {
                 tuner.recordSample(activity.get());
                 LockSupport.parkNanos(SAMPLE_INTERVAL_NS);
@@ -62,6 +59,18 @@ final class DiskCpuTuner {
         } catch (IOException | UnsupportedOperationException | LinkageError e) {
             LOG.info("The CPU of the disk is not tuned: {}", e.toString());
         }
+    }
+
+    /** Moves this process's threads of one name to the disk's CPU and returns it, unless the disk is of another kind. */
+    public static OptionalInt pinThreads(Path dataDirectory, String threadName) throws IOException {
+        SystemFiles system = new SystemFiles(Path.of("/"));
+        OptionalInt cpu = system.findInterruptCpu((Long) Files.getAttribute(dataDirectory, "unix:dev"));
+        if (cpu.isPresent()) {
+            for (int threadId : system.findThreadIds(threadName)) {
+                new LinuxCalls().pinThread(threadId, cpu.getAsInt());
+            }
+        }
+        return cpu;
     }
 
     void recordSample(ReplicaActivity activity) throws IOException {

@@ -48,6 +48,12 @@ public final class AeronBench extends BenchmarkCommand {
             description = "With --hosts, the name by which the members reach this machine.")
     private String generatorHost = Endpoints.LOOPBACK_HOST;
 
+    @Option(names = "--pin-recorder", description = AeronReplica.PIN_RECORDER_DESCRIPTION)
+    private boolean pinsRecorder;
+
+    @Option(names = "--snapshots", description = "Take Aeron's own snapshot wherever Ruthven takes a checkpoint.")
+    private boolean takesSnapshots;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new AeronBench())
                 .registerConverter(Duration.class, Durations::parseDuration)
@@ -58,8 +64,8 @@ public final class AeronBench extends BenchmarkCommand {
     @Override
     protected BenchmarkResults runBenchmark() throws IOException {
         Function<MainJob, BenchmarkResults> scenario = chooseScenario();
-        if (!hosts.isEmpty() && jobOptions.getFault().isPresent()) {
-            throw new UsageException("--fault cannot signal the members of --hosts");
+        if (!hosts.isEmpty() && (jobOptions.getFault().isPresent() || takesSnapshots)) {
+            throw new UsageException("--fault and --snapshots need local members, not --hosts");
         }
         Endpoints endpoints = hosts.isEmpty() ? Endpoints.LOOPBACK : new Endpoints(hosts);
         boolean needsLargeBatches =
@@ -70,17 +76,19 @@ public final class AeronBench extends BenchmarkCommand {
         try (TemporaryDirectory sharedMemory = AeronProcesses.createSharedMemoryDirectory();
                 TemporaryDirectory data = AeronProcesses.createDirectory(jobOptions.getParentDirectory())) {
             BenchmarkResults machine = ReportOptions.measureMachine(data.getPath());
-            AeronProcesses processes = new AeronProcesses(data, sharedMemory);
+            AeronProcesses processes = new AeronProcesses(data, sharedMemory, pinsRecorder);
             if (hosts.isEmpty()) {
                 printMessage("Starting an Aeron cluster in " + data.getPath());
                 for (int memberId = 0; memberId < Endpoints.MEMBER_COUNT; memberId++) {
                     processes.startMember(memberId, endpoints, chooseTuning());
                 }
             }
-            try (AeronTarget target = new AeronTarget(processes, endpoints, generatorHost, settings.timeout());
+            try (AeronTarget target =
+                            new AeronTarget(processes, endpoints, generatorHost, settings.timeout(), takesSnapshots);
                     MainJob job = new MainJob(target, settings, this::printMessage)) {
                 job.loadBook();
-                return scenario.apply(job).put("machine", machine);
+                BenchmarkResults results = scenario.apply(job).put("machine", machine);
+                return takesSnapshots ? results.put("snapshot_ms", target.getLastSnapshotMs()) : results;
             }
         }
     }

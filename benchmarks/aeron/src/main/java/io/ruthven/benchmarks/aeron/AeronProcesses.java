@@ -1,5 +1,6 @@
 package io.ruthven.benchmarks.aeron;
 
+import io.aeron.cluster.ClusterTool;
 import io.ruthven.cli.bench.TemporaryDirectory;
 import io.ruthven.loadgen.measure.Resources;
 import java.io.IOException;
@@ -21,9 +22,11 @@ final class AeronProcesses {
 
     private final Path dataDirectory;
     private final Path sharedMemoryDirectory;
+    private final boolean pinsRecorder;
     private final Map<Integer, Process> members = new ConcurrentHashMap<>();
 
-    AeronProcesses(TemporaryDirectory data, TemporaryDirectory sharedMemory) {
+    AeronProcesses(TemporaryDirectory data, TemporaryDirectory sharedMemory, boolean pinsRecorder) {
+        this.pinsRecorder = pinsRecorder;
         dataDirectory = data.getPath();
         sharedMemoryDirectory = sharedMemory.getPath();
         data.addStopAction(this::killMembers);
@@ -54,6 +57,7 @@ final class AeronProcesses {
                         formatOptionsFile("common"),
                         formatOptionsFile("replica"),
                         formatOptionsFile(tuning.name().toLowerCase(Locale.ROOT)),
+                        "-D" + AeronReplica.PIN_RECORDER_PROPERTY + "=" + pinsRecorder,
                         "-Daeron.dir=" + sharedMemoryDirectory.resolve("driver-" + memberId),
                         "-Daeron.archive.mark.file.dir=" + markDirectory,
                         "-Daeron.cluster.mark.file.dir=" + markDirectory,
@@ -66,6 +70,14 @@ final class AeronProcesses {
                 .start();
         members.put(memberId, member);
         return member;
+    }
+
+    /** Blocks until the leader has recorded Aeron's own snapshot. */
+    void takeSnapshot(int leaderId) {
+        if (!ClusterTool.snapshot(
+                sharedMemoryDirectory.resolve("mark-" + leaderId).toFile(), System.err)) {
+            throw new IllegalStateException("member " + leaderId + " took no snapshot");
+        }
     }
 
     Map<Integer, ProcessHandle> getHandles() {

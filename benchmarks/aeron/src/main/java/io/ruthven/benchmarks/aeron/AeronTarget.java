@@ -30,13 +30,21 @@ final class AeronTarget implements Target, AutoCloseable {
     private final Endpoints endpoints;
     private final String generatorHost;
     private final Duration timeout;
+    private final boolean takesSnapshots;
     private final MediaDriver driver;
     private final Aeron aeron;
     private final ControlSession control;
     private final Map<Integer, List<CutReceiver>> receiversByMemberId = new HashMap<>();
     private long cutNumber;
+    private volatile long lastSnapshotMs;
 
-    AeronTarget(AeronProcesses processes, Endpoints endpoints, String generatorHost, Duration timeout) {
+    AeronTarget(
+            AeronProcesses processes,
+            Endpoints endpoints,
+            String generatorHost,
+            Duration timeout,
+            boolean takesSnapshots) {
+        this.takesSnapshots = takesSnapshots;
         this.processes = processes;
         this.endpoints = endpoints;
         this.generatorHost = generatorHost;
@@ -135,9 +143,20 @@ final class AeronTarget implements Target, AutoCloseable {
         }
     }
 
-    /** Does nothing, in the peer's favour: an Aeron snapshot stops acknowledgements for its whole duration. */
+    /** By default does nothing, in the peer's favour: an Aeron snapshot stops acknowledgements for its whole duration. */
     @Override
-    public void requestCheckpoint() {}
+    public void requestCheckpoint() {
+        if (takesSnapshots) {
+            int leaderId = getLeader().replicaId();
+            long startNs = System.nanoTime();
+            processes.takeSnapshot(leaderId);
+            lastSnapshotMs = Duration.ofNanos(System.nanoTime() - startNs).toMillis();
+        }
+    }
+
+    long getLastSnapshotMs() {
+        return lastSnapshotMs;
+    }
 
     @Override
     public long getFillCapacity() {

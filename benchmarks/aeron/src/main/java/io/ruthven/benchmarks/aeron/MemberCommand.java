@@ -33,6 +33,9 @@ public final class MemberCommand extends BaseCommand {
     @Option(names = "--tuning", paramLabel = "NAME", description = "latency (default), throughput or failover.")
     private AeronProcesses.Tuning tuning = AeronProcesses.Tuning.LATENCY;
 
+    @Option(names = "--pin-recorder", description = AeronReplica.PIN_RECORDER_DESCRIPTION)
+    private boolean pinsRecorder;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new MemberCommand())
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -48,7 +51,8 @@ public final class MemberCommand extends BaseCommand {
         }
         try (TemporaryDirectory sharedMemory = AeronProcesses.createSharedMemoryDirectory();
                 TemporaryDirectory data = AeronProcesses.createDirectory(parentDirectory)) {
-            Process member = new AeronProcesses(data, sharedMemory).startMember(memberId, endpoints, tuning);
+            Process member =
+                    new AeronProcesses(data, sharedMemory, pinsRecorder).startMember(memberId, endpoints, tuning);
             throw new CommandFailedException("member " + memberId + " exited with status " + member.waitFor());
         }
     }

@@ -16,6 +16,8 @@ import io.ruthven.benchmarks.aeron.Messages.Fill;
 import io.ruthven.benchmarks.aeron.Messages.Request;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -107,7 +109,21 @@ final class PositionService implements ClusteredService {
 
     @Override
     public void onTakeSnapshot(ExclusivePublication publication) {
-        throw new UnsupportedOperationException("the benchmark takes no snapshot, because one stops acknowledgements");
+        publishWords(publication, table.keys, table.rowCount);
+        publishWords(publication, table.values, 2 * table.rowCount);
+    }
+
+    private static void publishWords(ExclusivePublication publication, long[] words, int wordCount) {
+        ByteBuffer bytes = ByteBuffer.allocate(publication.maxPayloadLength()).order(ByteOrder.nativeOrder());
+        UnsafeBuffer message = new UnsafeBuffer(bytes);
+        int wordsPerMessage = bytes.capacity() / Long.BYTES;
+        for (int start = 0; start < wordCount; start += wordsPerMessage) {
+            int count = Math.min(wordsPerMessage, wordCount - start);
+            bytes.asLongBuffer().put(words, start, count);
+            while (publication.offer(message, 0, count * Long.BYTES) < 0) {
+                Thread.onSpinWait();
+            }
+        }
     }
 
     @Override
