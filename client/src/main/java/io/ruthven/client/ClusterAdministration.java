@@ -1,5 +1,6 @@
 package io.ruthven.client;
 
+import java.util.stream.Stream;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
@@ -36,13 +37,13 @@ final class ClusterAdministration {
         this.timeoutNs = timeoutNs;
     }
 
-    CompletableFuture<ClusterStatus> getStatus() {
-        SortedMap<Integer, ReplicaStatus> replicas = new TreeMap<>();
+    CompletableFuture<ClusterStatus> getStatus() { return getStatus(List.of()); }
+
+ /** Also asks {@code learnerIds}, over connections that last for this call. */
+ CompletableFuture<ClusterStatus> getStatus(List<Integer> learnerIds) { SortedMap<Integer, ReplicaStatus> replicas = new TreeMap<>();
         SortedMap<Integer, String> unreachable = new TreeMap<>();
         long statusTimeoutNs = Math.min(timeoutNs, MAX_STATUS_TIMEOUT_NS);
-        CompletableFuture<?>[] calls = sessions.getSessions().stream()
-                .map(ReplicaSession::getReplicaId)
-                .map(id -> sessions.callReplica(id, new Request.GetStatus(), ReplicaStatus.class, statusTimeoutNs)
+        CompletableFuture<?>[] calls = Stream.concat(sessions.getSessions().stream().map(ReplicaSession::getReplicaId), learnerIds.stream()).map(id -> sessions.callReplica(id, new Request.GetStatus(), ReplicaStatus.class, statusTimeoutNs)
                         .handle((status, error) -> error == null
                                 ? replicas.put(id, status)
                                 : unreachable.put(id, String.valueOf(error.getMessage()))))

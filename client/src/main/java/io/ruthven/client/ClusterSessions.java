@@ -51,7 +51,7 @@ final class ClusterSessions {
         this.history = token == null
                 ? new HistoryTracker(config.getClusterId(), Watermark.NONE)
                 : new HistoryTracker(token.clusterId(), token.toWatermark());
-        if (isPinned && !config.getReplicaIds().contains(pinnedReplicaId)) {
+        if (isPinned && !config.getReplicaIds().contains(pinnedReplicaId) && !config.isLearner(pinnedReplicaId)) {
             throw new ConfigException("replica " + pinnedReplicaId + " is not one of " + config.getReplicaIds());
         }
         for (int replicaId : isPinned ? List.of(pinnedReplicaId) : config.getReplicaIds()) {
@@ -114,10 +114,11 @@ final class ClusterSessions {
     <T extends Response> CompletableFuture<T> callReplica(
             int replicaId, Request request, Class<T> type, long timeoutNs) {
         ReplicaSession session = findSession(replicaId);
-        if (isClosed || session == null) {
-            return CompletableFuture.failedFuture(
-                    new IllegalStateException("the client has no session with replica " + replicaId));
-        }
+        if (isClosed) { return CompletableFuture.failedFuture(new IllegalStateException("the client is closed")); }
+ if (session == null) {
+   RequestConnection connection = connectSession(replicaId, new RequestConnection.Observer() {});
+   return connection.call(request, type, timeoutNs).whenComplete((response, error) -> connection.close("the call has ended"));
+ }
         return session.openConnection().call(request, type, timeoutNs);
     }
 

@@ -1,5 +1,6 @@
 package io.ruthven.client;
 
+import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.history.HistoryClient;
@@ -280,7 +281,13 @@ public final class RuthvenClient implements AutoCloseable {
         return runQuery(query, 0, Function.identity());
     }
 
-    /** Asks every replica for its status. One that does not answer within 3 seconds counts as unreachable. */
+    /** Like {@link #getStatus}, and includes the learners unless this client is restricted to some replicas. */
+ public CompletableFuture<ClusterStatus> getStatusWithLearners() {
+   List<Integer> learnerIds = settings.replicaId() == ClientSettings.ANY_REPLICA ? config.getLearners().stream().map(LearnerAddress::getId).toList() : List.of();
+   return calls.startCall(() -> administration.getStatus(learnerIds));
+ }
+
+ /** Asks every voter for its status. One that does not answer within 3 seconds counts as unreachable. */
     public CompletableFuture<ClusterStatus> getStatus() {
         return calls.startCall(administration::getStatus);
     }

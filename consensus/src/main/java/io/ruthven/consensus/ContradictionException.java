@@ -7,7 +7,7 @@ package io.ruthven.consensus;
 public final class ContradictionException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    ContradictionException(String message) {
+    public ContradictionException(String message) {
         super(message + "; a majority of the voters lost confirmed writes, or a quorum was forced on an old disk");
     }
 }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A {@link ContradictionException} from any method is fatal.
  */
-public final class RaftNode {
+public final class RaftNode implements ReplicatedLog {
     public static final int NO_NODE = -1;
     public static final long NO_INDEX = -1;
 
@@ -55,6 +55,7 @@ public final class RaftNode {
      * Handles timeouts and completed disk operations, and sends what has accumulated, batched per peer. It can commit
      * entries, so the host must not block while {@link #getCommitIndex} has risen since its last poll.
      */
+    @Override
     public void tick(long nowNs) {
         context.advanceTime(nowNs);
         recovery.tick();
@@ -128,6 +129,7 @@ public final class RaftNode {
     }
 
     /** Returns whether this voter leads and is not transferring its leadership. */
+    @Override
     public boolean canPropose() {
         return context.getRole() instanceof Leader leader && !leader.isTransferring();
     }
@@ -136,6 +138,7 @@ public final class RaftNode {
      * Appends a COMMAND entry and returns its index. The proposal succeeded if the entry that is later polled at that
      * index has the current term. The host bounds the number of uncommitted entries.
      */
+    @Override
     public long propose(byte[] payload) {
         if (!canPropose()) {
             throw new IllegalStateException("replica " + voters.getOwnId() + " cannot propose in term " + getTerm());
@@ -144,11 +147,13 @@ public final class RaftNode {
     }
 
     /** Asks the leader, possibly this voter, to append a COMMAND entry. The request may be lost or repeated. */
+    @Override
     public void forwardProposal(byte[] payload) {
         context.trySendToLeader(new Proposal(payload));
     }
 
     /** Returns the next committed entry if it is in memory and {@code isReady}, or else null. It then counts as applied. */
+    @Override
     public @Nullable LogEntry pollCommittedEntry(Predicate<LogEntry> isReady) {
         if (context.getRole() instanceof Leader leader) {
             leader.recordOwnDurableIndex();
@@ -160,6 +165,7 @@ public final class RaftNode {
      * Passes {@code callback} an index at or above every entry that was committed before this call, or {@link
      * #NO_INDEX} after the quorum timeout. Works on any voter.
      */
+    @Override
     public void requestReadIndex(LongConsumer callback) {
         readIndexRequests.addRead(callback);
     }
@@ -174,16 +180,19 @@ public final class RaftNode {
     }
 
     /** Returns the metadata for a checkpoint that ends with the last polled entry. */
+    @Override
     public CheckpointMetadata getCheckpointMetadata() {
         return context.committed.getCheckpointMetadata();
     }
 
     /** Discards the applied state: has the host load a checkpoint again, and then delivers the entries above it again. */
+    @Override
     public void reloadCheckpoint() {
         context.committed.requestCheckpoint(context.log.getBaseIndex());
     }
 
     /** Completes {@link RaftHost#loadCheckpoint}. The next polled entry follows the checkpoint. */
+    @Override
     public void onCheckpointLoaded(CheckpointMetadata checkpoint) {
         if (!context.committed.completeRequest(checkpoint)) {
             return;
@@ -226,10 +235,12 @@ public final class RaftNode {
     }
 
     /** Returns whether this voter may answer clients: it is ACTIVE and has replayed its log, its own JOIN included. */
+    @Override
     public boolean isServing() {
         return context.isServing();
     }
 
+    @Override
     public boolean isLeader() {
         return context.getRole() instanceof Leader;
     }
@@ -243,14 +254,17 @@ public final class RaftNode {
     }
 
     /** Returns the ID of the leader that is believed to be running, or {@link #NO_NODE}. */
+    @Override
     public int getLeaderId() {
         return voters.getId(context.getRole().getLeaderSlot());
     }
 
+    @Override
     public long getTerm() {
         return context.persistent.getTerm();
     }
 
+    @Override
     public long getCommitIndex() {
         return context.committed.getCommitIndex();
     }
@@ -269,6 +283,7 @@ public final class RaftNode {
         return context.getVoterState();
     }
 
+    @Override
     public long getAppliedIndex() {
         return context.committed.getAppliedIndex();
     }
@@ -277,6 +292,7 @@ public final class RaftNode {
         return context.self.id();
     }
 
+    @Override
     public @Nullable UUID getClusterId() {
         return context.persistent.getClusterId();
     }
@@ -286,6 +302,7 @@ public final class RaftNode {
         return getTerm() > 0 ? getClusterId() : null;
     }
 
+    @Override
     public RaftStatus getStatus() {
         return new RaftStatus(
                 voters.getOwnId(),

@@ -108,7 +108,7 @@ final class StatusEndpoints {
     }
 
     void getClusterStatus(ApiCall call) throws IOException {
-        ClusterStatus cluster = LocalSession.awaitResult(openClient().getStatus());
+        ClusterStatus cluster = LocalSession.awaitResult(openClient().getStatusWithLearners());
         List<ReplicaBody> replicas = new ArrayList<>();
         cluster.replicas()
                 .forEach(status ->

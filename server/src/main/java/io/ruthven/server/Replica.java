@@ -1,5 +1,8 @@
 package io.ruthven.server;
 
+import io.ruthven.server.learner.UpstreamFileSource;
+import java.util.ArrayList;
+import java.util.function.Function;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.protocol.handshake.Purpose;
@@ -38,7 +41,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One voter with all its threads. It runs from construction until its platform closes. */
+/** One voter or learner with all its threads. It runs from construction until its platform closes. */
 public final class Replica {
     private static final int LOG_ALLOCATION_DUTY_PERCENT = 20;
 
@@ -59,7 +62,9 @@ public final class Replica {
             Supplier<PrincipalRegistry> principals,
             ReplicaListener listener) {
         List<Integer> voterIds = config.getReplicaIds();
-        peerIds = voterIds.stream().filter(id -> id != replicaId).toList();
+        boolean isLearner = config.isLearner(replicaId);
+ List<Integer> otherVoterIds = voterIds.stream().filter(id -> id != replicaId).toList();
+ peerIds = isLearner ? List.of() : otherVoterIds;
         acceptor = new Acceptor(
                 platform,
                 platform.startEventLoop("acceptor", 0),
@@ -87,13 +92,11 @@ public final class Replica {
                 platform.startWorkerPool("shard", settings.positions().shardCount()),
                 Math.min(2, voterIds.size()));
         EventLoop transferLoop = platform.startEventLoop("transfer", 0);
-        List<FileSource> fileSources = peerIds.stream()
-                .<FileSource>map(id -> new RemoteFileSource(dialer, transferLoop, id, this::getClusterId))
-                .toList();
+        Function<Integer, FileSource> connector = id -> new RemoteFileSource(dialer, transferLoop, id, this::getClusterId);
+ List<FileSource> fileSources = new ArrayList<>(otherVoterIds.stream().map(connector).toList());
+ if (isLearner) { fileSources.add(0, new UpstreamFileSource(config, this::getSourceId, connector)); }
         sequencer = new Sequencer(new Sequencer.Environment(
-                replicaId,
-                voterIds,
-                settings,
+                replicaId, config, settings,
                 platform,
                 loop,
                 dialer,
@@ -131,7 +134,10 @@ public final class Replica {
         return sequencer.getStore().getStorageStatus();
     }
 
-    public Acceptor getAcceptor() {
+    /** Returns the replica that feeds this learner; 0 without one, and on a voter. Thread-safe. */
+ public int getSourceId() { return sequencer.getSourceId(); }
+
+ public Acceptor getAcceptor() {
         return acceptor;
     }
 

@@ -19,7 +19,7 @@ import picocli.CommandLine.Command;
 public final class StatusCommand extends ClientCommand {
     @Override
     protected ExitStatus runWithClient(RuthvenClient client) {
-        ClusterStatus status = client.getStatus().join();
+        ClusterStatus status = client.getStatusWithLearners().join();
         Map<Integer, JsonObject> replicas = new TreeMap<>();
         status.replicas().forEach(replica -> replicas.put(replica.replicaId(), describeReplica(status, replica)));
         status.unreachable().forEach((id, cause) -> replicas.put(id, describeUnreachable(status, id, cause)));

@@ -55,7 +55,7 @@ public final class ClientOptions {
                 config,
                 ClientSettings.DEFAULT
                         .withTimeout(getTimeout())
-                        .withReplica(resolveReplicaId("--replica", replicaId, config)));
+                        .withReplica(replicaId != null && config.isLearner(replicaId) ? replicaId : resolveReplicaId("--replica", replicaId, config)));
     }
 
     /** Checks the replica ID given to an option; returns {@link ClientSettings#ANY_REPLICA} if it is absent. */
@@ -63,7 +63,8 @@ public final class ClientOptions {
         if (replicaId == null) {
             return ClientSettings.ANY_REPLICA;
         }
-        if (!config.getReplicaIds().contains(replicaId)) {
+        if (config.isLearner(replicaId)) { throw new UsageException(optionName + " must be a voter; replica " + replicaId + " is a learner"); }
+ if (!config.getReplicaIds().contains(replicaId)) {
             throw new UsageException(optionName + " must be one of " + config.getReplicaIds() + ", not " + replicaId);
         }
         return replicaId;

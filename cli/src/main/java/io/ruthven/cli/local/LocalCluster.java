@@ -1,5 +1,8 @@
 package io.ruthven.cli.local;
 
+import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.server.security.LearnerRegistration;
+import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.Polling;
 import io.ruthven.cli.framework.UsageException;
@@ -41,7 +44,7 @@ public final class LocalCluster implements AutoCloseable {
         Path file = directory.toRealPath().resolve(ClusterInitializer.CONFIG_FILE_NAME);
         configFile = file;
         properties = ClusterProperties.readFile(file);
-        replicas = properties.replicas().stream()
+        replicas = properties.listAllReplicas().stream()
                 .map(replica -> new LocalReplica(replica.id(), replica.address().getPort(), file, serverCommand))
                 .toList();
     }
@@ -55,11 +58,12 @@ public final class LocalCluster implements AutoCloseable {
             Files.createDirectories(directory);
         }
         Files.writeString(directory.resolve(BOOTSTRAP_MARKER_NAME), "");
-        ClusterInitializer.createCluster(
-                directory,
-                LoopbackPorts.assignAddresses(settings.replicaCount(), settings.basePort()),
-                settings.tls(),
-                settings.serverSettings());
+        int voterCount = settings.replicaCount();
+ List<ReplicaAddress> addresses = LoopbackPorts.assignAddresses(voterCount + settings.learnerCount(), settings.basePort());
+ Path configFile = ClusterInitializer.createCluster(directory, addresses.subList(0, voterCount), settings.tls(), settings.serverSettings());
+ for (ReplicaAddress address : addresses.subList(voterCount, addresses.size())) {
+   LearnerRegistration.addLearner(configFile, new LearnerAddress(address, LearnerAddress.DEFAULT_SITE), null);
+ }
         LocalCluster cluster = new LocalCluster(directory, ServerCommandLine.createAttached(settings.jvmOptions()));
         for (Map.Entry<Integer, Map<String, String>> overrides :
                 settings.replicaSettings().entrySet()) {
@@ -86,23 +90,21 @@ public final class LocalCluster implements AutoCloseable {
         return properties;
     }
 
-    public List<Integer> getReplicaIds() {
+    /** Returns the IDs of the voters and then of the learners. */
+public List<Integer> getReplicaIds() {
         return replicas.stream().map(LocalReplica::getId).toList();
     }
 
     public LocalReplica getReplica(int replicaId) {
-        if (replicaId < 1 || replicaId > replicas.size()) {
-            throw new UsageException("replica " + replicaId + " does not exist; the IDs are 1 to " + replicas.size());
-        }
-        return replicas.get(replicaId - 1);
+        return replicas.stream().filter(replica -> replica.getId() == replicaId).findFirst()
+ .orElseThrow(() -> new UsageException("replica " + replicaId + " does not exist; the IDs are " + properties.formatIds()));
     }
 
     /** Gives one replica its own values of some server settings, from its next start. */
     public void overrideSettings(int replicaId, Map<String, String> overrides) throws IOException {
         Map<String, String> serverSettings = new TreeMap<>(properties.serverSettings());
         serverSettings.putAll(overrides);
-        ClusterProperties overridden = new ClusterProperties(
-                properties.replicas(),
+        ClusterProperties overridden = new ClusterProperties(properties.replicas(), properties.learners(),
                 properties.tls(),
                 properties.clusterId(),
                 properties.credentialsDirectory(),
@@ -136,7 +138,7 @@ public final class LocalCluster implements AutoCloseable {
         waitForStatus(
                 replicas,
                 status -> hasQuorum(status)
-                        && status.replicas().stream().allMatch(ReplicaStatus::isServing)
+                        && status.replicas().stream().filter(this::isVoter).allMatch(ReplicaStatus::isServing)
                         && areActive(status, started.keySet()));
     }
 
@@ -196,10 +198,9 @@ public final class LocalCluster implements AutoCloseable {
     private boolean hasQuorum(ClusterStatus status) {
         int leaderId = status.findLeaderId().orElse(-1);
         return status.replicas().stream()
-                        .filter(replica -> replica.isServing() && replica.leaderId() == leaderId)
-                        .count()
-                > replicas.size() / 2;
-    }
+                        .filter(replica -> isVoter(replica) && replica.isServing() && replica.leaderId() == leaderId).count() > properties.replicas().size() / 2; }
+
+ private boolean isVoter(ReplicaStatus replica) { return replica.replicaId() <= properties.replicas().size(); }
 
     private static boolean areActive(ClusterStatus status, Collection<LocalReplica> expected) {
         return status.replicas().stream()
@@ -225,7 +226,7 @@ public final class LocalCluster implements AutoCloseable {
         try (RuthvenClient client = RuthvenClient.connect(ClusterConfig.load(configFile), settings)) {
             ClusterStatus status = Polling.pollUntil(READY_TIMEOUT, condition, () -> {
                 expectedRunning.forEach(LocalReplica::checkRunning);
-                return client.getStatus().join();
+                return client.getStatusWithLearners().join();
             });
             if (!condition.test(status)) {
                 throw new CommandFailedException("the cluster is not ready after " + READY_TIMEOUT.toSeconds() + " s: "

@@ -31,7 +31,7 @@ public final class LocalCommand {
         Path directory;
 
         final ExitStatus printReplicas(LocalCluster cluster) {
-            List<JsonObject> replicas = cluster.getProperties().replicas().stream()
+            List<JsonObject> replicas = cluster.getProperties().listAllReplicas().stream()
                     .map(address -> describeReplica(cluster.getReplica(address.id()), address))
                     .toList();
             printResult(new JsonObject().put("config", cluster.getConfigFile()).put("replicas", replicas));
@@ -56,6 +56,9 @@ public final class LocalCommand {
 
         @Option(names = "--replicas", paramLabel = "N", description = "On first use: 1, 3 or 5 replicas (default: 3).")
         private @Nullable Integer replicaCount;
+
+ @Option(names = "--learners", paramLabel = "K", description = "On first use: K learners, with the IDs after the voters'.")
+ private int learnerCount;
 
         @Option(
                 names = "--base-port",
@@ -101,7 +104,7 @@ public final class LocalCommand {
             if (basePort < 0 || basePort > MAX_BASE_PORT) {
                 throw new UsageException("--base-port must be from 1 to " + MAX_BASE_PORT + ", not " + basePort);
             }
-            return new LocalClusterSettings(count, basePort, tls, serverSettings, Map.of(), List.of());
+            return new LocalClusterSettings(count, learnerCount, basePort, tls, serverSettings, Map.of(), List.of());
         }
 
         private void warnAboutIgnoredOptions(LocalCluster cluster) {
@@ -109,9 +112,9 @@ public final class LocalCommand {
             if ((replicaCount != null && replicaCount != existing.replicas().size())
                     || (basePort != LocalClusterSettings.FREE_PORTS
                             && basePort != existing.replicas().get(0).address().getPort())
-                    || (tls && !existing.tls())
+                    || (learnerCount != 0 && learnerCount != existing.learners().size()) || (tls && !existing.tls())
                     || !existing.serverSettings().entrySet().containsAll(serverSettings.entrySet())) {
-                printMessage("--replicas, --base-port, --tls and --set apply on first use only; using "
+                printMessage("--replicas, --learners, --base-port, --tls and --set apply on first use only; using "
                         + cluster.getConfigFile());
             }
         }

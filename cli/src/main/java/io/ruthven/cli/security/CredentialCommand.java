@@ -40,14 +40,8 @@ public final class CredentialCommand {
         return credentials.stream().map(CredentialCommand::describeCredential).toList();
     }
 
-    abstract static class StoreCommand extends BaseCommand {
-        @Option(
-                names = "--config",
-                paramLabel = "FILE",
-                required = true,
-                defaultValue = "${env:RUTHVEN_CONFIG}",
-                description = "The cluster.properties file (default: RUTHVEN_CONFIG).")
-        private Path configFile;
+    abstract static class StoreCommand extends ConfigFileCommand {
+
 
         abstract JsonObject runWithStore(CredentialStore store) throws IOException;
 
@@ -74,7 +68,7 @@ public final class CredentialCommand {
         Path certificateFile;
 
         final JsonObject describeAddition(CredentialStore store, Credential credential) {
-            boolean isClient = credential.principal().role() != Role.REPLICA;
+            boolean isClient = !credential.principal().role().isServer();
             return describeCredential(credential)
                     .put("secret_file", store.getSecretFile(name))
                     .put("config", isClient ? store.getDirectory().getClientConfigFile(name) : null);
@@ -87,7 +81,7 @@ public final class CredentialCommand {
                 names = "--role",
                 paramLabel = "ROLE",
                 required = true,
-                description = "gateway, reader, administrator or replica.")
+                description = "gateway, reader, administrator, replica or learner.")
         private String role;
 
         @Option(names = "--sources", paramLabel = "LIST", description = "A gateway's sources, such as 1-30,42.")

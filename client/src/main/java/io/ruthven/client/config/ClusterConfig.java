@@ -1,5 +1,7 @@
 package io.ruthven.client.config;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster's addresses and one principal's credential. Both follow changes to their files while a platform from
- * {@link #openPlatform} runs. The number of replicas and the use of TLS cannot change.
+ * {@link #openPlatform} runs. The number of voters and the use of TLS cannot change.
  */
 public final class ClusterConfig {
     private static final long RELOAD_INTERVAL_NS = 500_000_000;
@@ -27,6 +29,9 @@ public final class ClusterConfig {
     private final @Nullable Supplier<Token> token;
     private final @Nullable TlsCredentials tls;
     private final List<ReloadingFile<?>> files;
+
+ /** Every learner that {@link #getLearners} has returned, because a caller may dial it after its removal. */
+ private final Map<Integer, ReplicaAddress> listedLearners = new ConcurrentHashMap<>();
 
     private ClusterConfig(
             Supplier<ClusterProperties> properties,
@@ -66,10 +71,12 @@ public final class ClusterConfig {
     }
 
     /** Creates a fixed configuration without files. If {@code token} is null, the platform must have a certificate. */
-    public static ClusterConfig of(Map<Integer, InetSocketAddress> addresses, @Nullable Token token) {
-        List<ReplicaAddress> replicas = new ArrayList<>();
+    public static ClusterConfig of(Map<Integer, InetSocketAddress> addresses, @Nullable Token token) { return of(addresses, List.of(), token); }
+
+ /** Creates a fixed configuration that also has {@code learners}. */
+ public static ClusterConfig of(Map<Integer, InetSocketAddress> addresses, List<LearnerAddress> learners, @Nullable Token token) { List<ReplicaAddress> replicas = new ArrayList<>();
         new TreeMap<>(addresses).forEach((id, address) -> replicas.add(new ReplicaAddress(id, address, null)));
-        ClusterProperties properties = new ClusterProperties(replicas, false, null, "", "", Map.of());
+        ClusterProperties properties = new ClusterProperties(replicas, learners, false, null, "", "", Map.of());
         return new ClusterConfig(
                 () -> properties,
                 new CredentialsDirectory(Path.of("")),
@@ -85,16 +92,20 @@ public final class ClusterConfig {
         return platform;
     }
 
-    public List<Integer> getReplicaIds() {
+    /** Returns the learners, which may change while the cluster runs. */
+ public List<LearnerAddress> getLearners() { ClusterProperties current = properties.get(); recordLearners(current); return current.learners(); }
+
+ public boolean isLearner(int replicaId) { return getLearners().stream().anyMatch(learner -> learner.getId() == replicaId); }
+
+ /** Returns the IDs of the voters. */
+ public List<Integer> getReplicaIds() {
         return properties.get().replicas().stream().map(ReplicaAddress::id).toList();
     }
 
-    public InetSocketAddress getAddress(int replicaId) {
-        return findReplica(properties.get(), replicaId).address();
-    }
+    public InetSocketAddress getAddress(int replicaId) { return resolveReplica(replicaId).address(); }
 
     public @Nullable InetSocketAddress getHttpAddress(int replicaId) {
-        return findReplica(properties.get(), replicaId).httpAddress();
+        return resolveReplica(replicaId).httpAddress();
     }
 
     /** Returns the cluster ID that the file pins, or null if a client pins the first one that it sees. */
@@ -123,7 +134,18 @@ public final class ClusterConfig {
         return token == null ? null : token.get();
     }
 
-    private void scheduleReload(Platform platform, Executor worker) {
+    private ReplicaAddress resolveReplica(int replicaId) {
+   ClusterProperties current = properties.get();
+ recordLearners(current);
+ ReplicaAddress learner = listedLearners.get(replicaId);
+ return learner != null ? learner : findReplica(current, replicaId);
+ }
+
+ private void recordLearners(ClusterProperties current) {
+ current.learners().forEach(learner -> listedLearners.put(learner.getId(), learner.replica()));
+ }
+
+ private void scheduleReload(Platform platform, Executor worker) {
         worker.execute(() -> {
             files.forEach(ReloadingFile::reloadValue);
             platform.getClock().sleepNs(RELOAD_INTERVAL_NS);
@@ -132,13 +154,12 @@ public final class ClusterConfig {
     }
 
     private static ReplicaAddress findReplica(ClusterProperties properties, int replicaId) {
-        for (ReplicaAddress replica : properties.replicas()) {
+        for (ReplicaAddress replica : properties.listAllReplicas()) {
             if (replica.id() == replicaId) {
                 return replica;
             }
         }
-        throw new ConfigException("replica " + replicaId + " is not configured; the IDs are 1 to "
-                + properties.replicas().size());
+        throw new ConfigException("replica " + replicaId + " is not configured; the IDs are " + properties.formatIds());
     }
 
     private static ClusterProperties requireCompatible(ClusterProperties updated, ClusterProperties initial) {

@@ -140,7 +140,13 @@ public final class RequestConnection {
         return clusterId;
     }
 
-    boolean hasPendingRequests() {
+    /** Stops or resumes the delivery of responses, once the connection is authenticated. */
+ public void setReadEnabled(boolean enabled) {
+   Connection current = connection;
+   if (current != null) { current.setReadEnabled(enabled); }
+ }
+
+ boolean hasPendingRequests() {
         return !pendingRequests.isEmpty();
     }
 

@@ -41,9 +41,11 @@ public record ReplicaStatus(
         /** Counts toward no majority and answers no client. */
         RECOVERING,
         /** Counts toward a majority, but answers no client until its state has caught up with the log. */
-        REPLAYING;
+        REPLAYING,
+        /** Answers clients, and counts toward no majority. Until it has caught up, a learner is RECOVERING. */
+        LEARNER;
 
-        public String getLabel() {
+ public String getLabel() {
             return name().toLowerCase(Locale.ROOT);
         }
     }
@@ -72,9 +74,7 @@ public record ReplicaStatus(
         return new ReplicaStatus(
                 replicaId,
                 clusterId,
-                incarnation,
-                role,
-                damaged,
+                incarnation, role == Role.LEARNER ? Role.FOLLOWER : role, damaged,
                 term,
                 leaderId,
                 commitIndex,

@@ -129,6 +129,17 @@ public sealed interface Request extends Message {
         }
     }
 
+    /** From a learner: answered without end by {@link Response.Answer} fragments with the committed entries above {@code afterIndex}. */
+    record SubscribeToLog(long afterIndex) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarLong(afterIndex);
+        }
+    }
+
+    /** From a learner: answered by {@link Response.Data} once the replica has obtained a read index and applied it. */
+    record GetReadIndex() implements Request {}
+
     /** Reads a byte range of a sealed file; answered by {@link Response.Data}. */
     record FetchFile(String name, long offset, int length) implements Request {
         @Override

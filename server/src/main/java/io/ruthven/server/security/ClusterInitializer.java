@@ -66,8 +66,7 @@ public final class ClusterInitializer {
         if (tls) {
             replicas.forEach(replica -> checkTlsHostName(replica.address().getHostString()));
         }
-        return new ClusterProperties(
-                replicas,
+        return new ClusterProperties(replicas, List.of(),
                 tls,
                 null,
                 ClusterProperties.DEFAULT_CREDENTIALS_DIRECTORY,

@@ -76,13 +76,13 @@ public final class CredentialStore implements Closeable {
         if (!readRegistry().getCredentials(principal.name()).isEmpty()) {
             throw new ConfigException("principal " + principal.name() + " already exists; rotate or revoke it");
         }
-        if (principal.getReplicaId() > properties.replicas().size()) {
-            throw new ConfigException("principal " + principal.name() + " names no configured replica");
-        }
+        int replicaId = principal.getReplicaId();
+ if (principal.role() == Role.LEARNER ? properties.learners().stream().noneMatch(learner -> learner.getId() == replicaId) : replicaId > properties.replicas().size()) {
+ throw new ConfigException("principal " + principal.name() + " names no configured " + principal.role()); }
         Credential credential = addCredential(principal, certificateFile);
-        if (principal.role() != Role.REPLICA) {
+        if (!principal.role().isServer()) {
             ClusterProperties client = new ClusterProperties(
-                    properties.replicas(), properties.tls(), properties.clusterId(), ".", principal.name(), Map.of());
+                    properties.replicas(), principal.role() == Role.GATEWAY ? List.of() : properties.learners(), properties.tls(), properties.clusterId(), ".", principal.name(), Map.of());
             writePrivateFile(directory.getClientConfigFile(principal.name()), client.formatText());
         }
         return credential;
@@ -149,7 +149,7 @@ public final class CredentialStore implements Closeable {
     }
 
     private NewCredential generateCertificate(Principal principal) throws IOException {
-        List<String> hosts = properties.replicas().stream()
+        List<String> hosts = properties.listAllReplicas().stream()
                 .filter(replica -> replica.id() == principal.getReplicaId())
                 .flatMap(replica -> Stream.of(replica.address(), replica.httpAddress()))
                 .filter(Objects::nonNull)
@@ -172,7 +172,7 @@ public final class CredentialStore implements Closeable {
         }
         X509Certificate certificate =
                 ReloadingFile.parseFile(file, Pem::parseCertificates).get(0);
-        if (principal.role() == Role.REPLICA && !Dialer.namesReplica(certificate, principal.getReplicaId())) {
+        if (principal.role().isServer() && !Dialer.namesReplica(certificate, principal.getReplicaId())) {
             throw new ConfigException(file + ": the subject must contain CN=" + principal.name());
         }
         return new NewCredential(Credential.ofCertificate(principal, certificate), null);

@@ -5,6 +5,7 @@ import java.util.Locale;
 /** What a principal may do. */
 public enum Role {
     REPLICA,
+ LEARNER,
     GATEWAY,
     READER,
     ADMINISTRATOR;
@@ -15,11 +16,13 @@ public enum Role {
                 return role;
             }
         }
-        throw new IllegalArgumentException("role '" + name + "' is not one of replica, gateway, reader, administrator");
+        throw new IllegalArgumentException("role '" + name + "' is not one of replica, learner, gateway, reader, administrator");
     }
 
-    @Override
-    public String toString() {
+    /** Returns whether this is the role of a server, whose principal is named {@code replica-K}. */
+ public boolean isServer() { return this == REPLICA || this == LEARNER; }
+
+ @Override public String toString() {
         return name().toLowerCase(Locale.ROOT);
     }
 }

@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReadBarrier;
@@ -33,7 +34,7 @@ final class Admission {
     private static final int TURN_BYTES = 4 << 10;
     private static final int MAX_BYTES_PER_POLL = 64 << 10;
 
-    private final RaftNode raft;
+    private final ReplicatedLog raft;
     private final Applier applier;
     private final ReadBarriers barriers;
     private final Proposals proposals;
@@ -47,7 +48,7 @@ final class Admission {
     private boolean hasStartedCheck;
 
     Admission(
-            RaftNode raft,
+            ReplicatedLog raft,
             Applier applier,
             ReadBarriers barriers,
             Proposals proposals,

@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.EntryType;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftNode;
@@ -27,7 +28,7 @@ final class Applier {
     /** Exceeds what {@link Admission} takes in one poll, so that after a pause the oldest commands are answered first. */
     private static final int MAX_LEADER_BYTES_PER_POLL = 128 << 10;
 
-    private final RaftNode raft;
+    private final ReplicatedLog raft;
     private final Proposals proposals;
     private final ReplicaListener listener;
     private final EntryPreparer.Environment preparation;
@@ -37,7 +38,7 @@ final class Applier {
     private long appliedTerm;
     private Watermark watermark = Watermark.NONE;
 
-    Applier(RaftNode raft, Proposals proposals, ReplicaListener listener, EntryPreparer.Environment preparation) {
+    Applier(ReplicatedLog raft, Proposals proposals, ReplicaListener listener, EntryPreparer.Environment preparation) {
         this.raft = raft;
         this.proposals = proposals;
         this.listener = listener;
@@ -64,7 +65,7 @@ final class Applier {
         return loaded != null;
     }
 
-    /** Requires {@link #isLoaded}, which {@link RaftNode#isServing} implies. */
+    /** Requires {@link #isLoaded}, which {@link ReplicatedLog#isServing} implies. */
     StateMachine getState() {
         return Objects.requireNonNull(loaded).stateMachine();
     }

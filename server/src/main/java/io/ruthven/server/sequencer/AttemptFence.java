@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
@@ -27,12 +28,12 @@ final class AttemptFence {
         long fenceIndex;
     }
 
-    private final RaftNode raft;
+    private final ReplicatedLog raft;
     private final Proposals proposals;
     private final ClientTable<Client> clients =
             new ClientTable<>(Client::new, Comparator.comparingLong(client -> client.entryNumber));
 
-    AttemptFence(RaftNode raft, Proposals proposals) {
+    AttemptFence(ReplicatedLog raft, Proposals proposals) {
         this.raft = raft;
         this.proposals = proposals;
     }

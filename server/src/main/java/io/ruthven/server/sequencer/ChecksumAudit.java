@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.DescribeCut;
@@ -14,12 +15,12 @@ final class ChecksumAudit {
     private static final long FIRST_RETRY_DELAY_NS = 25_000_000;
     private static final long MAX_RETRY_DELAY_NS = 400_000_000;
 
-    private final RaftNode raft;
+    private final ReplicatedLog raft;
     private final Applier applier;
     private final EventLoop loop;
     private final Set<ChecksumReport> unconfirmed = new LinkedHashSet<>();
 
-    ChecksumAudit(RaftNode raft, Applier applier, EventLoop loop) {
+    ChecksumAudit(ReplicatedLog raft, Applier applier, EventLoop loop) {
         this.raft = raft;
         this.applier = applier;
         this.loop = loop;

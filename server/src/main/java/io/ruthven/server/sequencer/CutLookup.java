@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
@@ -22,7 +23,7 @@ import java.util.concurrent.Executor;
 
 /** Gives the cut service its view of the log. */
 record CutLookup(
-        RaftNode raft,
+        ReplicatedLog raft,
         Applier applier,
         ReadBarriers barriers,
         StateStore store,

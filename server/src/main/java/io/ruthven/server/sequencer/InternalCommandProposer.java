@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
@@ -12,7 +13,7 @@ import java.util.random.RandomGenerator;
 
 /** Proposes the commands that no client sends: the genesis, a new version, and a checkpoint whenever one is due. */
 final class InternalCommandProposer {
-    private final RaftNode raft;
+    private final ReplicatedLog raft;
     private final SegmentedLog log;
     private final Applier applier;
     private final SequencerSettings settings;
@@ -23,7 +24,7 @@ final class InternalCommandProposer {
     private long proposedIndex;
 
     InternalCommandProposer(
-            RaftNode raft, SegmentedLog log, Applier applier, SequencerSettings settings, RandomGenerator random) {
+            ReplicatedLog raft, SegmentedLog log, Applier applier, SequencerSettings settings, RandomGenerator random) {
         this.raft = raft;
         this.log = log;
         this.applier = applier;

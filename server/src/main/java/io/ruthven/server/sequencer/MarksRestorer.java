@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.RestoreMarks;
@@ -27,14 +28,14 @@ final class MarksRestorer {
     /** Gives the proposals time to apply, and limits the rate of attempts that fail. */
     private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    private final RaftNode raft;
+    private final ReplicatedLog raft;
     private final Applier applier;
     private final StateStore store;
     private final EventLoop loop;
     private boolean isRestoring;
     private String lastFailure = "";
 
-    MarksRestorer(RaftNode raft, Applier applier, StateStore store, EventLoop loop) {
+    MarksRestorer(ReplicatedLog raft, Applier applier, StateStore store, EventLoop loop) {
         this.raft = raft;
         this.applier = applier;
         this.store = store;

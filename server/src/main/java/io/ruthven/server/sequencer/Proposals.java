@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.ByteWriter;
@@ -30,7 +31,7 @@ final class Proposals {
 
     private static final long MAX_EXTENDED_INTERVAL_NS = 500_000;
 
-    private final RaftNode raft;
+    private final ReplicatedLog raft;
     private final Clock clock;
     private final LongSupplier logTimeMicros;
     private final ReplicaListener listener;
@@ -45,7 +46,7 @@ final class Proposals {
     private boolean isCutSharingEnabled;
 
     Proposals(
-            RaftNode raft, Clock clock, LongSupplier logTimeMicros, ReplicaListener listener, long pipelineIntervalNs) {
+            ReplicatedLog raft, Clock clock, LongSupplier logTimeMicros, ReplicaListener listener, long pipelineIntervalNs) {
         this.raft = raft;
         this.clock = clock;
         this.logTimeMicros = logTimeMicros;
@@ -87,7 +88,7 @@ final class Proposals {
         return openEntryNumber + (batch.startsEntry() && !open.batches.isEmpty() ? 1 : 0);
     }
 
-    /** Requires {@link RaftNode#canPropose}. */
+    /** Requires {@link ReplicatedLog#canPropose}. */
     void addBatch(SubmittedBatch batch) {
         if (getEntryNumberFor(batch) != openEntryNumber) {
             proposeOpenEntry();
@@ -108,7 +109,7 @@ final class Proposals {
         }
     }
 
-    /** Requires {@link RaftNode#canPropose}. */
+    /** Requires {@link ReplicatedLog#canPropose}. */
     void proposeIfDue(long nowNs) {
         if (!open.batches.isEmpty() && (outstanding.isEmpty() || hasIntervalElapsed(nowNs))) {
             proposeOpenEntry();

@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.server.security.ClusterMembership;
 import java.util.UUID;
@@ -8,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 /** Publishes Raft's cluster ID to other threads. */
 final class RaftMembership implements ClusterMembership {
     private final Sequencer.Environment environment;
-    private final RaftNode raft;
+    private final ReplicatedLog raft;
     private volatile @Nullable UUID clusterId;
     private volatile @Nullable UUID finalClusterId;
 
-    RaftMembership(Sequencer.Environment environment, RaftNode raft) {
+    RaftMembership(Sequencer.Environment environment, ReplicatedLog raft) {
         this.environment = environment;
         this.raft = raft;
         publishClusterId();
@@ -21,7 +22,7 @@ final class RaftMembership implements ClusterMembership {
     /** Must be called on the sequencer. */
     void publishClusterId() {
         clusterId = raft.getClusterId();
-        finalClusterId = raft.getFinalClusterId();
+        finalClusterId = raft instanceof RaftNode voter ? voter.getFinalClusterId() : clusterId;
     }
 
     @Override
@@ -36,8 +37,8 @@ final class RaftMembership implements ClusterMembership {
 
     @Override
     public void onClusterMismatch(int replicaId) {
-        if (environment.voterIds().contains(replicaId)) {
-            environment.loop().execute(() -> raft.onClusterMismatch(replicaId));
+        if (raft instanceof RaftNode voter && environment.voterIds().contains(replicaId)) {
+            environment.loop().execute(() -> voter.onClusterMismatch(replicaId));
         }
     }
 }

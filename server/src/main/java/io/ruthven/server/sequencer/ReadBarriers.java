@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReadBarrier;
@@ -26,19 +27,19 @@ final class ReadBarriers {
 
     private record Waiter(long target, long deadlineNs, Read read) {}
 
-    private final RaftNode raft;
+    private final ReplicatedLog raft;
     private final Applier applier;
     private final Clock clock;
     private final PriorityQueue<Waiter> byPosition = new PriorityQueue<>(Comparator.comparingLong(Waiter::target));
     private final PriorityQueue<Waiter> byIndex = new PriorityQueue<>(Comparator.comparingLong(Waiter::target));
 
-    ReadBarriers(RaftNode raft, Applier applier, Clock clock) {
+    ReadBarriers(ReplicatedLog raft, Applier applier, Clock clock) {
         this.raft = raft;
         this.applier = applier;
         this.clock = clock;
     }
 
-    /** Requires {@link RaftNode#isServing}. */
+    /** Requires {@link ReplicatedLog#isServing}. */
     boolean hasApplied(Watermark watermark) {
         return watermark.position() <= applier.getWatermark().position()
                 && (watermark.term() == 0 || applier.getState().getTermAt(watermark.position()) == watermark.term());
@@ -62,7 +63,10 @@ final class ReadBarriers {
         }
     }
 
-    void releaseAppliedReads() {
+    void runAfterReadIndex(Runnable action, Consumer<Failure> onFailure) {
+ runAfter(new ReadBarrier(Watermark.NONE, true), ErrorCode.UNAVAILABLE, action, onFailure); }
+
+ void releaseAppliedReads() {
         while (!byPosition.isEmpty()
                 && byPosition.element().target <= applier.getWatermark().position()) {
             completeRead(byPosition.remove().read);

@@ -1,5 +1,9 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.server.learner.LearnerNode;
+import io.ruthven.server.learner.LogFeed;
+import io.ruthven.consensus.ReplicatedLog;
+import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.RaftHost;
@@ -48,7 +52,7 @@ public final class Sequencer {
     /** What a sequencer is built from. */
     public record Environment(
             int replicaId,
-            List<Integer> voterIds,
+            ClusterConfig config,
             ReplicaSettings settings,
             Platform platform,
             EventLoop loop,
@@ -56,17 +60,18 @@ public final class Sequencer {
             SegmentedLog log,
             ByteBuffer resumeMemory,
             Function<StoreHost, StateStore> storeFactory,
-            ReplicaListener listener) {}
+            ReplicaListener listener) {
+ public List<Integer> voterIds() { return config.getReplicaIds(); } }
 
     private record Subscriber(Outbox outbox, Consumer<LeaderNotice> onNotice) {}
 
     private final Environment environment;
     private final Clock clock;
-    private final RaftNode raft;
+    private final ReplicatedLog raft;
     private final StateStore store;
     private final RaftMembership membership;
-    private final Peers peers;
-    private final HealthMonitor health;
+    private final ReplicaRole role;
+ private final LogFeed feed;
     private final Proposals proposals;
     private final Applier applier;
     private final ReadBarriers barriers;
@@ -90,9 +95,7 @@ public final class Sequencer {
         ReplicaSettings settings = environment.settings;
         Callbacks callbacks = new Callbacks();
         clock = platform.getClock();
-        raft = new RaftNode(
-                environment.replicaId,
-                environment.voterIds,
+        raft = environment.config.isLearner(environment.replicaId) ? new LearnerNode(environment, callbacks) : new RaftNode(environment.replicaId, environment.voterIds(),
                 settings.raft(),
                 environment.log,
                 environment.resumeMemory,
@@ -100,12 +103,11 @@ public final class Sequencer {
                 platform.getRandom());
         membership = new RaftMembership(environment, raft);
         store = environment.storeFactory.apply(callbacks);
-        peers = new Peers(environment, raft, this::measurePressure, store);
-        health = new HealthMonitor(environment, raft, peers, this::measurePressure);
+        role = raft instanceof RaftNode voter ? new VoterRole(environment, voter, this::measurePressure, store) : new LearnerRole(environment, (LearnerNode) raft, this::measurePressure);
         proposals = new Proposals(
                 raft,
                 clock,
-                peers.getClusterClock()::advanceTime,
+                role::advanceTime,
                 environment.listener,
                 settings.sequencer().pipelineIntervalNs());
         applier = new Applier(
@@ -132,7 +134,8 @@ public final class Sequencer {
                 new CutLookup(raft, applier, barriers, store, audit, environment.loop, queryWorkers));
         queries = new QueryService(applier, barriers, queryWorkers, new HistoryService(platform, environment.loop));
 
-        control = new ControlService(raft, applier, internalCommands, store, peers);
+        control = new ControlService(raft, applier, internalCommands, store, role);
+ feed = new LogFeed(environment, raft, barriers::runAfterReadIndex, role::listPathIds);
     }
 
     /**
@@ -153,7 +156,7 @@ public final class Sequencer {
     public void start() {
         environment.loop.execute(() -> {
             environment.loop.addAgent(this::poll);
-            peers.start();
+            role.start();
             tickPeriodically();
         });
     }
@@ -175,7 +178,12 @@ public final class Sequencer {
         return cuts;
     }
 
-    public StateStore getStore() {
+    public LogFeed getLogFeed() { return feed; }
+
+ /** Returns the replica that feeds this learner; 0 without one, and on a voter. Thread-safe. */
+ public int getSourceId() { return raft instanceof LearnerNode learner ? learner.getSourceId() : 0; }
+
+ public StateStore getStore() {
         return store;
     }
 
@@ -199,7 +207,7 @@ public final class Sequencer {
     }
 
     public ConnectionHandler acceptPeer(int peerId, Connection connection) {
-        return peers.getLink(peerId).acceptConnection(connection);
+        return role.getLink(peerId).acceptConnection(connection);
     }
 
     public void addSubmission(Submission submission) {
@@ -228,11 +236,12 @@ public final class Sequencer {
         long commitIndex = raft.getCommitIndex();
         raft.tick(nowNs);
         // The next entry leaves before anything else happens, because its round trip is the critical path.
-        peers.flush();
+        role.flush();
         for (int index = 0; index < subscribers.size(); index++) {
             subscribers.get(index).outbox.flush();
         }
         queries.releaseReads();
+ feed.sendPages(nowNs);
         return madeProgress || raft.getCommitIndex() > commitIndex || hasLeaderChanged();
     }
 
@@ -240,20 +249,14 @@ public final class Sequencer {
     private void tickPeriodically() {
         barriers.handleTimeouts(clock.getMonotonicNs());
         queries.handleTimeouts(clock.getMonotonicNs());
-        long agreedMicros = peers.getClusterClock().advanceTime();
-        internalCommands.proposeIfDue(peers.getCommonVersion());
-        health.tick(clock.getMonotonicNs());
-        if (applier.isLoaded() && applier.getState().getVersion() > 1) {
-            raft.enableResumption();
-        }
+        long agreedMicros = role.advanceTime();
+ role.tick(clock.getMonotonicNs(), applier, internalCommands);
         activity = new ReplicaActivity(
                 raft.isServing(),
                 raft.isLeader(),
-                raft.isConnectedToAllPeers(),
-                submissionCount,
-                raft.getCommitIndex());
+                role.isConnectedToAllPeers(), submissionCount, raft.getCommitIndex());
         clockStatus = new ClockStatus(
-                peers.getClusterClock().getSkewMicros(),
+                role.getSkewMicros(),
                 applier.isLoaded() && raft.isLeader()
                         ? Math.max(0, applier.getState().getTimestampMicros() - agreedMicros)
                         : 0);
@@ -268,17 +271,17 @@ public final class Sequencer {
 
     private void publishLeaderChange() {
         boolean tracksClients = applier.isLoaded() && applier.getState().getVersion() >= ClientCatalog.MIN_VERSION;
-        if (!hasLeaderChanged() && tracksClients == notice.tracksClients() && health.isSlow() == notice.isSlow()) {
+        if (!hasLeaderChanged() && tracksClients == notice.tracksClients() && role.isSlow() == notice.isSlow()) {
             return;
         }
         LeaderNotice current = new LeaderNotice(
-                raft.getTerm(), Math.max(0, raft.getLeaderId()), raft.isServing(), tracksClients, health.isSlow());
+                raft.getTerm(), Math.max(0, raft.getLeaderId()), raft.isServing(), tracksClients, role.isSlow());
         subscribers.forEach(subscriber -> subscriber.outbox.execute(() -> subscriber.onNotice.accept(current)));
         if (hasLeaderChanged()) {
             proposals.failAll(new Failure(ErrorCode.NOT_LEADER, "this replica no longer leads term " + notice.term()));
         }
         if (current.isServing() != notice.isServing()) {
-            peers.broadcastPeerStatus();
+            role.onServingChanged();
         }
         notice = current;
     }
@@ -304,7 +307,7 @@ public final class Sequencer {
             return new Failure(
                     ErrorCode.OVERLOADED, maxPastCutCount + " cuts are unconfirmed, which is the limit for a past cut");
         }
-        Failure refusal = batch.addsData() ? health.findRefusal() : null;
+        Failure refusal = batch.addsData() ? role.findRefusal() : null;
         return refusal != null ? refusal : marksRestorer.findRefusal(batch.commands);
     }
 
@@ -321,7 +324,7 @@ public final class Sequencer {
 
         @Override
         public void send(int peerId, byte[] frame, int offset, int length) {
-            peers.getLink(peerId).sendRaftFrame(frame, offset, length);
+            role.getLink(peerId).sendRaftFrame(frame, offset, length);
         }
 
         @Override
@@ -373,7 +376,7 @@ public final class Sequencer {
 
         @Override
         public boolean isBusy() {
-            return peers.assessHealth().isLastChoiceForDownloads(environment.replicaId);
+            return role.isLastChoiceForDownloads();
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.ruthven.server.session;
 
+import io.ruthven.protocol.command.CommandType;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.CommandPermissions;
@@ -182,11 +183,17 @@ final class Session implements ConnectionHandler {
     }
 
     private Response acceptForwardedSession(Request.ForwardSession request) {
-        if (principal.role() != Role.REPLICA) {
+        if (!principal.role().isServer()) {
             return new Failure(ErrorCode.FORBIDDEN, "only a replica may forward a session");
         }
-        principal = Forwarder.decodePrincipal(request);
-        submissions = createQueue(principal);
+        Principal client = Forwarder.decodePrincipal(request);
+ if (principal.role() == Role.REPLICA) {
+   principal = client;
+   submissions = createQueue(client);
+ } else if (AccessRules.allowsCategory(client.role(), CommandType.Category.CUT)) {
+   // A learner obtains only cuts, whichever principal it names.
+   submissions = createQueue(new Principal(client.name(), Role.READER));
+ }
         forwarder = null;
         return new Response.Done();
     }
@@ -208,7 +215,11 @@ final class Session implements ConnectionHandler {
             sequencer.getCutService().getPart(part, responder);
         } else if (request instanceof Request.GetCutManifest manifest) {
             sequencer.getCutService().getManifest(manifest, responder);
-        } else if (request instanceof Request.ListFiles list) {
+        } else if (request instanceof Request.SubscribeToLog subscribe) {
+ sequencer.getLogFeed().addSubscription(subscribe.afterIndex(), owner.loop, responder);
+ } else if (request instanceof Request.GetReadIndex) {
+ owner.toSequencer.execute(() -> sequencer.getLogFeed().answerReadIndex(responder));
+ } else if (request instanceof Request.ListFiles list) {
             sequencer.getStore().listFiles(list, responder);
         } else if (request instanceof Request.FetchFile fetch) {
             sequencer.getStore().fetchFile(fetch, responder);

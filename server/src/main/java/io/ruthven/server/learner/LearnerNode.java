@@ -1,0 +1,201 @@
+package io.ruthven.server.learner;
+
+import io.ruthven.consensus.ReplicatedLog;
+import io.ruthven.runtime.Clock;
+import io.ruthven.consensus.VoterState;
+import java.util.function.Predicate;
+import io.ruthven.server.sequencer.Sequencer;
+import java.util.ArrayDeque;
+import io.ruthven.consensus.HardState;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import java.util.UUID;
+import java.util.function.LongConsumer;
+import io.ruthven.consensus.CheckpointMetadata;
+import io.ruthven.protocol.wire.ClusterHealth;
+import io.ruthven.consensus.LogEntry;
+import org.jspecify.annotations.Nullable;
+import io.ruthven.consensus.RaftLog;
+import io.ruthven.consensus.RaftHost;
+import io.ruthven.consensus.RaftRole;
+import io.ruthven.consensus.RaftNode;
+import io.ruthven.consensus.RaftStatus;
+import java.util.List;
+
+/**
+ * One incarnation of a learner. It serves once it has applied a read index that it obtained after its start, so an old
+ * or empty disk catches up before it answers. The voters keep no state for it beyond its connections.
+ */
+public final class LearnerNode implements ReplicatedLog {
+    private static final long LAG_SAMPLE_INTERVAL_NS = 200_000_000;
+
+    private static final long MAX_CURRENT_LAG_MS = 500;
+
+ private record LagSample(long readIndex, long receivedNs) {}
+
+    private final Sequencer.Environment environment;
+    private final RaftLog log;
+    private final RaftHost host;
+    private final Clock clock;
+    private final UUID incarnation;
+    private final LogCopy copy;
+    private final SourceSelector selector;
+    private final ReadIndexQueue reads;
+    private final ArrayDeque<LagSample> unappliedSamples = new ArrayDeque<>();
+    private HardState hardState;
+    private @Nullable LogSubscription subscription;
+    private long readIndex;
+    private boolean isServing;
+ private volatile int sourceId;
+
+    /** Throws {@link IllegalArgumentException} if the data directory belongs to another replica. */
+    public LearnerNode(Sequencer.Environment environment, RaftHost host) {
+        this.environment = environment;
+        this.host = host;
+        log = environment.log();
+        clock = environment.platform().getClock();
+        RandomGenerator random = environment.platform().getRandom();
+        incarnation = new UUID(random.nextLong(), random.nextLong());
+        hardState = Objects.requireNonNullElse(log.getHardState(), new HardState(environment.replicaId(), environment.voterIds(), null, 0, null, false));
+        if (hardState.nodeId() != environment.replicaId() || !hardState.voterIds().equals(environment.voterIds())) {
+            throw new IllegalArgumentException("the data directory belongs to replica " + hardState.nodeId() + " of voters " + hardState.voterIds()
+                + ", not to learner " + environment.replicaId() + " of voters " + environment.voterIds());
+        }
+        log.saveHardState(hardState);
+        copy = new LogCopy(log, host);
+        selector = new SourceSelector(environment, this::getClusterId);
+        reads = new ReadIndexQueue(this::onReadIndex, clock.getMonotonicNs());
+    }
+
+    @Override
+    public void tick(long nowNs) {
+        if (!copy.isLoaded()) { copy.requestCheckpoint(0); }
+        SourceSession source = selector.selectSource(nowNs);
+        if (source != getSource()) { changeSource(source); }
+        if (subscription != null) { subscription.tick(nowNs, readIndex); }
+        reads.sendIfDue(source, nowNs);
+        while (copy.isLoaded() && !unappliedSamples.isEmpty() && unappliedSamples.element().readIndex <= getAppliedIndex()) {
+            unappliedSamples.remove();
+            if (!isServing && !isLagging()) {
+                isServing = true;
+                host.onStatusChanged("LEARNER: caught up at index " + getAppliedIndex());
+            }
+        }
+    }
+
+    /** Asks the source for its assessment, which {@link #getSourceHealth} then returns. */
+    public void requestSourceHealth() {
+        if (subscription != null) { subscription.getSource().requestHealth(); }
+    }
+
+    public @Nullable ClusterHealth getSourceHealth() { return subscription == null ? null : subscription.getSource().getHealth(); }
+
+    /** Returns the replicas through which entries arrive, from a voter to the source; none without a source. */
+    public List<Integer> getSourcePathIds() { return subscription == null ? List.of() : subscription.getSource().getPathIds(); }
+
+    /** Returns 0 without a source. Thread-safe. */
+ public int getSourceId() { return sourceId; }
+
+    public boolean isLagging() { return measureLagMs() > MAX_CURRENT_LAG_MS; }
+
+ /** Returns for how long this learner has known of a committed entry that it has not applied. */
+    public long measureLagMs() {
+        return unappliedSamples.isEmpty() ? 0 : (clock.getMonotonicNs() - unappliedSamples.element().receivedNs) / 1_000_000;
+    }
+
+    @Override
+    public @Nullable LogEntry pollCommittedEntry(Predicate<LogEntry> isReady) { return copy.pollEntry(isReady); }
+
+    @Override
+    public void requestReadIndex(LongConsumer callback) { reads.addRead(callback, clock.getMonotonicNs()); }
+
+    @Override
+    public CheckpointMetadata getCheckpointMetadata() { return copy.getApplied(); }
+
+    @Override
+    public void reloadCheckpoint() { copy.requestCheckpoint(0); }
+
+    @Override
+    public void onCheckpointLoaded(CheckpointMetadata checkpoint) {
+        isServing = false;
+        copy.onCheckpointLoaded(checkpoint);
+    }
+
+    @Override
+    public boolean isLeader() { return false; }
+
+    @Override
+    public boolean canPropose() { return false; }
+
+    @Override
+    public long propose(byte[] payload) { throw new IllegalStateException("learner " + environment.replicaId() + " cannot propose"); }
+
+    /** Drops {@code payload}, so a learner's checksum confirms nothing and is only compared with the confirmed one. */
+    @Override
+    public void forwardProposal(byte[] payload) {}
+
+    @Override
+    public boolean isServing() { return isServing && copy.isLoaded(); }
+
+    @Override
+    public int getLeaderId() {
+        int leaderId = subscription == null ? 0 : subscription.getSource().getNotice().leaderId();
+        return leaderId == 0 ? RaftNode.NO_NODE : leaderId;
+    }
+
+    @Override
+    public long getTerm() { return subscription == null ? copy.getApplied().term() : subscription.getSource().getNotice().term(); }
+
+    @Override
+    public long getCommitIndex() { return copy.getCommitIndex(); }
+
+    @Override
+    public long getAppliedIndex() { return copy.getApplied().index(); }
+
+    @Override
+    public @Nullable UUID getClusterId() { return hardState.clusterId(); }
+
+    @Override
+    public RaftStatus getStatus() {
+        return new RaftStatus(environment.replicaId(), incarnation, getClusterId(), RaftRole.FOLLOWER,
+            isServing() ? VoterState.ACTIVE : VoterState.RECOVERING, isServing(), false, getTerm(), getLeaderId(),
+            log.getLastIndex(), log.getDurableIndex(), getCommitIndex(), getAppliedIndex(), describeWait());
+    }
+
+    private String describeWait() {
+        if (subscription == null) {
+            String failures = selector.describeFailures();
+            return "a source that reaches a leader" + (failures.isEmpty() ? "" : " (" + failures + ")");
+        }
+        if (!copy.isLoaded()) { return "a checkpoint"; }
+        return isServing ? "" : "the entries up to index " + readIndex;
+    }
+
+    private @Nullable SourceSession getSource() { return subscription == null ? null : subscription.getSource(); }
+
+    private void changeSource(@Nullable SourceSession source) {
+        String cause = "";
+        if (subscription != null) {
+            cause = "; left " + subscription.getSource().getFailureText();
+            subscription.close();
+        }
+        if (source != null && hardState.clusterId() == null) {
+            // The cluster ID reaches the disk before any entry.
+            hardState = hardState.withClusterId(source.getClusterId());
+            log.saveHardState(hardState);
+        }
+        sourceId = source == null ? 0 : source.getSourceId();
+ subscription = source == null ? null : new LogSubscription(environment, source, copy);
+        host.onStatusChanged("LEARNER: " + (source == null ? "no source" : "the source is replica " + sourceId) + cause);
+    }
+
+    /** If the index is beyond the log, the pages that lead up to it perform the same check of terms. */
+    private void onReadIndex(ReadIndex result) {
+        if (result.index() <= copy.getLastIndex()) { copy.confirmEntry(result.index(), result.term()); }
+        readIndex = Math.max(readIndex, result.index());
+        long nowNs = clock.getMonotonicNs();
+        if (unappliedSamples.isEmpty() || nowNs - unappliedSamples.getLast().receivedNs >= LAG_SAMPLE_INTERVAL_NS) {
+            unappliedSamples.add(new LagSample(readIndex, nowNs));
+        }
+    }
+}

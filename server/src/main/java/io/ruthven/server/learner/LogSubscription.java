@@ -1,0 +1,75 @@
+package io.ruthven.server.learner;
+
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.Response;
+import org.jspecify.annotations.Nullable;
+import io.ruthven.server.sequencer.Sequencer;
+import io.ruthven.client.transport.RequestConnection;
+
+/**
+ * Receives the pages of one source, on a bulk connection so that they do not delay read indexes. It closes the source's
+ * session if the connection fails, is silent, or is too slow for the log.
+ */
+final class LogSubscription {
+    private static final long MAX_PENDING_BYTES = 16 << 20;
+    private static final long CHECK_INTERVAL_NS = 2_000_000_000;
+
+    private final SourceSession source;
+    private final LogCopy copy;
+    private final RequestConnection connection;
+    private boolean isSubscribed;
+    private boolean isReading = true;
+    private long nextCheckNs;
+    private @Nullable Progress lastProgress;
+
+    private record Progress(long frameCount, int partialByteCount, long readIndex, long missingEntryCount) {}
+
+    LogSubscription(Sequencer.Environment environment, SourceSession source, LogCopy copy) {
+        this.source = source;
+        this.copy = copy;
+        connection = new RequestConnection(environment.dialer(), environment.loop(), source.getSourceId(), Purpose.BULK, source.getClusterId());
+    }
+
+    SourceSession getSource() { return source; }
+
+    /** {@code readIndex} is the highest index that the cluster is known to have committed. */
+    void tick(long nowNs, long readIndex) {
+        if (!isSubscribed && copy.isLoaded()) {
+            isSubscribed = true;
+            connection.send(new Request.SubscribeToLog(copy.getLastIndex()), this::onResponse);
+        }
+        if (isReading != (copy.countPendingBytes() < MAX_PENDING_BYTES)) {
+            isReading = !isReading;
+            connection.setReadEnabled(isReading);
+        }
+        if (!isSubscribed || !isReading) {
+            lastProgress = null;
+        } else if (lastProgress == null || nowNs - nextCheckNs >= 0) {
+            nextCheckNs = nowNs + CHECK_INTERVAL_NS;
+            checkProgress(new Progress(connection.getReceivedFrameCount(), connection.getPartialByteCount(), readIndex, readIndex - copy.getLastIndex()));
+        }
+    }
+
+    void close() { connection.close("the learner has changed its source"); }
+
+    private void checkProgress(Progress current) {
+        Progress previous = lastProgress;
+        lastProgress = current;
+        if (previous == null) { return; }
+        if (current.frameCount == previous.frameCount && current.partialByteCount == previous.partialByteCount) {
+            source.close("its feed is silent");
+        } else if (copy.getLastIndex() < previous.readIndex && current.missingEntryCount >= previous.missingEntryCount) {
+            source.close("its feed does not keep up with the log");
+        }
+    }
+
+    private void onResponse(Response response) {
+        if (response instanceof Response.Answer answer && source.getClusterId().equals(connection.getClusterId())) {
+            isSubscribed = !answer.isLast();
+            copy.appendPage(LogPage.decode(answer.fragment()));
+        } else {
+            source.close(response instanceof Response.Failure failure ? failure.message() : "its feed named no cluster");
+        }
+    }
+}

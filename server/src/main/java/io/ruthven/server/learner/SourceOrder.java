@@ -1,0 +1,45 @@
+package io.ruthven.server.learner;
+
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Set;
+import io.ruthven.client.config.LearnerAddress;
+import java.util.LinkedHashSet;
+
+/**
+ * The sources that a learner prefers. The learners of a site form a tree in the order of their IDs, whose roots use
+ * different followers. So the leader feeds none, and the log crosses to a site at most twice.
+ */
+final class SourceOrder {
+    private static final int ROOT_COUNT = 2;
+    private static final int CHILD_COUNT = 3;
+
+    private SourceOrder() {}
+
+    /**
+     * Returns the other replicas, best first: the parent, the site's other learners with lower IDs, the followers, the
+     * leader, and last the learners that may depend on this one. {@code leaderId} is 0 if unknown.
+     */
+    static List<Integer> listSources(LearnerAddress own, List<LearnerAddress> learners, List<Integer> voterIds, int leaderId) {
+        List<Integer> lowerIds = learners.stream()
+                .filter(learner -> learner.site().equals(own.site()) && learner.getId() < own.getId())
+                .map(LearnerAddress::getId).toList();
+        int rank = lowerIds.size();
+        Set<Integer> sourceIds = new LinkedHashSet<>();
+        if (rank >= ROOT_COUNT) {
+            sourceIds.addAll(rotateLeft(lowerIds, (rank - ROOT_COUNT) / CHILD_COUNT));
+        }
+        sourceIds.addAll(rotateLeft(voterIds.stream().filter(id -> id != leaderId).toList(), rank));
+        sourceIds.addAll(voterIds);
+        learners.forEach(learner -> sourceIds.add(learner.getId()));
+        sourceIds.remove(own.getId());
+        return List.copyOf(sourceIds);
+    }
+
+    private static List<Integer> rotateLeft(List<Integer> ids, int distance) {
+        List<Integer> rotated = new ArrayList<>(ids);
+        Collections.rotate(rotated, -distance);
+        return rotated;
+    }
+}

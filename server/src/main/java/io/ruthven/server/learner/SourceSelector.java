@@ -1,0 +1,132 @@
+package io.ruthven.server.learner;
+
+import java.util.LinkedHashMap;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import io.ruthven.server.sequencer.Sequencer;
+import java.util.Queue;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.UUID;
+import io.ruthven.client.config.LearnerAddress;
+import java.util.function.Supplier;
+import java.util.Map;
+
+/**
+ * Keeps a session with the best source that advances. It probes the candidates in {@link SourceOrder}, without waiting
+ * for a silent one, and keeps probing those that are better than the current source.
+ */
+final class SourceSelector {
+    private static final long PROBE_INTERVAL_NS = 200_000_000;
+    private static final long RETRY_DELAY_NS_PER_CANDIDATE = 50_000_000;
+ private static final long IMPROVEMENT_INTERVAL_NS = 1_000_000_000;
+
+    private final Sequencer.Environment environment;
+    private final LearnerAddress own;
+    private final Supplier<@Nullable UUID> clusterId;
+    private final Queue<Integer> candidateIds = new ArrayDeque<>();
+    private final Map<Integer, SourceSession> probes = new LinkedHashMap<>();
+    private final SortedMap<Integer, String> voterFailures = new TreeMap<>();
+    private @Nullable SourceSession source;
+    private int leaderId;
+    private long nextProbeNs;
+    private long nextRoundNs;
+
+    SourceSelector(Sequencer.Environment environment, Supplier<@Nullable UUID> clusterId) {
+        this.environment = environment;
+        this.clusterId = clusterId;
+        own = environment.config().getLearners().stream().filter(learner -> learner.getId() == environment.replicaId()).findFirst().orElseThrow();
+        restartRound(environment.platform().getClock().getMonotonicNs());
+    }
+
+    /** Returns why each voter failed as a source. */
+    String describeFailures() { return String.join("; ", voterFailures.values()); }
+
+    /** Returns the source, or null while there is none. */
+    @Nullable SourceSession selectSource(long nowNs) {
+        if (source != null) {
+            source.checkTimeout(nowNs);
+            if (source.isClosed()) {
+                source = null;
+                restartRound(nowNs);
+            } else {
+                recordLeader(source, nowNs);
+            }
+        }
+        if (!probes.isEmpty()) {
+            probes.values().removeIf(probe -> completeProbe(probe, nowNs));
+        }
+        startProbeIfDue(nowNs);
+        return source;
+    }
+
+    /** Returns whether the probe has ended. */
+    private boolean completeProbe(SourceSession probe, long nowNs) {
+        probe.checkTimeout(nowNs);
+        if (probe.isClosed()) {
+            if (environment.voterIds().contains(probe.getSourceId())) {
+                voterFailures.put(probe.getSourceId(), probe.getFailureText());
+            }
+            return true;
+        }
+        if (probe.getPathIds().isEmpty()) { return false; }
+        // A leader that was probed as a follower waits for its turn in the corrected order.
+        boolean isMisplaced = source == null && recordLeader(probe, nowNs) && probe.getSourceId() == leaderId;
+        if (isMisplaced || (source != null && !isBetter(probe, source))) {
+            probe.close("another source is preferred");
+            return true;
+        }
+        if (source != null) { source.close("another source is preferred"); }
+        source = probe;
+        restartRound(nowNs + PROBE_INTERVAL_NS);
+        return true;
+    }
+
+    private void startProbeIfDue(long nowNs) {
+        if (candidateIds.isEmpty() && nowNs - nextRoundNs >= 0) {
+            candidateIds.addAll(source == null ? listSources() : listBetterSources(source));
+            nextRoundNs = nowNs + (source == null ? candidateIds.size() * RETRY_DELAY_NS_PER_CANDIDATE : IMPROVEMENT_INTERVAL_NS);
+        }
+        while (!candidateIds.isEmpty() && (probes.isEmpty() || nowNs - nextProbeNs >= 0)) {
+            int candidateId = candidateIds.remove();
+            if (!probes.containsKey(candidateId)) {
+                SourceSession probe = new SourceSession(environment, candidateId, clusterId.get());
+                probe.requestHealth();
+                probe.requestReadIndex(readIndex -> {}, () -> {});
+                probes.put(candidateId, probe);
+                nextProbeNs = nowNs + PROBE_INTERVAL_NS;
+            }
+        }
+    }
+
+    private boolean isBetter(SourceSession probe, SourceSession current) {
+        return !probe.getNotice().isSlow() && listBetterSources(current).contains(probe.getSourceId());
+    }
+
+    /** A source that reports itself as slow ranks just before the leader. */
+    private List<Integer> listBetterSources(SourceSession current) {
+        List<Integer> sourceIds = listSources();
+        int rank = Math.max(sourceIds.indexOf(current.getSourceId()), current.getNotice().isSlow() ? sourceIds.indexOf(leaderId) : -1);
+        return sourceIds.stream().limit(rank < 0 ? sourceIds.size() : rank).filter(id -> id != current.getSourceId()).toList();
+    }
+
+    private List<Integer> listSources() {
+        return SourceOrder.listSources(own, environment.config().getLearners(), environment.voterIds(), leaderId);
+    }
+
+    /** Returns whether {@code session} names a new leader, which changes the order. */
+    private boolean recordLeader(SourceSession session, long nowNs) {
+        int reportedId = session.getNotice().leaderId();
+        if (reportedId == 0 || reportedId == leaderId) { return false; }
+        leaderId = reportedId;
+        restartRound(nowNs);
+        return true;
+    }
+
+    private void restartRound(long startNs) {
+        candidateIds.clear();
+        nextRoundNs = startNs;
+        nextProbeNs = startNs;
+    }
+}

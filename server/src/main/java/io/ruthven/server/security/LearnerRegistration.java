@@ -1,0 +1,69 @@
+package io.ruthven.server.security;
+
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Files;
+import io.ruthven.client.config.ConfigException;
+import io.ruthven.client.file.OutputFile;
+import java.util.stream.Collectors;
+import java.util.List;
+import java.io.IOException;
+import java.nio.file.Path;
+import io.ruthven.client.config.ClusterProperties;
+import io.ruthven.client.config.LearnerAddress;
+import io.ruthven.client.config.ReplicaAddress;
+
+/** Adds and removes learners by editing cluster.properties and the credentials, both of which running replicas reload. */
+public final class LearnerRegistration {
+    private LearnerRegistration() {}
+
+    /** Returns the ID above all that are configured. */
+    public static int findNextId(ClusterProperties properties) {
+        return properties.listAllReplicas().stream().mapToInt(ReplicaAddress::id).max().orElseThrow() + 1;
+    }
+
+    /**
+     * Appends {@code learner} to {@code configFile}, registers its credential and returns the file of its secret.
+     *
+     * @param certificateFile a certificate from the firm's own authority; null to generate a credential
+     */
+    public static Path addLearner(Path configFile, LearnerAddress learner, @Nullable Path certificateFile) throws IOException {
+        Principal principal = Principal.ofLearner(learner.getId());
+        try (CredentialStore store = new CredentialStore(configFile, ClusterProperties.readFile(configFile).withLearners(List.of(learner)))) {
+            for (ReplicaAddress other : ClusterProperties.readFile(configFile).listAllReplicas()) {
+                if (other.id() == learner.getId() || other.address().equals(learner.replica().address())) {
+                    throw new ConfigException(configFile + " already has replica " + other.id() + " at " + ReplicaAddress.formatAddress(other.address()));
+                }
+            }
+            // The configuration is written last, so an interrupted call leaves only a credential, which is replaced.
+            revokeCredentials(store, learner.getId());
+            store.issueCredential(principal, certificateFile);
+            replaceText(configFile, Files.readString(configFile).stripTrailing() + "\n" + learner.formatText() + "\n");
+            return store.getSecretFile(principal.name());
+        }
+    }
+
+    /** Revokes the learner's credentials, which closes its connections, and deletes its lines from {@code configFile}. */
+    public static void removeLearner(Path configFile, int learnerId) throws IOException {
+        try (CredentialStore store = new CredentialStore(configFile)) {
+            if (ClusterProperties.readFile(configFile).learners().stream().noneMatch(learner -> learner.getId() == learnerId)) {
+                throw new ConfigException(configFile + " has no learner " + learnerId);
+            }
+            revokeCredentials(store, learnerId);
+            String prefix = ClusterProperties.LEARNER_PREFIX + learnerId + ".";
+            replaceText(configFile, Files.readAllLines(configFile).stream().filter(line -> !line.strip().startsWith(prefix)).collect(Collectors.joining("\n", "", "\n")));
+        }
+    }
+
+    private static void revokeCredentials(CredentialStore store, int learnerId) throws IOException {
+        PrincipalRegistry registry = store.readRegistry();
+        store.writeRegistry(registry.withoutCredentials(registry.getCredentials(Principal.ofLearner(learnerId).name())));
+    }
+
+    private static void replaceText(Path configFile, String text) throws IOException {
+        try (OutputFile file = new OutputFile(configFile.toRealPath())) {
+            Files.setPosixFilePermissions(file.getTemporaryPath(), Files.getPosixFilePermissions(configFile));
+            Files.writeString(file.getTemporaryPath(), text);
+            file.commit();
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.consensus.VoterState;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.server.store.StateStore;
+import io.ruthven.consensus.Incarnation;
+import java.util.function.Supplier;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.ruthven.runtime.Connection;
+import io.ruthven.consensus.RaftNode;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.runtime.ConnectionHandler;
+import java.util.stream.Stream;
+import io.ruthven.protocol.wire.ClusterHealth;
+import io.ruthven.consensus.RaftStatus;
+import io.ruthven.protocol.wire.Request;
+
+import io.ruthven.protocol.wire.ReplicaStatus.Role;
+
+/** A voter's links to its peers, and what it does with their statuses. */
+final class VoterRole implements ReplicaRole {
+    private final int replicaId;
+    private final RaftNode raft;
+    private final Peers peers;
+    private final HealthMonitor health;
+
+    VoterRole(Sequencer.Environment environment, RaftNode raft, Supplier<ResourcePressure> pressure, StateStore store) {
+        this.raft = raft;
+        replicaId = environment.replicaId();
+        peers = new Peers(environment, raft, pressure, store);
+        health = new HealthMonitor(environment, raft, peers, pressure);
+    }
+
+    @Override public PeerLink getLink(int peerId) { return peers.getLink(peerId); }
+
+    @Override public void start() { peers.start(); }
+
+    @Override public void flush() { peers.flush(); }
+
+    @Override public void onServingChanged() { peers.broadcastPeerStatus(); }
+
+    @Override public void tick(long nowNs, Applier applier, InternalCommandProposer internalCommands) {
+        internalCommands.proposeIfDue(peers.getCommonVersion());
+        health.tick(nowNs);
+        if (applier.isLoaded() && applier.getState().getVersion() > 1) { raft.enableResumption(); }
+    }
+
+    @Override public long advanceTime() { return peers.getClusterClock().advanceTime(); }
+
+    @Override public long getSkewMicros() { return peers.getClusterClock().getSkewMicros(); }
+
+    @Override public boolean isConnectedToAllPeers() { return raft.isConnectedToAllPeers(); }
+
+    @Override public boolean isSlow() { return health.isSlow(); }
+
+    @Override public boolean isLastChoiceForDownloads() { return peers.assessHealth().isLastChoiceForDownloads(replicaId); }
+
+    @Override public Response.@Nullable Failure findRefusal() { return health.findRefusal(); }
+
+    @Override public List<Integer> listPathIds() { return List.of(replicaId); }
+
+    @Override public Stream<String> listDetails() { return peers.listWarnings(); }
+
+    @Override public ClusterHealth assessHealth() { return peers.assessHealth().toClusterHealth(); }
+
+    @Override public Role describeRole(RaftStatus status) {
+        if (status.voterState() != VoterState.ACTIVE) {
+            return Role.RECOVERING;
+        }
+        if (!status.serving()) {
+            return Role.REPLAYING;
+        }
+        return switch (status.role()) {
+            case LEADER -> Role.LEADER;
+            case FOLLOWER -> Role.FOLLOWER;
+            case PRE_CANDIDATE, CANDIDATE -> Role.CANDIDATE;
+        };
+    }
+
+    @Override public Response answerOperatorRequest(Request request) {
+        try {
+            if (request instanceof Request.Bootstrap bootstrap) {
+                raft.bootstrap(bootstrap.clusterId());
+            } else if (request instanceof Request.ForceQuorum force) {
+                raft.forceQuorum(force.voters().stream()
+                        .map(voter -> new Incarnation(voter.replicaId(), voter.incarnation()))
+                        .toList());
+            } else if (request instanceof Request.TransferLeadership transfer) {
+                return transferLeadership(transfer.replicaId());
+            } else {
+                throw new IllegalArgumentException(request + " is not an operator's request");
+            }
+            return new Response.Done();
+        } catch (IllegalStateException | IllegalArgumentException e) {
+            return new Response.Failure(ErrorCode.FAILED_PRECONDITION, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private Response transferLeadership(int targetId) {
+        if (!raft.isLeader()) {
+            return new Response.Failure(ErrorCode.NOT_LEADER, "this replica is not the leader");
+        }
+        if (targetId == raft.getLeaderId() || raft.transferLeadership(targetId == 0 ? RaftNode.NO_NODE : targetId)) {
+            return new Response.Done();
+        }
+        String subject = targetId == 0 ? "no replica is" : "replica " + targetId + " is not";
+        return new Response.Failure(ErrorCode.FAILED_PRECONDITION, subject + " a connected, active follower");
+    }
+
+}
