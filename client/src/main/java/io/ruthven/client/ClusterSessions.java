@@ -41,20 +41,16 @@ final class ClusterSessions {
 
     ClusterSessions(
             Platform platform, EventLoop loop, ClusterConfig config, ClientSettings settings, Runnable onChanged) {
-        int pinnedReplicaId = settings.replicaId();
         HistoryToken token = settings.historyToken();
         this.loop = loop;
         this.dialer = new Dialer(platform, config);
-        this.isPinned = pinnedReplicaId != ClientSettings.ANY_REPLICA;
+        this.isPinned = settings.isPinned();
         this.onChanged = onChanged;
         this.router = new SubmissionRouter(this, platform.getClock());
         this.history = token == null
                 ? new HistoryTracker(config.getClusterId(), Watermark.NONE)
                 : new HistoryTracker(token.clusterId(), token.toWatermark());
-        if (isPinned && !config.getReplicaIds().contains(pinnedReplicaId) && !config.isLearner(pinnedReplicaId)) {
-            throw new ConfigException("replica " + pinnedReplicaId + " is not one of " + config.getReplicaIds());
-        }
-        for (int replicaId : isPinned ? List.of(pinnedReplicaId) : config.getReplicaIds()) {
+        for (int replicaId : settings.selectReplicaIds(config)) {
             sessions.add(new ReplicaSession(this, platform, replicaId));
         }
     }
@@ -83,12 +79,12 @@ final class ClusterSessions {
         return failureText;
     }
 
-    /** Returns the pinned replica, or else the self-declared leader with the highest term. */
+    /** Returns a pinned replica, or else the self-declared leader with the highest term. */
     @Nullable
     ReplicaSession findSubmissionTarget() {
         return sessions.stream()
                 .filter(isPinned ? ReplicaSession::isClusterVerified : ReplicaSession::isLeader)
-                .max(Comparator.comparingLong(ReplicaSession::getTerm))
+                .max(Comparator.comparingLong(ReplicaSession::getTerm).thenComparing(ReplicaSession::canForward))
                 .orElse(null);
     }
 

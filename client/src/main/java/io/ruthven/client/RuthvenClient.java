@@ -283,7 +283,7 @@ public final class RuthvenClient implements AutoCloseable {
 
     /** Like {@link #getStatus}, and includes the learners unless this client is restricted to some replicas. */
  public CompletableFuture<ClusterStatus> getStatusWithLearners() {
-   List<Integer> learnerIds = settings.replicaId() == ClientSettings.ANY_REPLICA ? config.getLearners().stream().map(LearnerAddress::getId).toList() : List.of();
+   List<Integer> learnerIds = settings.isPinned() ? List.of() : config.getLearners().stream().map(LearnerAddress::getId).toList();
    return calls.startCall(() -> administration.getStatus(learnerIds));
  }
 

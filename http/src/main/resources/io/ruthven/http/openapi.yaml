@@ -249,7 +249,7 @@ components:
             properties:
               id: {type: integer}
               url: {type: [string, "null"]}
-              role: {enum: [leader, follower, candidate, recovering, replaying, unreachable]}
+              role: {enum: [leader, follower, candidate, recovering, replaying, learner, unreachable]}
               term: {type: [integer, "null"]}
               applied_position: {type: [integer, "null"]}
               lag: {type: [integer, "null"]}

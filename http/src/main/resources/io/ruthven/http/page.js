@@ -106,7 +106,7 @@ async function renderReplicas() {
   } else {
     showHeadline("error", `Fills are refused: ${REASON_TEXTS[status.reason] ?? status.reason}`, status.action);
   }
-  const roleClasses = { leader: "primary", follower: "" };
+  const roleClasses = { leader: "primary", follower: "", learner: "" };
   return createTable(status.replicas, ({ id }) => id, [
     ["Replica", ({ id, url }) => (url ? createElement("a", { href: url }, `${id} at ${new URL(url).host}`) : id)],
     ["Role", ({ role }) => createElement("strong", { class: roleClasses[role] ?? "error" }, role)],

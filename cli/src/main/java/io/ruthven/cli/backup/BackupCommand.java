@@ -1,5 +1,7 @@
 package io.ruthven.cli.backup;
 
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.CommandFailedException;
@@ -122,7 +124,11 @@ public final class BackupCommand extends BaseCommand {
             BackupManifest.readFrom(previousDirectory);
             previous = new PreviousBackup(previousDirectory);
         }
-        try (RuthvenClient client = clientOptions.openClient();
+        ClusterConfig config = clientOptions.loadConfig();
+ ClientSettings settings = clientOptions.createSettings(config);
+ List<Integer> learnerIds = settings.selectReplicaIds(config).stream().filter(config::isLearner).toList();
+ // Learners supply the files. The voters still log the checkpoint and confirm its checksum.
+ try (RuthvenClient client = RuthvenClient.connect(config, learnerIds.isEmpty() ? settings : ClientSettings.DEFAULT.withTimeout(settings.timeout()));
                 DataDirectory directory = DiskDirectory.open(outputDirectory)) {
             Result checkpoint = client.submit(new Checkpoint()).join();
             if (!checkpoint.isSuccess()) {
@@ -133,7 +139,7 @@ public final class BackupCommand extends BaseCommand {
                 previous.linkFiles(outputDirectory);
             }
             for (int count = 0; count < MAX_DOWNLOAD_COUNT; count++) {
-                Backup backup = downloadBackup(client, directory, checkpoint.position());
+                Backup backup = downloadBackup(client, learnerIds, directory, checkpoint.position());
                 if (backup.deleteCorruptFiles(
                         previous == null ? file -> true : previous.selectFilesToVerify(outputDirectory))) {
                     return completeBackup(backup);
@@ -144,9 +150,9 @@ public final class BackupCommand extends BaseCommand {
                 "files in " + outputDirectory + " fail their checksums after " + MAX_DOWNLOAD_COUNT + " downloads");
     }
 
-    private Backup downloadBackup(RuthvenClient client, DataDirectory directory, long minPosition) {
+    private Backup downloadBackup(RuthvenClient client, List<Integer> learnerIds, DataDirectory directory, long minPosition) {
         Dialer dialer = new Dialer(client.getPlatform(), client.getConfig());
-        List<FileSource> replicas = client.getConfig().getReplicaIds().stream()
+        List<FileSource> replicas = Stream.concat(learnerIds.stream(), client.getConfig().getReplicaIds().stream())
                 .<FileSource>map(
                         replicaId -> new RemoteFileSource(dialer, client.getLoop(), replicaId, client::getClusterId))
                 .toList();

@@ -26,6 +26,9 @@ public final class ClientOptions {
     @Option(names = "--replica", paramLabel = "K", description = "Send to replica K alone and follow no redirect.")
     private @Nullable Integer replicaId;
 
+ @Option(names = "--site", paramLabel = "NAME", description = "Use only the learners of this site.")
+ private @Nullable String site;
+
     public boolean hasConfigFile() {
         return configFile != null && !configFile.toString().isEmpty();
     }
@@ -51,12 +54,13 @@ public final class ClientOptions {
     /** Returns a client with its own threads, which connects in the background. */
     public RuthvenClient openClient() {
         ClusterConfig config = loadConfig();
-        return RuthvenClient.connect(
-                config,
-                ClientSettings.DEFAULT
-                        .withTimeout(getTimeout())
-                        .withReplica(replicaId != null && config.isLearner(replicaId) ? replicaId : resolveReplicaId("--replica", replicaId, config)));
-    }
+return RuthvenClient.connect(config, createSettings(config)); }
+
+ public ClientSettings createSettings(ClusterConfig config) {
+   if (site != null && replicaId != null) { throw new UsageException("--site cannot be combined with --replica"); }
+   return ClientSettings.DEFAULT.withTimeout(getTimeout()).withSite(site)
+     .withReplica(replicaId != null && config.isLearner(replicaId) ? replicaId : resolveReplicaId("--replica", replicaId, config));
+ }
 
     /** Checks the replica ID given to an option; returns {@link ClientSettings#ANY_REPLICA} if it is absent. */
     public static int resolveReplicaId(String optionName, @Nullable Integer replicaId, ClusterConfig config) {

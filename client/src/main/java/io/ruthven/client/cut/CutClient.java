@@ -65,11 +65,7 @@ public final class CutClient implements AutoCloseable {
         this.client = client;
         clock = client.getPlatform().getClock();
         List<EventLoop> loops = client.getBulkConnector().getLoops(streamsPerReplica);
-        int onlyReplicaId = client.getSettings().replicaId();
-        for (int replicaId : client.getConfig().getReplicaIds()) {
-            if (onlyReplicaId == ClientSettings.ANY_REPLICA || onlyReplicaId == replicaId) {
-                replicas.add(new CutDownload.Replica(replicaId, startStreams(replicaId, loops)));
-            }
+        for (int replicaId : client.getSettings().selectReplicaIds(client.getConfig())) { replicas.add(new CutDownload.Replica(replicaId, startStreams(replicaId, loops)));
         }
         streams.forEach(BulkStream::connect);
         client.getBulkConnector().addCloseListener(closeListener);

@@ -8,7 +8,7 @@ public enum Reason {
     NONE(""),
     PENDING("the amendment takes effect when its original arrives"),
     MALFORMED("the command does not follow its format"),
-    FORBIDDEN("the principal's role or sources do not allow the command"),
+    FORBIDDEN("the principal's role or sources do not allow the command, or it was sent to a learner"),
     TIMEOUT("no result arrived before the timeout"),
     NO_QUORUM("no leader with a majority is reachable"),
     OVERLOADED("the cluster is shedding load"),
