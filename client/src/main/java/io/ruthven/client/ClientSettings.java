@@ -1,10 +1,10 @@
 package io.ruthven.client;
 
-import io.ruthven.client.config.ConfigException;
-import java.util.List;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ConfigException;
 import io.ruthven.client.config.LearnerAddress;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 public record ClientSettings(
         Duration timeout,
         int replicaId,
-        int maxPendingCommands, @Nullable HistoryToken historyToken, @Nullable String site) {
+        int maxPendingCommands,
+        @Nullable HistoryToken historyToken,
+        @Nullable String site) {
     /** The replica ID that leaves the choice to the client. */
     public static final int ANY_REPLICA = 0;
 
@@ -49,26 +51,38 @@ public record ClientSettings(
     }
 
     /** Returns a copy that contacts only the learners of {@code site}, and fails over among them. They accept no fills. */
- public ClientSettings withSite(@Nullable String site) { return new ClientSettings(timeout, replicaId, maxPendingCommands, historyToken, site); }
+    public ClientSettings withSite(@Nullable String site) {
+        return new ClientSettings(timeout, replicaId, maxPendingCommands, historyToken, site);
+    }
 
- /** Returns whether the client is restricted to one replica or one site. */
- public boolean isPinned() { return replicaId != ANY_REPLICA || site != null; }
+    /** Returns whether the client is restricted to one replica or one site. */
+    public boolean isPinned() {
+        return replicaId != ANY_REPLICA || site != null;
+    }
 
- /** Returns the replicas of {@code config} that the client contacts, or throws {@link ConfigException} if there are none. */
- public List<Integer> selectReplicaIds(ClusterConfig config) {
-   if (replicaId != ANY_REPLICA) {
-     if (!config.getReplicaIds().contains(replicaId) && !config.isLearner(replicaId)) {
-       throw new ConfigException("replica " + replicaId + " is not one of " + config.getReplicaIds() + ", nor a learner");
-     }
-     return List.of(replicaId);
-   }
-   if (site == null) { return config.getReplicaIds(); }
-   List<Integer> learnerIds = config.getLearners().stream().filter(learner -> learner.site().equals(site)).map(LearnerAddress::getId).toList();
-   if (learnerIds.isEmpty()) { throw new ConfigException("the configuration has no learner in site " + site); }
-   return learnerIds;
- }
+    /** Returns the replicas of {@code config} that the client contacts, or throws {@link ConfigException} if there are none. */
+    public List<Integer> selectReplicaIds(ClusterConfig config) {
+        if (replicaId != ANY_REPLICA) {
+            if (!config.getReplicaIds().contains(replicaId) && !config.isLearner(replicaId)) {
+                throw new ConfigException(
+                        "replica " + replicaId + " is not one of " + config.getReplicaIds() + ", nor a learner");
+            }
+            return List.of(replicaId);
+        }
+        if (site == null) {
+            return config.getReplicaIds();
+        }
+        List<Integer> learnerIds = config.getLearners().stream()
+                .filter(learner -> learner.site().equals(site))
+                .map(LearnerAddress::getId)
+                .toList();
+        if (learnerIds.isEmpty()) {
+            throw new ConfigException("the configuration has no learner in site " + site);
+        }
+        return learnerIds;
+    }
 
- /** Returns a copy with another limit of pending commands. */
+    /** Returns a copy with another limit of pending commands. */
     public ClientSettings withMaxPendingCommands(int maxPendingCommands) {
         return new ClientSettings(timeout, replicaId, maxPendingCommands, historyToken, site);
     }

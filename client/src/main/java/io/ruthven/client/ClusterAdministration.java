@@ -1,6 +1,5 @@
 package io.ruthven.client;
 
-import java.util.stream.Stream;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
@@ -17,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The operations that address replicas individually instead of the log. */
 final class ClusterAdministration {
@@ -37,13 +37,18 @@ final class ClusterAdministration {
         this.timeoutNs = timeoutNs;
     }
 
-    CompletableFuture<ClusterStatus> getStatus() { return getStatus(List.of()); }
+    CompletableFuture<ClusterStatus> getStatus() {
+        return getStatus(List.of());
+    }
 
- /** Also asks {@code learnerIds}, over connections that last for this call. */
- CompletableFuture<ClusterStatus> getStatus(List<Integer> learnerIds) { SortedMap<Integer, ReplicaStatus> replicas = new TreeMap<>();
+    /** Also asks {@code learnerIds}, over connections that last for this call. */
+    CompletableFuture<ClusterStatus> getStatus(List<Integer> learnerIds) {
+        SortedMap<Integer, ReplicaStatus> replicas = new TreeMap<>();
         SortedMap<Integer, String> unreachable = new TreeMap<>();
         long statusTimeoutNs = Math.min(timeoutNs, MAX_STATUS_TIMEOUT_NS);
-        CompletableFuture<?>[] calls = Stream.concat(sessions.getSessions().stream().map(ReplicaSession::getReplicaId), learnerIds.stream()).map(id -> sessions.callReplica(id, new Request.GetStatus(), ReplicaStatus.class, statusTimeoutNs)
+        CompletableFuture<?>[] calls = Stream.concat(
+                        sessions.getSessions().stream().map(ReplicaSession::getReplicaId), learnerIds.stream())
+                .map(id -> sessions.callReplica(id, new Request.GetStatus(), ReplicaStatus.class, statusTimeoutNs)
                         .handle((status, error) -> error == null
                                 ? replicas.put(id, status)
                                 : unreachable.put(id, String.valueOf(error.getMessage()))))

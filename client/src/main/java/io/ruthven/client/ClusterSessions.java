@@ -1,7 +1,6 @@
 package io.ruthven.client;
 
 import io.ruthven.client.config.ClusterConfig;
-import io.ruthven.client.config.ConfigException;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.client.transport.HistoryTracker;
 import io.ruthven.client.transport.RequestConnection;
@@ -110,11 +109,15 @@ final class ClusterSessions {
     <T extends Response> CompletableFuture<T> callReplica(
             int replicaId, Request request, Class<T> type, long timeoutNs) {
         ReplicaSession session = findSession(replicaId);
-        if (isClosed) { return CompletableFuture.failedFuture(new IllegalStateException("the client is closed")); }
- if (session == null) {
-   RequestConnection connection = connectSession(replicaId, new RequestConnection.Observer() {});
-   return connection.call(request, type, timeoutNs).whenComplete((response, error) -> connection.close("the call has ended"));
- }
+        if (isClosed) {
+            return CompletableFuture.failedFuture(new IllegalStateException("the client is closed"));
+        }
+        if (session == null) {
+            RequestConnection connection = connectSession(replicaId, new RequestConnection.Observer() {});
+            return connection
+                    .call(request, type, timeoutNs)
+                    .whenComplete((response, error) -> connection.close("the call has ended"));
+        }
         return session.openConnection().call(request, type, timeoutNs);
     }
 

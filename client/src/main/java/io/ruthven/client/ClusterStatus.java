@@ -33,14 +33,22 @@ public record ClusterStatus(List<ReplicaStatus> replicas, SortedMap<Integer, Str
         int leaderId = findLeaderId().orElse(0);
         return replicas.stream()
                 .filter(replica -> replica.health() != null)
-                .max(Comparator.comparingInt(ClusterStatus::countAssessedReplicas).thenComparingLong(ReplicaStatus::term).thenComparing(replica -> replica.replicaId() == leaderId)
+                .max(Comparator.comparingInt(ClusterStatus::countAssessedReplicas)
+                        .thenComparingLong(ReplicaStatus::term)
+                        .thenComparing(replica -> replica.replicaId() == leaderId)
                         .thenComparingLong(ClusterStatus::countReachableVoters))
                 .map(ReplicaStatus::health);
     }
 
     /** Returns the health of a voter, or that which a learner reports for itself. */
- public Optional<ClusterHealth.Voter> findVoter(int replicaId) { return findHealth().flatMap(health -> health.findVoter(replicaId))
-   .or(() -> replicas.stream().filter(replica -> replica.replicaId() == replicaId).findFirst().map(ReplicaStatus::health).flatMap(health -> health.findVoter(replicaId)));
+    public Optional<ClusterHealth.Voter> findVoter(int replicaId) {
+        return findHealth()
+                .flatMap(health -> health.findVoter(replicaId))
+                .or(() -> replicas.stream()
+                        .filter(replica -> replica.replicaId() == replicaId)
+                        .findFirst()
+                        .map(ReplicaStatus::health)
+                        .flatMap(health -> health.findVoter(replicaId)));
     }
 
     /** Returns by how many positions {@code replica} trails the most advanced replica. */
@@ -61,9 +69,11 @@ public record ClusterStatus(List<ReplicaStatus> replicas, SortedMap<Integer, Str
     }
 
     /** A voter assesses all voters, and a learner only itself. */
- private static int countAssessedReplicas(ReplicaStatus replica) { return Objects.requireNonNull(replica.health()).voters().size(); }
+    private static int countAssessedReplicas(ReplicaStatus replica) {
+        return Objects.requireNonNull(replica.health()).voters().size();
+    }
 
- private static long countReachableVoters(ReplicaStatus replica) {
+    private static long countReachableVoters(ReplicaStatus replica) {
         return Objects.requireNonNull(replica.health()).voters().stream()
                 .filter(voter -> voter.condition() != ClusterHealth.Condition.UNREACHABLE)
                 .count();

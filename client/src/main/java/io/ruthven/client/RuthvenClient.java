@@ -1,7 +1,7 @@
 package io.ruthven.client;
 
-import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.history.HistoryClient;
 import io.ruthven.client.transport.BulkConnector;
@@ -282,12 +282,14 @@ public final class RuthvenClient implements AutoCloseable {
     }
 
     /** Like {@link #getStatus}, and includes the learners unless this client is restricted to some replicas. */
- public CompletableFuture<ClusterStatus> getStatusWithLearners() {
-   List<Integer> learnerIds = settings.isPinned() ? List.of() : config.getLearners().stream().map(LearnerAddress::getId).toList();
-   return calls.startCall(() -> administration.getStatus(learnerIds));
- }
+    public CompletableFuture<ClusterStatus> getStatusWithLearners() {
+        List<Integer> learnerIds = settings.isPinned()
+                ? List.of()
+                : config.getLearners().stream().map(LearnerAddress::getId).toList();
+        return calls.startCall(() -> administration.getStatus(learnerIds));
+    }
 
- /** Asks every voter for its status. One that does not answer within 3 seconds counts as unreachable. */
+    /** Asks every voter for its status. One that does not answer within 3 seconds counts as unreachable. */
     public CompletableFuture<ClusterStatus> getStatus() {
         return calls.startCall(administration::getStatus);
     }

@@ -144,25 +144,38 @@ final class ApiCall implements AutoCloseable {
         try {
             return openSession(Purpose.SESSION).call(submit, Response.Results.class);
         } catch (ApiException e) {
-throw e.toBody().error().equals(ErrorCode.NOT_LEADER.getLabel()) ? redirectToLeader(e) : e; } }
+            throw e.toBody().error().equals(ErrorCode.NOT_LEADER.getLabel()) ? redirectToLeader(e) : e;
+        }
+    }
 
- /** Returns a redirect if another replica leads and serves HTTP, or else {@code fallback}. */
- private ApiException redirectToLeader(ApiException fallback) {
-   int leaderId = status.leaderId();
-   boolean isFollower = leaderId != 0 && leaderId != status.replicaId();
-   String leaderUrl = isFollower ? StatusEndpoints.formatUrl(process.getConfig(), leaderId) : null;
-   if (leaderUrl == null) { return fallback; }
-   setHeader("Location", leaderUrl + uri.getRawPath() + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery()));
-   return new ApiException(TEMPORARY_REDIRECT, ErrorCode.NOT_LEADER.getLabel(), "the leader is replica " + leaderId + " at " + leaderUrl);
- }
+    /** Returns a redirect if another replica leads and serves HTTP, or else {@code fallback}. */
+    private ApiException redirectToLeader(ApiException fallback) {
+        int leaderId = status.leaderId();
+        boolean isFollower = leaderId != 0 && leaderId != status.replicaId();
+        String leaderUrl = isFollower ? StatusEndpoints.formatUrl(process.getConfig(), leaderId) : null;
+        if (leaderUrl == null) {
+            return fallback;
+        }
+        setHeader(
+                "Location", leaderUrl + uri.getRawPath() + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery()));
+        return new ApiException(
+                TEMPORARY_REDIRECT,
+                ErrorCode.NOT_LEADER.getLabel(),
+                "the leader is replica " + leaderId + " at " + leaderUrl);
+    }
 
     void requireCategory(CommandType.Category category) {
         if (!AccessRules.allowsCategory(principal.role(), category)) {
             throw new ApiException(
                     ErrorCode.FORBIDDEN,
-                    "role " + principal.role() + " of principal " + principal.name() + " does not allow this request"); }
- if (category != CommandType.Category.CUT && !process.getConfig().getReplicaIds().contains(status.replicaId())) {
-   throw redirectToLeader(new ApiException(ErrorCode.NOT_LEADER, "replica " + status.replicaId() + " is a learner; send this request to a voter")); }
+                    "role " + principal.role() + " of principal " + principal.name() + " does not allow this request");
+        }
+        if (category != CommandType.Category.CUT
+                && !process.getConfig().getReplicaIds().contains(status.replicaId())) {
+            throw redirectToLeader(new ApiException(
+                    ErrorCode.NOT_LEADER,
+                    "replica " + status.replicaId() + " is a learner; send this request to a voter"));
+        }
     }
 
     void setHeader(String name, String value) {

@@ -53,8 +53,12 @@ record MetricsEndpoint(ReplicaProcess process, ReplicaMetrics metrics, Path data
         snapshots.addAll(collectStorageMetrics());
         snapshots.addAll(collectLedgerMetrics(call));
         if (process.getConfig().isLearner(call.getStatus().replicaId())) {
- snapshots.add(createGauge("ruthven_learner_source", "ID of the replica that feeds this learner, or 0", process.getReplica().getSourceId())); }
- snapshots.add(collectResults());
+            snapshots.add(createGauge(
+                    "ruthven_learner_source",
+                    "ID of the replica that feeds this learner, or 0",
+                    process.getReplica().getSourceId()));
+        }
+        snapshots.add(collectResults());
         snapshots.add(collectLatency());
         TlsCredentials tls = process.getConfig().getTlsCredentials();
         if (tls != null) {

@@ -1,8 +1,5 @@
 package io.ruthven.server;
 
-import io.ruthven.server.learner.UpstreamFileSource;
-import java.util.ArrayList;
-import java.util.function.Function;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.protocol.handshake.Purpose;
@@ -11,6 +8,7 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
+import io.ruthven.server.learner.UpstreamFileSource;
 import io.ruthven.server.security.Acceptor;
 import io.ruthven.server.security.ClusterMembership;
 import io.ruthven.server.security.Principal;
@@ -33,10 +31,12 @@ import io.ruthven.storage.log.LogExecutors;
 import io.ruthven.storage.log.SegmentedLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +63,9 @@ public final class Replica {
             ReplicaListener listener) {
         List<Integer> voterIds = config.getReplicaIds();
         boolean isLearner = config.isLearner(replicaId);
- List<Integer> otherVoterIds = voterIds.stream().filter(id -> id != replicaId).toList();
- peerIds = isLearner ? List.of() : otherVoterIds;
+        List<Integer> otherVoterIds =
+                voterIds.stream().filter(id -> id != replicaId).toList();
+        peerIds = isLearner ? List.of() : otherVoterIds;
         acceptor = new Acceptor(
                 platform,
                 platform.startEventLoop("acceptor", 0),
@@ -92,11 +93,17 @@ public final class Replica {
                 platform.startWorkerPool("shard", settings.positions().shardCount()),
                 Math.min(2, voterIds.size()));
         EventLoop transferLoop = platform.startEventLoop("transfer", 0);
-        Function<Integer, FileSource> connector = id -> new RemoteFileSource(dialer, transferLoop, id, this::getClusterId);
- List<FileSource> fileSources = new ArrayList<>(otherVoterIds.stream().map(connector).toList());
- if (isLearner) { fileSources.add(0, new UpstreamFileSource(config, this::getSourceId, connector)); }
+        Function<Integer, FileSource> connector =
+                id -> new RemoteFileSource(dialer, transferLoop, id, this::getClusterId);
+        List<FileSource> fileSources =
+                new ArrayList<>(otherVoterIds.stream().map(connector).toList());
+        if (isLearner) {
+            fileSources.add(0, new UpstreamFileSource(config, this::getSourceId, connector));
+        }
         sequencer = new Sequencer(new Sequencer.Environment(
-                replicaId, config, settings,
+                replicaId,
+                config,
+                settings,
                 platform,
                 loop,
                 dialer,
@@ -135,9 +142,11 @@ public final class Replica {
     }
 
     /** Returns the replica that feeds this learner; 0 without one, and on a voter. Thread-safe. */
- public int getSourceId() { return sequencer.getSourceId(); }
+    public int getSourceId() {
+        return sequencer.getSourceId();
+    }
 
- public Acceptor getAcceptor() {
+    public Acceptor getAcceptor() {
         return acceptor;
     }
 

@@ -1,14 +1,14 @@
 package io.ruthven.cli.backup;
 
-import io.ruthven.client.ClientSettings;
-import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
+import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Result;
@@ -125,10 +125,14 @@ public final class BackupCommand extends BaseCommand {
             previous = new PreviousBackup(previousDirectory);
         }
         ClusterConfig config = clientOptions.loadConfig();
- ClientSettings settings = clientOptions.createSettings(config);
- List<Integer> learnerIds = settings.selectReplicaIds(config).stream().filter(config::isLearner).toList();
- // Learners supply the files. The voters still log the checkpoint and confirm its checksum.
- try (RuthvenClient client = RuthvenClient.connect(config, learnerIds.isEmpty() ? settings : ClientSettings.DEFAULT.withTimeout(settings.timeout()));
+        ClientSettings settings = clientOptions.createSettings(config);
+        List<Integer> learnerIds = settings.selectReplicaIds(config).stream()
+                .filter(config::isLearner)
+                .toList();
+        // Learners supply the files. The voters still log the checkpoint and confirm its checksum.
+        try (RuthvenClient client = RuthvenClient.connect(
+                        config,
+                        learnerIds.isEmpty() ? settings : ClientSettings.DEFAULT.withTimeout(settings.timeout()));
                 DataDirectory directory = DiskDirectory.open(outputDirectory)) {
             Result checkpoint = client.submit(new Checkpoint()).join();
             if (!checkpoint.isSuccess()) {
@@ -150,7 +154,8 @@ public final class BackupCommand extends BaseCommand {
                 "files in " + outputDirectory + " fail their checksums after " + MAX_DOWNLOAD_COUNT + " downloads");
     }
 
-    private Backup downloadBackup(RuthvenClient client, List<Integer> learnerIds, DataDirectory directory, long minPosition) {
+    private Backup downloadBackup(
+            RuthvenClient client, List<Integer> learnerIds, DataDirectory directory, long minPosition) {
         Dialer dialer = new Dialer(client.getPlatform(), client.getConfig());
         List<FileSource> replicas = Stream.concat(learnerIds.stream(), client.getConfig().getReplicaIds().stream())
                 .<FileSource>map(

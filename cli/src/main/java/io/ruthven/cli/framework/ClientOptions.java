@@ -26,8 +26,8 @@ public final class ClientOptions {
     @Option(names = "--replica", paramLabel = "K", description = "Send to replica K alone and follow no redirect.")
     private @Nullable Integer replicaId;
 
- @Option(names = "--site", paramLabel = "NAME", description = "Use only the learners of this site.")
- private @Nullable String site;
+    @Option(names = "--site", paramLabel = "NAME", description = "Use only the learners of this site.")
+    private @Nullable String site;
 
     public boolean hasConfigFile() {
         return configFile != null && !configFile.toString().isEmpty();
@@ -54,21 +54,31 @@ public final class ClientOptions {
     /** Returns a client with its own threads, which connects in the background. */
     public RuthvenClient openClient() {
         ClusterConfig config = loadConfig();
-return RuthvenClient.connect(config, createSettings(config)); }
+        return RuthvenClient.connect(config, createSettings(config));
+    }
 
- public ClientSettings createSettings(ClusterConfig config) {
-   if (site != null && replicaId != null) { throw new UsageException("--site cannot be combined with --replica"); }
-   return ClientSettings.DEFAULT.withTimeout(getTimeout()).withSite(site)
-     .withReplica(replicaId != null && config.isLearner(replicaId) ? replicaId : resolveReplicaId("--replica", replicaId, config));
- }
+    public ClientSettings createSettings(ClusterConfig config) {
+        if (site != null && replicaId != null) {
+            throw new UsageException("--site cannot be combined with --replica");
+        }
+        return ClientSettings.DEFAULT
+                .withTimeout(getTimeout())
+                .withSite(site)
+                .withReplica(
+                        replicaId != null && config.isLearner(replicaId)
+                                ? replicaId
+                                : resolveReplicaId("--replica", replicaId, config));
+    }
 
     /** Checks the replica ID given to an option; returns {@link ClientSettings#ANY_REPLICA} if it is absent. */
     public static int resolveReplicaId(String optionName, @Nullable Integer replicaId, ClusterConfig config) {
         if (replicaId == null) {
             return ClientSettings.ANY_REPLICA;
         }
-        if (config.isLearner(replicaId)) { throw new UsageException(optionName + " must be a voter; replica " + replicaId + " is a learner"); }
- if (!config.getReplicaIds().contains(replicaId)) {
+        if (config.isLearner(replicaId)) {
+            throw new UsageException(optionName + " must be a voter; replica " + replicaId + " is a learner");
+        }
+        if (!config.getReplicaIds().contains(replicaId)) {
             throw new UsageException(optionName + " must be one of " + config.getReplicaIds() + ", not " + replicaId);
         }
         return replicaId;

@@ -1,8 +1,5 @@
 package io.ruthven.cli.local;
 
-import io.ruthven.client.config.ReplicaAddress;
-import io.ruthven.server.security.LearnerRegistration;
-import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.Polling;
 import io.ruthven.cli.framework.UsageException;
@@ -11,8 +8,11 @@ import io.ruthven.client.ClusterStatus;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ClusterProperties;
+import io.ruthven.client.config.LearnerAddress;
+import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.server.security.ClusterInitializer;
+import io.ruthven.server.security.LearnerRegistration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,11 +59,13 @@ public final class LocalCluster implements AutoCloseable {
         }
         Files.writeString(directory.resolve(BOOTSTRAP_MARKER_NAME), "");
         int voterCount = settings.replicaCount();
- List<ReplicaAddress> addresses = LoopbackPorts.assignAddresses(voterCount + settings.learnerCount(), settings.basePort());
- Path configFile = ClusterInitializer.createCluster(directory, addresses.subList(0, voterCount), settings.tls(), settings.serverSettings());
- for (ReplicaAddress address : addresses.subList(voterCount, addresses.size())) {
-   LearnerRegistration.addLearner(configFile, new LearnerAddress(address, LearnerAddress.DEFAULT_SITE), null);
- }
+        List<ReplicaAddress> addresses =
+                LoopbackPorts.assignAddresses(voterCount + settings.learnerCount(), settings.basePort());
+        Path configFile = ClusterInitializer.createCluster(
+                directory, addresses.subList(0, voterCount), settings.tls(), settings.serverSettings());
+        for (ReplicaAddress address : addresses.subList(voterCount, addresses.size())) {
+            LearnerRegistration.addLearner(configFile, new LearnerAddress(address, LearnerAddress.DEFAULT_SITE), null);
+        }
         LocalCluster cluster = new LocalCluster(directory, ServerCommandLine.createAttached(settings.jvmOptions()));
         for (Map.Entry<Integer, Map<String, String>> overrides :
                 settings.replicaSettings().entrySet()) {
@@ -91,20 +93,25 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Returns the IDs of the voters and then of the learners. */
-public List<Integer> getReplicaIds() {
+    public List<Integer> getReplicaIds() {
         return replicas.stream().map(LocalReplica::getId).toList();
     }
 
     public LocalReplica getReplica(int replicaId) {
-        return replicas.stream().filter(replica -> replica.getId() == replicaId).findFirst()
- .orElseThrow(() -> new UsageException("replica " + replicaId + " does not exist; the IDs are " + properties.formatIds()));
+        return replicas.stream()
+                .filter(replica -> replica.getId() == replicaId)
+                .findFirst()
+                .orElseThrow(() -> new UsageException(
+                        "replica " + replicaId + " does not exist; the IDs are " + properties.formatIds()));
     }
 
     /** Gives one replica its own values of some server settings, from its next start. */
     public void overrideSettings(int replicaId, Map<String, String> overrides) throws IOException {
         Map<String, String> serverSettings = new TreeMap<>(properties.serverSettings());
         serverSettings.putAll(overrides);
-        ClusterProperties overridden = new ClusterProperties(properties.replicas(), properties.learners(),
+        ClusterProperties overridden = new ClusterProperties(
+                properties.replicas(),
+                properties.learners(),
                 properties.tls(),
                 properties.clusterId(),
                 properties.credentialsDirectory(),
@@ -198,9 +205,14 @@ public List<Integer> getReplicaIds() {
     private boolean hasQuorum(ClusterStatus status) {
         int leaderId = status.findLeaderId().orElse(-1);
         return status.replicas().stream()
-                        .filter(replica -> isVoter(replica) && replica.isServing() && replica.leaderId() == leaderId).count() > properties.replicas().size() / 2; }
+                        .filter(replica -> isVoter(replica) && replica.isServing() && replica.leaderId() == leaderId)
+                        .count()
+                > properties.replicas().size() / 2;
+    }
 
- private boolean isVoter(ReplicaStatus replica) { return replica.replicaId() <= properties.replicas().size(); }
+    private boolean isVoter(ReplicaStatus replica) {
+        return replica.replicaId() <= properties.replicas().size();
+    }
 
     private static boolean areActive(ClusterStatus status, Collection<LocalReplica> expected) {
         return status.replicas().stream()

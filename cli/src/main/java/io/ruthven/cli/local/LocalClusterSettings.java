@@ -15,7 +15,7 @@ import java.util.TreeMap;
  */
 public record LocalClusterSettings(
         int replicaCount,
-int learnerCount,
+        int learnerCount,
         int basePort,
         boolean tls,
         Map<String, String> serverSettings,
@@ -23,37 +23,53 @@ int learnerCount,
         List<String> jvmOptions) {
     public static final int FREE_PORTS = 0;
     /** The 100 ports of a local cluster suffice for 50 processes. */
-private static final int MAX_LEARNER_COUNT = 45;
+    private static final int MAX_LEARNER_COUNT = 45;
 
-public static final Set<Integer> REPLICA_COUNTS = Set.of(1, 3, 5);
+    public static final Set<Integer> REPLICA_COUNTS = Set.of(1, 3, 5);
     public static final LocalClusterSettings DEFAULT =
             new LocalClusterSettings(3, 0, FREE_PORTS, false, Map.of(), Map.of(), List.of());
 
     public LocalClusterSettings {
         if (!REPLICA_COUNTS.contains(replicaCount)) {
-            throw new UsageException("--replicas must be 1, 3 or 5, not " + replicaCount); }
- if (learnerCount < 0 || learnerCount > MAX_LEARNER_COUNT) { throw new UsageException("--learners must be from 0 to " + MAX_LEARNER_COUNT + ", not " + learnerCount); }
+            throw new UsageException("--replicas must be 1, 3 or 5, not " + replicaCount);
+        }
+        if (learnerCount < 0 || learnerCount > MAX_LEARNER_COUNT) {
+            throw new UsageException("--learners must be from 0 to " + MAX_LEARNER_COUNT + ", not " + learnerCount);
+        }
     }
 
     public LocalClusterSettings withReplicaCount(int count) {
-        return new LocalClusterSettings(count, learnerCount, basePort, tls, serverSettings, replicaSettings, jvmOptions);
+        return new LocalClusterSettings(
+                count, learnerCount, basePort, tls, serverSettings, replicaSettings, jvmOptions);
     }
 
-    public LocalClusterSettings withLearnerCount(int count) { return new LocalClusterSettings(replicaCount, count, basePort, tls, serverSettings, replicaSettings, jvmOptions); }
+    public LocalClusterSettings withLearnerCount(int count) {
+        return new LocalClusterSettings(
+                replicaCount, count, basePort, tls, serverSettings, replicaSettings, jvmOptions);
+    }
 
- public LocalClusterSettings withTls(boolean enabled) {
-        return new LocalClusterSettings(replicaCount, learnerCount, basePort, enabled, serverSettings, replicaSettings, jvmOptions);
+    public LocalClusterSettings withTls(boolean enabled) {
+        return new LocalClusterSettings(
+                replicaCount, learnerCount, basePort, enabled, serverSettings, replicaSettings, jvmOptions);
     }
 
     public LocalClusterSettings withServerSetting(String name, String value) {
         return new LocalClusterSettings(
-                replicaCount, learnerCount, basePort, tls, copyWithEntry(serverSettings, name, value), replicaSettings, jvmOptions);
+                replicaCount,
+                learnerCount,
+                basePort,
+                tls,
+                copyWithEntry(serverSettings, name, value),
+                replicaSettings,
+                jvmOptions);
     }
 
     public LocalClusterSettings withReplicaSetting(int replicaId, String name, String value) {
         Map<String, String> overrides = copyWithEntry(replicaSettings.getOrDefault(replicaId, Map.of()), name, value);
         return new LocalClusterSettings(
-                replicaCount, learnerCount, basePort,
+                replicaCount,
+                learnerCount,
+                basePort,
                 tls,
                 serverSettings,
                 copyWithEntry(replicaSettings, replicaId, overrides),
@@ -61,7 +77,8 @@ public static final Set<Integer> REPLICA_COUNTS = Set.of(1, 3, 5);
     }
 
     public LocalClusterSettings withJvmOptions(String... options) {
-        return new LocalClusterSettings(replicaCount, learnerCount, basePort, tls, serverSettings, replicaSettings, List.of(options));
+        return new LocalClusterSettings(
+                replicaCount, learnerCount, basePort, tls, serverSettings, replicaSettings, List.of(options));
     }
 
     private static <K extends Comparable<K>, V> Map<K, V> copyWithEntry(Map<K, V> map, K key, V value) {

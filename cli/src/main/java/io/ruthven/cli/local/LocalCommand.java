@@ -57,8 +57,11 @@ public final class LocalCommand {
         @Option(names = "--replicas", paramLabel = "N", description = "On first use: 1, 3 or 5 replicas (default: 3).")
         private @Nullable Integer replicaCount;
 
- @Option(names = "--learners", paramLabel = "K", description = "On first use: K learners, with the IDs after the voters'.")
- private int learnerCount;
+        @Option(
+                names = "--learners",
+                paramLabel = "K",
+                description = "On first use: K learners, with the IDs after the voters'.")
+        private int learnerCount;
 
         @Option(
                 names = "--base-port",
@@ -112,7 +115,8 @@ public final class LocalCommand {
             if ((replicaCount != null && replicaCount != existing.replicas().size())
                     || (basePort != LocalClusterSettings.FREE_PORTS
                             && basePort != existing.replicas().get(0).address().getPort())
-                    || (learnerCount != 0 && learnerCount != existing.learners().size()) || (tls && !existing.tls())
+                    || (learnerCount != 0 && learnerCount != existing.learners().size())
+                    || (tls && !existing.tls())
                     || !existing.serverSettings().entrySet().containsAll(serverSettings.entrySet())) {
                 printMessage("--replicas, --learners, --base-port, --tls and --set apply on first use only; using "
                         + cluster.getConfigFile());

@@ -1,6 +1,5 @@
 package io.ruthven.cli.security;
 
-import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
@@ -41,7 +40,6 @@ public final class CredentialCommand {
     }
 
     abstract static class StoreCommand extends ConfigFileCommand {
-
 
         abstract JsonObject runWithStore(CredentialStore store) throws IOException;
 

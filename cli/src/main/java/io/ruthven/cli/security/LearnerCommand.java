@@ -1,22 +1,23 @@
 package io.ruthven.cli.security;
 
-import java.io.IOException;
 import io.ruthven.cli.framework.ExitStatus;
-import io.ruthven.client.config.ReplicaAddress;
-import java.nio.file.Path;
-import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.framework.JsonObject;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.server.security.LearnerRegistration;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.LearnerAddress;
-
+import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.server.security.LearnerRegistration;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code ruthven learner}. */
-@Command(name = "learner", description = "Add and remove replicas that serve reads, cuts and changes without voting.",
+@Command(
+        name = "learner",
+        description = "Add and remove replicas that serve reads, cuts and changes without voting.",
         subcommands = {LearnerCommand.Add.class, LearnerCommand.Remove.class})
 public final class LearnerCommand {
     @Command(name = "add", description = "Add a learner to the configuration and issue its credential.")
@@ -27,21 +28,31 @@ public final class LearnerCommand {
         @Option(names = "--http-address", paramLabel = "HOST:PORT", description = "Where it serves HTTP.")
         private @Nullable String httpAddress;
 
-        @Option(names = "--site", paramLabel = "NAME", description = "Learners of one site feed each other (default: main).")
+        @Option(
+                names = "--site",
+                paramLabel = "NAME",
+                description = "Learners of one site feed each other (default: main).")
         private String site = LearnerAddress.DEFAULT_SITE;
 
         @Option(names = "--id", paramLabel = "K", description = "Its ID (default: the next).")
         private @Nullable Integer id;
 
-        @Option(names = "--certificate", paramLabel = "FILE", description = "Its certificate (PEM) from your own authority.")
+        @Option(
+                names = "--certificate",
+                paramLabel = "FILE",
+                description = "Its certificate (PEM) from your own authority.")
         private @Nullable Path certificateFile;
 
         @Override
         protected ExitStatus runCommand() throws IOException {
             int learnerId = id != null ? id : LearnerRegistration.findNextId(ClusterProperties.readFile(configFile));
             try {
-                ReplicaAddress replica = new ReplicaAddress(learnerId, ReplicaAddress.parseAddress(address), httpAddress == null ? null : ReplicaAddress.parseAddress(httpAddress));
-                Path secretFile = LearnerRegistration.addLearner(configFile, new LearnerAddress(replica, site), certificateFile);
+                ReplicaAddress replica = new ReplicaAddress(
+                        learnerId,
+                        ReplicaAddress.parseAddress(address),
+                        httpAddress == null ? null : ReplicaAddress.parseAddress(httpAddress));
+                Path secretFile =
+                        LearnerRegistration.addLearner(configFile, new LearnerAddress(replica, site), certificateFile);
                 printResult(describeChange(learnerId, configFile).put("secret_file", secretFile));
             } catch (IllegalArgumentException e) {
                 throw new UsageException(String.valueOf(e.getMessage()));
@@ -64,7 +75,13 @@ public final class LearnerCommand {
     }
 
     private static JsonObject describeChange(int learnerId, Path configFile) {
-        return new JsonObject().put("id", learnerId).put("config", configFile)
-            .put("registry", ClusterProperties.readFile(configFile).resolveCredentials(configFile).getRegistryFile());
+        return new JsonObject()
+                .put("id", learnerId)
+                .put("config", configFile)
+                .put(
+                        "registry",
+                        ClusterProperties.readFile(configFile)
+                                .resolveCredentials(configFile)
+                                .getRegistryFile());
     }
 }

@@ -1,7 +1,5 @@
 package io.ruthven.client.config;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,8 +29,8 @@ public final class ClusterConfig {
     private final @Nullable TlsCredentials tls;
     private final List<ReloadingFile<?>> files;
 
- /** Every learner that {@link #getLearners} has returned, because a caller may dial it after its removal. */
- private final Map<Integer, ReplicaAddress> listedLearners = new ConcurrentHashMap<>();
+    /** Every learner that {@link #getLearners} has returned, because a caller may dial it after its removal. */
+    private final Map<Integer, ReplicaAddress> listedLearners = new ConcurrentHashMap<>();
 
     private ClusterConfig(
             Supplier<ClusterProperties> properties,
@@ -71,10 +70,14 @@ public final class ClusterConfig {
     }
 
     /** Creates a fixed configuration without files. If {@code token} is null, the platform must have a certificate. */
-    public static ClusterConfig of(Map<Integer, InetSocketAddress> addresses, @Nullable Token token) { return of(addresses, List.of(), token); }
+    public static ClusterConfig of(Map<Integer, InetSocketAddress> addresses, @Nullable Token token) {
+        return of(addresses, List.of(), token);
+    }
 
- /** Creates a fixed configuration that also has {@code learners}. */
- public static ClusterConfig of(Map<Integer, InetSocketAddress> addresses, List<LearnerAddress> learners, @Nullable Token token) { List<ReplicaAddress> replicas = new ArrayList<>();
+    /** Creates a fixed configuration that also has {@code learners}. */
+    public static ClusterConfig of(
+            Map<Integer, InetSocketAddress> addresses, List<LearnerAddress> learners, @Nullable Token token) {
+        List<ReplicaAddress> replicas = new ArrayList<>();
         new TreeMap<>(addresses).forEach((id, address) -> replicas.add(new ReplicaAddress(id, address, null)));
         ClusterProperties properties = new ClusterProperties(replicas, learners, false, null, "", "", Map.of());
         return new ClusterConfig(
@@ -93,16 +96,24 @@ public final class ClusterConfig {
     }
 
     /** Returns the learners, which may change while the cluster runs. */
- public List<LearnerAddress> getLearners() { ClusterProperties current = properties.get(); recordLearners(current); return current.learners(); }
+    public List<LearnerAddress> getLearners() {
+        ClusterProperties current = properties.get();
+        recordLearners(current);
+        return current.learners();
+    }
 
- public boolean isLearner(int replicaId) { return getLearners().stream().anyMatch(learner -> learner.getId() == replicaId); }
+    public boolean isLearner(int replicaId) {
+        return getLearners().stream().anyMatch(learner -> learner.getId() == replicaId);
+    }
 
- /** Returns the IDs of the voters. */
- public List<Integer> getReplicaIds() {
+    /** Returns the IDs of the voters. */
+    public List<Integer> getReplicaIds() {
         return properties.get().replicas().stream().map(ReplicaAddress::id).toList();
     }
 
-    public InetSocketAddress getAddress(int replicaId) { return resolveReplica(replicaId).address(); }
+    public InetSocketAddress getAddress(int replicaId) {
+        return resolveReplica(replicaId).address();
+    }
 
     public @Nullable InetSocketAddress getHttpAddress(int replicaId) {
         return resolveReplica(replicaId).httpAddress();
@@ -135,17 +146,17 @@ public final class ClusterConfig {
     }
 
     private ReplicaAddress resolveReplica(int replicaId) {
-   ClusterProperties current = properties.get();
- recordLearners(current);
- ReplicaAddress learner = listedLearners.get(replicaId);
- return learner != null ? learner : findReplica(current, replicaId);
- }
+        ClusterProperties current = properties.get();
+        recordLearners(current);
+        ReplicaAddress learner = listedLearners.get(replicaId);
+        return learner != null ? learner : findReplica(current, replicaId);
+    }
 
- private void recordLearners(ClusterProperties current) {
- current.learners().forEach(learner -> listedLearners.put(learner.getId(), learner.replica()));
- }
+    private void recordLearners(ClusterProperties current) {
+        current.learners().forEach(learner -> listedLearners.put(learner.getId(), learner.replica()));
+    }
 
- private void scheduleReload(Platform platform, Executor worker) {
+    private void scheduleReload(Platform platform, Executor worker) {
         worker.execute(() -> {
             files.forEach(ReloadingFile::reloadValue);
             platform.getClock().sleepNs(RELOAD_INTERVAL_NS);

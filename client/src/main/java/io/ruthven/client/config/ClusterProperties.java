@@ -1,9 +1,5 @@
 package io.ruthven.client.config;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -13,6 +9,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * @param serverSettings the entries {@code server.NAME} by NAME, which only a replica interprets
  */
 public record ClusterProperties(
-        List<ReplicaAddress> replicas, List<LearnerAddress> learners, boolean tls,
+        List<ReplicaAddress> replicas,
+        List<LearnerAddress> learners,
+        boolean tls,
         @Nullable UUID clusterId,
         String credentialsDirectory,
         String principal,
@@ -33,32 +35,39 @@ public record ClusterProperties(
     public static final String DEFAULT_CREDENTIALS_DIRECTORY = "credentials";
     public static final String DEFAULT_PRINCIPAL = "admin";
     public static final String LEARNER_PREFIX = "learner.";
- private static final String VOTER_PREFIX = "replica.";
- private static final String SERVER_PREFIX = "server.";
- private static final Pattern LEARNER_ADDRESS = Pattern.compile("learner\\.([1-9]\\d{0,8})\\.address");
+    private static final String VOTER_PREFIX = "replica.";
+    private static final String SERVER_PREFIX = "server.";
+    private static final Pattern LEARNER_ADDRESS = Pattern.compile("learner\\.([1-9]\\d{0,8})\\.address");
 
- public ClusterProperties {
-   for (LearnerAddress learner : learners) {
-     if (learner.getId() <= replicas.size()) {
-        throw new IllegalArgumentException("learner ID " + learner.getId() + " must be above " + replicas.size() + ", the ID of the last voter");
-     }
-     if (!tls && !learner.replica().isLoopback()) {
-        throw new IllegalArgumentException("learner " + learner.getId() + " needs a loopback address, because the cluster has tls=false");
-     }
-   }
- }
+    public ClusterProperties {
+        for (LearnerAddress learner : learners) {
+            if (learner.getId() <= replicas.size()) {
+                throw new IllegalArgumentException("learner ID " + learner.getId() + " must be above " + replicas.size()
+                        + ", the ID of the last voter");
+            }
+            if (!tls && !learner.replica().isLoopback()) {
+                throw new IllegalArgumentException(
+                        "learner " + learner.getId() + " needs a loopback address, because the cluster has tls=false");
+            }
+        }
+    }
 
- /** Returns the voters and then the learners. */
- public List<ReplicaAddress> listAllReplicas() {
-   return Stream.concat(replicas.stream(), learners.stream().map(LearnerAddress::replica)).toList();
- }
+    /** Returns the voters and then the learners. */
+    public List<ReplicaAddress> listAllReplicas() {
+        return Stream.concat(replicas.stream(), learners.stream().map(LearnerAddress::replica))
+                .toList();
+    }
 
- /** Returns all replica IDs for a message, such as {@code 1 to 3, 5}. */
- public String formatIds() { return "1 to " + replicas.size() + learners.stream().map(learner -> ", " + learner.getId()).collect(Collectors.joining()); }
+    /** Returns all replica IDs for a message, such as {@code 1 to 3, 5}. */
+    public String formatIds() {
+        return "1 to " + replicas.size()
+                + learners.stream().map(learner -> ", " + learner.getId()).collect(Collectors.joining());
+    }
 
- public ClusterProperties withLearners(List<LearnerAddress> newLearners) {
-   return new ClusterProperties(replicas, newLearners, tls, clusterId, credentialsDirectory, principal, serverSettings);
- }
+    public ClusterProperties withLearners(List<LearnerAddress> newLearners) {
+        return new ClusterProperties(
+                replicas, newLearners, tls, clusterId, credentialsDirectory, principal, serverSettings);
+    }
 
     public static boolean requiresTls(List<ReplicaAddress> replicas) {
         return !replicas.stream().allMatch(ReplicaAddress::isLoopback);
@@ -82,7 +91,9 @@ public record ClusterProperties(
             }
         }
         ClusterProperties properties = new ClusterProperties(
-                replicas, takeLearners(settings), settings.takeOptional("tls", ClusterProperties::parseBoolean).orElse(requiresTls(replicas)),
+                replicas,
+                takeLearners(settings),
+                settings.takeOptional("tls", ClusterProperties::parseBoolean).orElse(requiresTls(replicas)),
                 settings.takeOptional("cluster_id", UUID::fromString).orElse(null),
                 settings.takeOptional("credentials_directory", Function.identity())
                         .orElse(DEFAULT_CREDENTIALS_DIRECTORY),
@@ -103,8 +114,8 @@ public record ClusterProperties(
 
     public String formatText() {
         List<String> lines = new ArrayList<>();
-replicas.forEach(replica -> lines.add(formatReplica(VOTER_PREFIX, replica)));
-learners.forEach(learner -> lines.add(learner.formatText()));
+        replicas.forEach(replica -> lines.add(formatReplica(VOTER_PREFIX, replica)));
+        learners.forEach(learner -> lines.add(learner.formatText()));
         lines.add("tls=" + tls);
         if (clusterId != null) {
             lines.add("cluster_id=" + clusterId);
@@ -116,20 +127,27 @@ learners.forEach(learner -> lines.add(learner.formatText()));
     }
 
     static String formatReplica(String prefix, ReplicaAddress replica) {
-   String text = prefix + replica.id() + ".address=" + ReplicaAddress.formatAddress(replica.address());
-   InetSocketAddress httpAddress = replica.httpAddress();
-   return httpAddress == null ? text : text + "\n" + prefix + replica.id() + ".http_address=" + ReplicaAddress.formatAddress(httpAddress);
- }
+        String text = prefix + replica.id() + ".address=" + ReplicaAddress.formatAddress(replica.address());
+        InetSocketAddress httpAddress = replica.httpAddress();
+        return httpAddress == null
+                ? text
+                : text + "\n" + prefix + replica.id() + ".http_address=" + ReplicaAddress.formatAddress(httpAddress);
+    }
 
- private static List<LearnerAddress> takeLearners(Settings settings) {
-   return settings.getNames().stream().map(LEARNER_ADDRESS::matcher).filter(Matcher::matches)
-      .map(matcher -> Integer.valueOf(matcher.group(1))).sorted()
-      .map(id -> new LearnerAddress(takeReplica(settings, LEARNER_PREFIX, id),
-          settings.takeOptional(LEARNER_PREFIX + id + ".site", Function.identity()).orElse(LearnerAddress.DEFAULT_SITE)))
-      .toList();
- }
+    private static List<LearnerAddress> takeLearners(Settings settings) {
+        return settings.getNames().stream()
+                .map(LEARNER_ADDRESS::matcher)
+                .filter(Matcher::matches)
+                .map(matcher -> Integer.valueOf(matcher.group(1)))
+                .sorted()
+                .map(id -> new LearnerAddress(
+                        takeReplica(settings, LEARNER_PREFIX, id),
+                        settings.takeOptional(LEARNER_PREFIX + id + ".site", Function.identity())
+                                .orElse(LearnerAddress.DEFAULT_SITE)))
+                .toList();
+    }
 
- private static ReplicaAddress takeReplica(Settings settings, String prefix, int id) {
+    private static ReplicaAddress takeReplica(Settings settings, String prefix, int id) {
         return new ReplicaAddress(
                 id,
                 settings.takeRequired(prefix + id + ".address", ReplicaAddress::parseAddress),

@@ -16,7 +16,8 @@ public record LearnerAddress(ReplicaAddress replica, String site) {
             throw new IllegalArgumentException("learner ID " + replica.id() + " exceeds the limit of " + MAX_ID);
         }
         if (!SITE.matcher(site).matches()) {
-            throw new IllegalArgumentException("site '" + site + "' must have 1 to 32 letters, digits, hyphens or underscores");
+            throw new IllegalArgumentException(
+                    "site '" + site + "' must have 1 to 32 letters, digits, hyphens or underscores");
         }
     }
 

@@ -1,6 +1,5 @@
 package io.ruthven.client.cut;
 
-import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.EpochMicros;
@@ -65,7 +64,8 @@ public final class CutClient implements AutoCloseable {
         this.client = client;
         clock = client.getPlatform().getClock();
         List<EventLoop> loops = client.getBulkConnector().getLoops(streamsPerReplica);
-        for (int replicaId : client.getSettings().selectReplicaIds(client.getConfig())) { replicas.add(new CutDownload.Replica(replicaId, startStreams(replicaId, loops)));
+        for (int replicaId : client.getSettings().selectReplicaIds(client.getConfig())) {
+            replicas.add(new CutDownload.Replica(replicaId, startStreams(replicaId, loops)));
         }
         streams.forEach(BulkStream::connect);
         client.getBulkConnector().addCloseListener(closeListener);

@@ -141,12 +141,14 @@ public final class RequestConnection {
     }
 
     /** Stops or resumes the delivery of responses, once the connection is authenticated. */
- public void setReadEnabled(boolean enabled) {
-   Connection current = connection;
-   if (current != null) { current.setReadEnabled(enabled); }
- }
+    public void setReadEnabled(boolean enabled) {
+        Connection current = connection;
+        if (current != null) {
+            current.setReadEnabled(enabled);
+        }
+    }
 
- boolean hasPendingRequests() {
+    boolean hasPendingRequests() {
         return !pendingRequests.isEmpty();
     }
 

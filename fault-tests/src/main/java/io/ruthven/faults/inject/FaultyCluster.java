@@ -218,7 +218,9 @@ public final class FaultyCluster implements AutoCloseable {
         Map<String, String> settings = new TreeMap<>(shared.serverSettings());
         settings.put("shards", Integer.toString(replicaId));
         ClusterProperties own = new ClusterProperties(
-                addresses, shared.learners(), shared.tls(),
+                addresses,
+                shared.learners(),
+                shared.tls(),
                 shared.clusterId(),
                 shared.credentialsDirectory(),
                 shared.principal(),

@@ -45,7 +45,7 @@ public record ReplicaStatus(
         /** Answers clients, and counts toward no majority. Until it has caught up, a learner is RECOVERING. */
         LEARNER;
 
- public String getLabel() {
+        public String getLabel() {
             return name().toLowerCase(Locale.ROOT);
         }
     }
@@ -74,7 +74,9 @@ public record ReplicaStatus(
         return new ReplicaStatus(
                 replicaId,
                 clusterId,
-                incarnation, role == Role.LEARNER ? Role.FOLLOWER : role, damaged,
+                incarnation,
+                role == Role.LEARNER ? Role.FOLLOWER : role,
+                damaged,
                 term,
                 leaderId,
                 commitIndex,

@@ -1,26 +1,26 @@
 package io.ruthven.server.learner;
 
+import io.ruthven.consensus.CheckpointMetadata;
+import io.ruthven.consensus.HardState;
+import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.RaftHost;
+import io.ruthven.consensus.RaftLog;
+import io.ruthven.consensus.RaftNode;
+import io.ruthven.consensus.RaftRole;
+import io.ruthven.consensus.RaftStatus;
 import io.ruthven.consensus.ReplicatedLog;
-import io.ruthven.runtime.Clock;
 import io.ruthven.consensus.VoterState;
-import java.util.function.Predicate;
+import io.ruthven.protocol.wire.ClusterHealth;
+import io.ruthven.runtime.Clock;
 import io.ruthven.server.sequencer.Sequencer;
 import java.util.ArrayDeque;
-import io.ruthven.consensus.HardState;
+import java.util.List;
 import java.util.Objects;
-import java.util.random.RandomGenerator;
 import java.util.UUID;
 import java.util.function.LongConsumer;
-import io.ruthven.consensus.CheckpointMetadata;
-import io.ruthven.protocol.wire.ClusterHealth;
-import io.ruthven.consensus.LogEntry;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import io.ruthven.consensus.RaftLog;
-import io.ruthven.consensus.RaftHost;
-import io.ruthven.consensus.RaftRole;
-import io.ruthven.consensus.RaftNode;
-import io.ruthven.consensus.RaftStatus;
-import java.util.List;
 
 /**
  * One incarnation of a learner. It serves once it has applied a read index that it obtained after its start, so an old
@@ -31,7 +31,7 @@ public final class LearnerNode implements ReplicatedLog {
 
     private static final long MAX_CURRENT_LAG_MS = 500;
 
- private record LagSample(long readIndex, long receivedNs) {}
+    private record LagSample(long readIndex, long receivedNs) {}
 
     private final Sequencer.Environment environment;
     private final RaftLog log;
@@ -46,7 +46,7 @@ public final class LearnerNode implements ReplicatedLog {
     private @Nullable LogSubscription subscription;
     private long readIndex;
     private boolean isServing;
- private volatile int sourceId;
+    private volatile int sourceId;
 
     /** Throws {@link IllegalArgumentException} if the data directory belongs to another replica. */
     public LearnerNode(Sequencer.Environment environment, RaftHost host) {
@@ -56,10 +56,14 @@ public final class LearnerNode implements ReplicatedLog {
         clock = environment.platform().getClock();
         RandomGenerator random = environment.platform().getRandom();
         incarnation = new UUID(random.nextLong(), random.nextLong());
-        hardState = Objects.requireNonNullElse(log.getHardState(), new HardState(environment.replicaId(), environment.voterIds(), null, 0, null, false));
-        if (hardState.nodeId() != environment.replicaId() || !hardState.voterIds().equals(environment.voterIds())) {
-            throw new IllegalArgumentException("the data directory belongs to replica " + hardState.nodeId() + " of voters " + hardState.voterIds()
-                + ", not to learner " + environment.replicaId() + " of voters " + environment.voterIds());
+        hardState = Objects.requireNonNullElse(
+                log.getHardState(),
+                new HardState(environment.replicaId(), environment.voterIds(), null, 0, null, false));
+        if (hardState.nodeId() != environment.replicaId()
+                || !hardState.voterIds().equals(environment.voterIds())) {
+            throw new IllegalArgumentException(
+                    "the data directory belongs to replica " + hardState.nodeId() + " of voters " + hardState.voterIds()
+                            + ", not to learner " + environment.replicaId() + " of voters " + environment.voterIds());
         }
         log.saveHardState(hardState);
         copy = new LogCopy(log, host);
@@ -69,12 +73,20 @@ public final class LearnerNode implements ReplicatedLog {
 
     @Override
     public void tick(long nowNs) {
-        if (!copy.isLoaded()) { copy.requestCheckpoint(0); }
+        if (!copy.isLoaded()) {
+            copy.requestCheckpoint(0);
+        }
         SourceSession source = selector.selectSource(nowNs);
-        if (source != getSource()) { changeSource(source); }
-        if (subscription != null) { subscription.tick(nowNs, readIndex); }
+        if (source != getSource()) {
+            changeSource(source);
+        }
+        if (subscription != null) {
+            subscription.tick(nowNs, readIndex);
+        }
         reads.sendIfDue(source, nowNs);
-        while (copy.isLoaded() && !unappliedSamples.isEmpty() && unappliedSamples.element().readIndex <= getAppliedIndex()) {
+        while (copy.isLoaded()
+                && !unappliedSamples.isEmpty()
+                && unappliedSamples.element().readIndex <= getAppliedIndex()) {
             unappliedSamples.remove();
             if (!isServing && !isLagging()) {
                 isServing = true;
@@ -85,35 +97,55 @@ public final class LearnerNode implements ReplicatedLog {
 
     /** Asks the source for its assessment, which {@link #getSourceHealth} then returns. */
     public void requestSourceHealth() {
-        if (subscription != null) { subscription.getSource().requestHealth(); }
+        if (subscription != null) {
+            subscription.getSource().requestHealth();
+        }
     }
 
-    public @Nullable ClusterHealth getSourceHealth() { return subscription == null ? null : subscription.getSource().getHealth(); }
+    public @Nullable ClusterHealth getSourceHealth() {
+        return subscription == null ? null : subscription.getSource().getHealth();
+    }
 
     /** Returns the replicas through which entries arrive, from a voter to the source; none without a source. */
-    public List<Integer> getSourcePathIds() { return subscription == null ? List.of() : subscription.getSource().getPathIds(); }
+    public List<Integer> getSourcePathIds() {
+        return subscription == null ? List.of() : subscription.getSource().getPathIds();
+    }
 
     /** Returns 0 without a source. Thread-safe. */
- public int getSourceId() { return sourceId; }
+    public int getSourceId() {
+        return sourceId;
+    }
 
-    public boolean isLagging() { return measureLagMs() > MAX_CURRENT_LAG_MS; }
+    public boolean isLagging() {
+        return measureLagMs() > MAX_CURRENT_LAG_MS;
+    }
 
- /** Returns for how long this learner has known of a committed entry that it has not applied. */
+    /** Returns for how long this learner has known of a committed entry that it has not applied. */
     public long measureLagMs() {
-        return unappliedSamples.isEmpty() ? 0 : (clock.getMonotonicNs() - unappliedSamples.element().receivedNs) / 1_000_000;
+        return unappliedSamples.isEmpty()
+                ? 0
+                : (clock.getMonotonicNs() - unappliedSamples.element().receivedNs) / 1_000_000;
     }
 
     @Override
-    public @Nullable LogEntry pollCommittedEntry(Predicate<LogEntry> isReady) { return copy.pollEntry(isReady); }
+    public @Nullable LogEntry pollCommittedEntry(Predicate<LogEntry> isReady) {
+        return copy.pollEntry(isReady);
+    }
 
     @Override
-    public void requestReadIndex(LongConsumer callback) { reads.addRead(callback, clock.getMonotonicNs()); }
+    public void requestReadIndex(LongConsumer callback) {
+        reads.addRead(callback, clock.getMonotonicNs());
+    }
 
     @Override
-    public CheckpointMetadata getCheckpointMetadata() { return copy.getApplied(); }
+    public CheckpointMetadata getCheckpointMetadata() {
+        return copy.getApplied();
+    }
 
     @Override
-    public void reloadCheckpoint() { copy.requestCheckpoint(0); }
+    public void reloadCheckpoint() {
+        copy.requestCheckpoint(0);
+    }
 
     @Override
     public void onCheckpointLoaded(CheckpointMetadata checkpoint) {
@@ -122,44 +154,75 @@ public final class LearnerNode implements ReplicatedLog {
     }
 
     @Override
-    public boolean isLeader() { return false; }
+    public boolean isLeader() {
+        return false;
+    }
 
     @Override
-    public boolean canPropose() { return false; }
+    public boolean canPropose() {
+        return false;
+    }
 
     @Override
-    public long propose(byte[] payload) { throw new IllegalStateException("learner " + environment.replicaId() + " cannot propose"); }
+    public long propose(byte[] payload) {
+        throw new IllegalStateException("learner " + environment.replicaId() + " cannot propose");
+    }
 
     /** Drops {@code payload}, so a learner's checksum confirms nothing and is only compared with the confirmed one. */
     @Override
     public void forwardProposal(byte[] payload) {}
 
     @Override
-    public boolean isServing() { return isServing && copy.isLoaded(); }
+    public boolean isServing() {
+        return isServing && copy.isLoaded();
+    }
 
     @Override
     public int getLeaderId() {
-        int leaderId = subscription == null ? 0 : subscription.getSource().getNotice().leaderId();
+        int leaderId =
+                subscription == null ? 0 : subscription.getSource().getNotice().leaderId();
         return leaderId == 0 ? RaftNode.NO_NODE : leaderId;
     }
 
     @Override
-    public long getTerm() { return subscription == null ? copy.getApplied().term() : subscription.getSource().getNotice().term(); }
+    public long getTerm() {
+        return subscription == null
+                ? copy.getApplied().term()
+                : subscription.getSource().getNotice().term();
+    }
 
     @Override
-    public long getCommitIndex() { return copy.getCommitIndex(); }
+    public long getCommitIndex() {
+        return copy.getCommitIndex();
+    }
 
     @Override
-    public long getAppliedIndex() { return copy.getApplied().index(); }
+    public long getAppliedIndex() {
+        return copy.getApplied().index();
+    }
 
     @Override
-    public @Nullable UUID getClusterId() { return hardState.clusterId(); }
+    public @Nullable UUID getClusterId() {
+        return hardState.clusterId();
+    }
 
     @Override
     public RaftStatus getStatus() {
-        return new RaftStatus(environment.replicaId(), incarnation, getClusterId(), RaftRole.FOLLOWER,
-            isServing() ? VoterState.ACTIVE : VoterState.RECOVERING, isServing(), false, getTerm(), getLeaderId(),
-            log.getLastIndex(), log.getDurableIndex(), getCommitIndex(), getAppliedIndex(), describeWait());
+        return new RaftStatus(
+                environment.replicaId(),
+                incarnation,
+                getClusterId(),
+                RaftRole.FOLLOWER,
+                isServing() ? VoterState.ACTIVE : VoterState.RECOVERING,
+                isServing(),
+                false,
+                getTerm(),
+                getLeaderId(),
+                log.getLastIndex(),
+                log.getDurableIndex(),
+                getCommitIndex(),
+                getAppliedIndex(),
+                describeWait());
     }
 
     private String describeWait() {
@@ -167,11 +230,15 @@ public final class LearnerNode implements ReplicatedLog {
             String failures = selector.describeFailures();
             return "a source that reaches a leader" + (failures.isEmpty() ? "" : " (" + failures + ")");
         }
-        if (!copy.isLoaded()) { return "a checkpoint"; }
+        if (!copy.isLoaded()) {
+            return "a checkpoint";
+        }
         return isServing ? "" : "the entries up to index " + readIndex;
     }
 
-    private @Nullable SourceSession getSource() { return subscription == null ? null : subscription.getSource(); }
+    private @Nullable SourceSession getSource() {
+        return subscription == null ? null : subscription.getSource();
+    }
 
     private void changeSource(@Nullable SourceSession source) {
         String cause = "";
@@ -185,13 +252,16 @@ public final class LearnerNode implements ReplicatedLog {
             log.saveHardState(hardState);
         }
         sourceId = source == null ? 0 : source.getSourceId();
- subscription = source == null ? null : new LogSubscription(environment, source, copy);
-        host.onStatusChanged("LEARNER: " + (source == null ? "no source" : "the source is replica " + sourceId) + cause);
+        subscription = source == null ? null : new LogSubscription(environment, source, copy);
+        host.onStatusChanged(
+                "LEARNER: " + (source == null ? "no source" : "the source is replica " + sourceId) + cause);
     }
 
     /** If the index is beyond the log, the pages that lead up to it perform the same check of terms. */
     private void onReadIndex(ReadIndex result) {
-        if (result.index() <= copy.getLastIndex()) { copy.confirmEntry(result.index(), result.term()); }
+        if (result.index() <= copy.getLastIndex()) {
+            copy.confirmEntry(result.index(), result.term());
+        }
         readIndex = Math.max(readIndex, result.index());
         long nowNs = clock.getMonotonicNs();
         if (unappliedSamples.isEmpty() || nowNs - unappliedSamples.getLast().receivedNs >= LAG_SAMPLE_INTERVAL_NS) {

@@ -1,14 +1,14 @@
 package io.ruthven.server.learner;
 
-import io.ruthven.consensus.RaftHost;
-import java.util.function.Predicate;
 import io.ruthven.consensus.CheckpointMetadata;
-import org.jspecify.annotations.Nullable;
 import io.ruthven.consensus.ContradictionException;
 import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.RaftHost;
 import io.ruthven.consensus.RaftLog;
-import java.util.Queue;
 import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A learner's copy of the committed log, which its host consumes as one checkpoint followed by entries. Entries on disk
@@ -35,13 +35,21 @@ final class LogCopy {
         commitIndex = log.getBaseIndex();
     }
 
-    CheckpointMetadata getApplied() { return applied; }
+    CheckpointMetadata getApplied() {
+        return applied;
+    }
 
-    long getCommitIndex() { return commitIndex; }
+    long getCommitIndex() {
+        return commitIndex;
+    }
 
-    long getLastIndex() { return log.getLastIndex(); }
+    long getLastIndex() {
+        return log.getLastIndex();
+    }
 
-    boolean isLoaded() { return isLoaded; }
+    boolean isLoaded() {
+        return isLoaded;
+    }
 
     /** Returns the bytes that are appended and not yet durable. */
     long countPendingBytes() {
@@ -51,11 +59,8 @@ final class LogCopy {
         return pendingBytes;
     }
 
+    /** Requires that {@code page} leaves no gap. */
     void appendPage(LogPage page) {
-        if (page.previousIndex() > log.getLastIndex()) {
-            requestCheckpoint(page.previousIndex());
-            return;
-        }
         confirmEntry(page.previousIndex(), page.previousTerm());
         for (LogEntry entry : page.entries()) {
             if (entry.index() > log.getLastIndex()) {
@@ -72,7 +77,8 @@ final class LogCopy {
 
     /** Records that the cluster has committed {@code term} at {@code index}, which is at most the last index. */
     void confirmEntry(long index, long term) {
-        boolean matches = index < log.getBaseIndex() ? term <= log.getTermAt(log.getBaseIndex()) : term == log.getTermAt(index);
+        boolean matches =
+                index < log.getBaseIndex() ? term <= log.getTermAt(log.getBaseIndex()) : term == log.getTermAt(index);
         if (!matches) {
             throw new ContradictionException("the cluster has committed term " + term + " at index " + index
                     + ", where this learner holds another entry: the voters have lost acknowledged commands."
@@ -81,12 +87,17 @@ final class LogCopy {
         commitIndex = Math.max(commitIndex, index);
     }
 
-    @Nullable LogEntry pollEntry(Predicate<LogEntry> isReady) {
-        if (!isLoaded || applied.index() == commitIndex) { return null; }
+    @Nullable
+    LogEntry pollEntry(Predicate<LogEntry> isReady) {
+        if (!isLoaded || applied.index() == commitIndex) {
+            return null;
+        }
         if (readBatch.isEmpty()) {
             readBatch.addAll(log.getEntries(applied.index() + 1, commitIndex, READ_BATCH_BYTES));
         }
-        if (readBatch.isEmpty() || !isReady.test(readBatch.element())) { return null; }
+        if (readBatch.isEmpty() || !isReady.test(readBatch.element())) {
+            return null;
+        }
         applied = applied.advanceTo(readBatch.element());
         return readBatch.remove();
     }

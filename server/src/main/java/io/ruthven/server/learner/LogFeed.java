@@ -1,21 +1,21 @@
 package io.ruthven.server.learner;
 
-import io.ruthven.protocol.wire.Watermark;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.consensus.RaftLog;
-import io.ruthven.runtime.Clock;
-import java.util.ArrayDeque;
-import io.ruthven.protocol.wire.Responder;
-import io.ruthven.server.sequencer.Sequencer;
-import java.util.Queue;
-import java.util.List;
-import io.ruthven.consensus.ReplicatedLog;
-import java.util.concurrent.Executor;
-import io.ruthven.runtime.EventLoop;
-import io.ruthven.protocol.wire.Response;
-import java.util.function.Supplier;
 import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.RaftLog;
+import io.ruthven.consensus.ReplicatedLog;
+import io.ruthven.protocol.wire.Responder;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.runtime.Clock;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.server.sequencer.Sequencer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends this replica's committed entries to learners. A subscription gets a page only after its socket has accepted the
@@ -49,7 +49,11 @@ public final class LogFeed {
 
     private boolean isPaused;
 
-    public LogFeed(Sequencer.Environment environment, ReplicatedLog replicatedLog, ReadIndexBarrier barrier, Supplier<List<Integer>> pathIds) {
+    public LogFeed(
+            Sequencer.Environment environment,
+            ReplicatedLog replicatedLog,
+            ReadIndexBarrier barrier,
+            Supplier<List<Integer>> pathIds) {
         this.replicatedLog = replicatedLog;
         this.barrier = barrier;
         this.pathIds = pathIds;
@@ -61,25 +65,32 @@ public final class LogFeed {
 
     /** Thread-safe. The pages are encoded on {@code connectionLoop}. */
     public void addSubscription(long afterIndex, Executor connectionLoop, Responder responder) {
-        loop.execute(() -> writable.add(new Subscription(afterIndex, clock.getMonotonicNs() - HEARTBEAT_INTERVAL_NS, connectionLoop, responder)));
+        loop.execute(() -> writable.add(new Subscription(
+                afterIndex, clock.getMonotonicNs() - HEARTBEAT_INTERVAL_NS, connectionLoop, responder)));
     }
 
     public void answerReadIndex(Responder responder) {
-        barrier.runAfterReadIndex(() -> {
-            long index = replicatedLog.getAppliedIndex();
-            responder.respond(new Response.Data(new ReadIndex(index, log.getTermAt(index), pathIds.get()).toBytes()));
-        }, responder::respond);
+        barrier.runAfterReadIndex(
+                () -> {
+                    long index = replicatedLog.getAppliedIndex();
+                    responder.respond(
+                            new Response.Data(new ReadIndex(index, log.getTermAt(index), pathIds.get()).toBytes()));
+                },
+                responder::respond);
     }
 
     /** Called once per poll of the sequencer. */
     public void sendPages(long nowNs) {
-        if (isPaused) { return; }
+        if (isPaused) {
+            return;
+        }
         while (!awaitingDisk.isEmpty() && trySendPage(awaitingDisk.element(), nowNs)) {
             awaitingDisk.remove();
         }
         for (int count = writable.size(); count > 0; count--) {
             Subscription subscription = writable.remove();
-            if (subscription.afterIndex >= replicatedLog.getCommitIndex() && nowNs - subscription.lastPageNs < HEARTBEAT_INTERVAL_NS) {
+            if (subscription.afterIndex >= replicatedLog.getCommitIndex()
+                    && nowNs - subscription.lastPageNs < HEARTBEAT_INTERVAL_NS) {
                 writable.add(subscription);
             } else if (!trySendPage(subscription, nowNs)) {
                 awaitingDisk.add(subscription);
@@ -89,9 +100,15 @@ public final class LogFeed {
 
     private boolean trySendPage(Subscription subscription, long nowNs) {
         LogPage page = readPage(subscription.afterIndex);
-        if (page == null) { return false; }
+        if (page == null) {
+            return false;
+        }
         boolean isLast = page.previousIndex() > subscription.afterIndex;
-        Subscription next = new Subscription(Math.max(subscription.afterIndex, page.getLastIndex()), nowNs, subscription.connectionLoop, subscription.responder);
+        Subscription next = new Subscription(
+                Math.max(subscription.afterIndex, page.getLastIndex()),
+                nowNs,
+                subscription.connectionLoop,
+                subscription.responder);
         next.connectionLoop.execute(() -> next.responder.respond(
                 new Response.Answer(Watermark.NONE, isLast, page.toBytes()),
                 isLast ? () -> {} : () -> loop.execute(() -> writable.add(next))));

@@ -1,11 +1,12 @@
 package io.ruthven.server.learner;
 
-import io.ruthven.protocol.wire.Request;
-import io.ruthven.protocol.handshake.Purpose;
-import io.ruthven.protocol.wire.Response;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.server.sequencer.Sequencer;
 import io.ruthven.client.transport.RequestConnection;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.server.sequencer.Sequencer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Receives the pages of one source, on a bulk connection so that they do not delay read indexes. It closes the source's
@@ -28,10 +29,13 @@ final class LogSubscription {
     LogSubscription(Sequencer.Environment environment, SourceSession source, LogCopy copy) {
         this.source = source;
         this.copy = copy;
-        connection = new RequestConnection(environment.dialer(), environment.loop(), source.getSourceId(), Purpose.BULK, source.getClusterId());
+        connection = new RequestConnection(
+                environment.dialer(), environment.loop(), source.getSourceId(), Purpose.BULK, source.getClusterId());
     }
 
-    SourceSession getSource() { return source; }
+    SourceSession getSource() {
+        return source;
+    }
 
     /** {@code readIndex} is the highest index that the cluster is known to have committed. */
     void tick(long nowNs, long readIndex) {
@@ -47,29 +51,53 @@ final class LogSubscription {
             lastProgress = null;
         } else if (lastProgress == null || nowNs - nextCheckNs >= 0) {
             nextCheckNs = nowNs + CHECK_INTERVAL_NS;
-            checkProgress(new Progress(connection.getReceivedFrameCount(), connection.getPartialByteCount(), readIndex, readIndex - copy.getLastIndex()));
+            checkProgress(new Progress(
+                    connection.getReceivedFrameCount(),
+                    connection.getPartialByteCount(),
+                    readIndex,
+                    readIndex - copy.getLastIndex()));
         }
     }
 
-    void close() { connection.close("the learner has changed its source"); }
+    void close() {
+        connection.close("the learner has changed its source");
+    }
 
     private void checkProgress(Progress current) {
         Progress previous = lastProgress;
         lastProgress = current;
-        if (previous == null) { return; }
+        if (previous == null) {
+            return;
+        }
         if (current.frameCount == previous.frameCount && current.partialByteCount == previous.partialByteCount) {
             source.close("its feed is silent");
-        } else if (copy.getLastIndex() < previous.readIndex && current.missingEntryCount >= previous.missingEntryCount) {
+        } else if (copy.getLastIndex() < previous.readIndex
+                && current.missingEntryCount >= previous.missingEntryCount) {
             source.close("its feed does not keep up with the log");
+        }
+    }
+
+    private void onPage(LogPage page, boolean isLast) {
+        isSubscribed = !isLast;
+        if (page.previousIndex() <= copy.getLastIndex()) {
+            copy.appendPage(page);
+        } else if (isLast) {
+            copy.requestCheckpoint(page.previousIndex());
+        } else {
+            source.close("its feed skipped index " + (copy.getLastIndex() + 1));
         }
     }
 
     private void onResponse(Response response) {
         if (response instanceof Response.Answer answer && source.getClusterId().equals(connection.getClusterId())) {
-            isSubscribed = !answer.isLast();
-            copy.appendPage(LogPage.decode(answer.fragment()));
+            try {
+                onPage(LogPage.decode(answer.fragment()), answer.isLast());
+            } catch (MalformedDataException e) {
+                source.close(String.valueOf(e.getMessage()));
+            }
         } else {
-            source.close(response instanceof Response.Failure failure ? failure.message() : "its feed named no cluster");
+            source.close(
+                    response instanceof Response.Failure failure ? failure.message() : "its feed named no cluster");
         }
     }
 }

@@ -1,8 +1,8 @@
 package io.ruthven.server.learner;
 
-import java.util.List;
-import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import java.util.List;
 
 /**
  * A committed entry at or above every entry that was committed before the request. The source has applied it.
@@ -11,7 +11,11 @@ import io.ruthven.protocol.ByteReader;
  */
 record ReadIndex(long index, long term, List<Integer> pathIds) {
     byte[] toBytes() {
-        return new ByteWriter().writeVarLong(index).writeVarLong(term).writeList(pathIds, (id, writer) -> writer.writeByte(id)).toByteArray();
+        return new ByteWriter()
+                .writeVarLong(index)
+                .writeVarLong(term)
+                .writeList(pathIds, (id, writer) -> writer.writeByte(id))
+                .toByteArray();
     }
 
     static ReadIndex decode(ByteReader reader) {

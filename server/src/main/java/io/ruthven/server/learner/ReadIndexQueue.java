@@ -1,11 +1,11 @@
 package io.ruthven.server.learner;
 
-import org.jspecify.annotations.Nullable;
+import io.ruthven.consensus.RaftNode;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import io.ruthven.consensus.RaftNode;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Batches a learner's reads into requests to its source, and repeats them at the next source if that one fails. */
 final class ReadIndexQueue {
@@ -29,20 +29,28 @@ final class ReadIndexQueue {
         lastRequestNs = nowNs - MAX_REQUEST_INTERVAL_NS;
     }
 
-    void addRead(LongConsumer callback, long nowNs) { unsentReads.add(new Read(nowNs + READ_TIMEOUT_NS, callback)); }
+    void addRead(LongConsumer callback, long nowNs) {
+        unsentReads.add(new Read(nowNs + READ_TIMEOUT_NS, callback));
+    }
 
     void sendIfDue(@Nullable SourceSession source, long nowNs) {
-        long intervalNs = unsentReads.isEmpty() ? MAX_REQUEST_INTERVAL_NS : source != null && source.hasPendingRequest() ? MIN_REQUEST_INTERVAL_NS : 0;
-        if (nowNs - lastRequestNs < intervalNs) { return; }
+        long intervalNs = unsentReads.isEmpty()
+                ? MAX_REQUEST_INTERVAL_NS
+                : source != null && source.hasPendingRequest() ? MIN_REQUEST_INTERVAL_NS : 0;
+        if (nowNs - lastRequestNs < intervalNs) {
+            return;
+        }
         failExpiredReads(nowNs);
         if (source != null) {
             List<Read> reads = List.copyOf(unsentReads);
             unsentReads.clear();
             lastRequestNs = nowNs;
-            source.requestReadIndex(result -> {
-                listener.accept(result);
-                reads.forEach(read -> read.callback.accept(result.index()));
-            }, () -> unsentReads.addAll(reads));
+            source.requestReadIndex(
+                    result -> {
+                        listener.accept(result);
+                        reads.forEach(read -> read.callback.accept(result.index()));
+                    },
+                    () -> unsentReads.addAll(reads));
         }
     }
 

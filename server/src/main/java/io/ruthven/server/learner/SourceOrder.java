@@ -1,11 +1,11 @@
 package io.ruthven.server.learner;
 
-import java.util.List;
+import io.ruthven.client.config.LearnerAddress;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Set;
-import io.ruthven.client.config.LearnerAddress;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * The sources that a learner prefers. The learners of a site form a tree in the order of their IDs, whose roots use
@@ -21,16 +21,19 @@ final class SourceOrder {
      * Returns the other replicas, best first: the parent, the site's other learners with lower IDs, the followers, the
      * leader, and last the learners that may depend on this one. {@code leaderId} is 0 if unknown.
      */
-    static List<Integer> listSources(LearnerAddress own, List<LearnerAddress> learners, List<Integer> voterIds, int leaderId) {
+    static List<Integer> listSources(
+            LearnerAddress own, List<LearnerAddress> learners, List<Integer> voterIds, int leaderId) {
         List<Integer> lowerIds = learners.stream()
                 .filter(learner -> learner.site().equals(own.site()) && learner.getId() < own.getId())
-                .map(LearnerAddress::getId).toList();
+                .map(LearnerAddress::getId)
+                .toList();
         int rank = lowerIds.size();
         Set<Integer> sourceIds = new LinkedHashSet<>();
         if (rank >= ROOT_COUNT) {
             sourceIds.addAll(rotateLeft(lowerIds, (rank - ROOT_COUNT) / CHILD_COUNT));
         }
-        sourceIds.addAll(rotateLeft(voterIds.stream().filter(id -> id != leaderId).toList(), rank));
+        sourceIds.addAll(
+                rotateLeft(voterIds.stream().filter(id -> id != leaderId).toList(), rank));
         sourceIds.addAll(voterIds);
         learners.forEach(learner -> sourceIds.add(learner.getId()));
         sourceIds.remove(own.getId());

@@ -1,17 +1,17 @@
 package io.ruthven.server.learner;
 
-import java.util.LinkedHashMap;
-import java.util.SortedMap;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayDeque;
+import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.server.sequencer.Sequencer;
-import java.util.Queue;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import io.ruthven.client.config.LearnerAddress;
 import java.util.function.Supplier;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a session with the best source that advances. It probes the candidates in {@link SourceOrder}, without waiting
@@ -20,7 +20,7 @@ import java.util.Map;
 final class SourceSelector {
     private static final long PROBE_INTERVAL_NS = 200_000_000;
     private static final long RETRY_DELAY_NS_PER_CANDIDATE = 50_000_000;
- private static final long IMPROVEMENT_INTERVAL_NS = 1_000_000_000;
+    private static final long IMPROVEMENT_INTERVAL_NS = 1_000_000_000;
 
     private final Sequencer.Environment environment;
     private final LearnerAddress own;
@@ -36,15 +36,21 @@ final class SourceSelector {
     SourceSelector(Sequencer.Environment environment, Supplier<@Nullable UUID> clusterId) {
         this.environment = environment;
         this.clusterId = clusterId;
-        own = environment.config().getLearners().stream().filter(learner -> learner.getId() == environment.replicaId()).findFirst().orElseThrow();
+        own = environment.config().getLearners().stream()
+                .filter(learner -> learner.getId() == environment.replicaId())
+                .findFirst()
+                .orElseThrow();
         restartRound(environment.platform().getClock().getMonotonicNs());
     }
 
     /** Returns why each voter failed as a source. */
-    String describeFailures() { return String.join("; ", voterFailures.values()); }
+    String describeFailures() {
+        return String.join("; ", voterFailures.values());
+    }
 
     /** Returns the source, or null while there is none. */
-    @Nullable SourceSession selectSource(long nowNs) {
+    @Nullable
+    SourceSession selectSource(long nowNs) {
         if (source != null) {
             source.checkTimeout(nowNs);
             if (source.isClosed()) {
@@ -70,14 +76,18 @@ final class SourceSelector {
             }
             return true;
         }
-        if (probe.getPathIds().isEmpty()) { return false; }
+        if (probe.getPathIds().isEmpty()) {
+            return false;
+        }
         // A leader that was probed as a follower waits for its turn in the corrected order.
         boolean isMisplaced = source == null && recordLeader(probe, nowNs) && probe.getSourceId() == leaderId;
         if (isMisplaced || (source != null && !isBetter(probe, source))) {
             probe.close("another source is preferred");
             return true;
         }
-        if (source != null) { source.close("another source is preferred"); }
+        if (source != null) {
+            source.close("another source is preferred");
+        }
         source = probe;
         restartRound(nowNs + PROBE_INTERVAL_NS);
         return true;
@@ -86,7 +96,8 @@ final class SourceSelector {
     private void startProbeIfDue(long nowNs) {
         if (candidateIds.isEmpty() && nowNs - nextRoundNs >= 0) {
             candidateIds.addAll(source == null ? listSources() : listBetterSources(source));
-            nextRoundNs = nowNs + (source == null ? candidateIds.size() * RETRY_DELAY_NS_PER_CANDIDATE : IMPROVEMENT_INTERVAL_NS);
+            nextRoundNs = nowNs
+                    + (source == null ? candidateIds.size() * RETRY_DELAY_NS_PER_CANDIDATE : IMPROVEMENT_INTERVAL_NS);
         }
         while (!candidateIds.isEmpty() && (probes.isEmpty() || nowNs - nextProbeNs >= 0)) {
             int candidateId = candidateIds.remove();
@@ -107,8 +118,13 @@ final class SourceSelector {
     /** A source that reports itself as slow ranks just before the leader. */
     private List<Integer> listBetterSources(SourceSession current) {
         List<Integer> sourceIds = listSources();
-        int rank = Math.max(sourceIds.indexOf(current.getSourceId()), current.getNotice().isSlow() ? sourceIds.indexOf(leaderId) : -1);
-        return sourceIds.stream().limit(rank < 0 ? sourceIds.size() : rank).filter(id -> id != current.getSourceId()).toList();
+        int rank = Math.max(
+                sourceIds.indexOf(current.getSourceId()),
+                current.getNotice().isSlow() ? sourceIds.indexOf(leaderId) : -1);
+        return sourceIds.stream()
+                .limit(rank < 0 ? sourceIds.size() : rank)
+                .filter(id -> id != current.getSourceId())
+                .toList();
     }
 
     private List<Integer> listSources() {
@@ -118,7 +134,9 @@ final class SourceSelector {
     /** Returns whether {@code session} names a new leader, which changes the order. */
     private boolean recordLeader(SourceSession session, long nowNs) {
         int reportedId = session.getNotice().leaderId();
-        if (reportedId == 0 || reportedId == leaderId) { return false; }
+        if (reportedId == 0 || reportedId == leaderId) {
+            return false;
+        }
         leaderId = reportedId;
         restartRound(nowNs);
         return true;

@@ -1,19 +1,21 @@
 package io.ruthven.server.learner;
 
-import java.util.function.Consumer;
 import io.ruthven.client.transport.RequestConnection;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.ReplicaStatus;
-import org.jspecify.annotations.Nullable;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.Clock;
 import io.ruthven.server.sequencer.Sequencer;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
-import io.ruthven.protocol.wire.Response;
+import java.util.Queue;
 import java.util.UUID;
-import io.ruthven.protocol.wire.Request;
-import io.ruthven.protocol.ByteReader;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session with an actual or possible source. It closes unless the source keeps answering requests for a read index,
@@ -26,67 +28,97 @@ final class SourceSession implements RequestConnection.Observer {
     private final int learnerId;
     private final Clock clock;
     private final RequestConnection connection;
+    private final Queue<Long> deadlinesNs = new ArrayDeque<>();
     private Response.LeaderNotice notice = new Response.LeaderNotice(0, 0, false);
     private List<Integer> pathIds = List.of();
     private @Nullable ClusterHealth health;
     private String failureText = "";
-    private int pendingCount;
-    private long deadlineNs;
 
     SourceSession(Sequencer.Environment environment, int sourceId, @Nullable UUID clusterId) {
         this.sourceId = sourceId;
         learnerId = environment.replicaId();
         clock = environment.platform().getClock();
-        connection = new RequestConnection(environment.dialer(), environment.loop(), sourceId, Purpose.SESSION, clusterId, this);
+        connection = new RequestConnection(
+                environment.dialer(), environment.loop(), sourceId, Purpose.SESSION, clusterId, this);
     }
 
-    int getSourceId() { return sourceId; }
+    int getSourceId() {
+        return sourceId;
+    }
 
-    Response.LeaderNotice getNotice() { return notice; }
+    Response.LeaderNotice getNotice() {
+        return notice;
+    }
 
     /** Returns the path of the last {@link ReadIndex}, which is empty before the first. */
-    List<Integer> getPathIds() { return pathIds; }
+    List<Integer> getPathIds() {
+        return pathIds;
+    }
 
     /** Requires a read index. */
-    UUID getClusterId() { return Objects.requireNonNull(connection.getClusterId()); }
+    UUID getClusterId() {
+        return Objects.requireNonNull(connection.getClusterId());
+    }
 
-    @Nullable ClusterHealth getHealth() { return health; }
+    @Nullable
+    ClusterHealth getHealth() {
+        return health;
+    }
 
-    String getFailureText() { return failureText; }
+    String getFailureText() {
+        return failureText;
+    }
 
-    boolean hasPendingRequest() { return pendingCount > 0; }
+    boolean hasPendingRequest() {
+        return !deadlinesNs.isEmpty();
+    }
 
-    boolean isClosed() { return connection.isClosed(); }
+    boolean isClosed() {
+        return connection.isClosed();
+    }
 
     void requestHealth() {
         connection.send(new Request.GetStatus(), response -> {
-            if (response instanceof ReplicaStatus status) { health = status.health(); }
+            if (response instanceof ReplicaStatus status) {
+                health = status.health();
+            }
         });
     }
 
     /** The session is closed when {@code onFailure} runs. */
     void requestReadIndex(Consumer<ReadIndex> onResult, Runnable onFailure) {
-        if (pendingCount++ == 0) { extendDeadline(); }
+        long deadlineNs = clock.getMonotonicNs() + RESPONSE_TIMEOUT_NS;
+        deadlinesNs.add(deadlineNs);
         connection.send(new Request.GetReadIndex(), response -> {
-            pendingCount--;
+            deadlinesNs.remove(deadlineNs);
             ReadIndex readIndex = acceptResponse(response);
-            if (readIndex == null) { onFailure.run(); } else { onResult.accept(readIndex); }
+            if (readIndex == null) {
+                onFailure.run();
+            } else {
+                onResult.accept(readIndex);
+            }
         });
     }
 
     void checkTimeout(long nowNs) {
-        if (pendingCount > 0 && nowNs - deadlineNs >= 0) {
+        if (hasPendingRequest() && nowNs - deadlinesNs.element() >= 0) {
             close("no read index within " + RESPONSE_TIMEOUT_NS / 1_000_000 + " ms");
         }
     }
 
-    void close(String reason) { connection.close(reason); }
+    void close(String reason) {
+        connection.close(reason);
+    }
 
     @Override
-    public void onNotice(Response.LeaderNotice received) { notice = received; }
+    public void onNotice(Response.LeaderNotice received) {
+        notice = received;
+    }
 
     @Override
-    public void onClosed(Response.Failure failure) { failureText = failure.message(); }
+    public void onClosed(Response.Failure failure) {
+        failureText = failure.message();
+    }
 
     private @Nullable ReadIndex acceptResponse(Response response) {
         if (!(response instanceof Response.Data data) || connection.getClusterId() == null) {
@@ -99,9 +131,6 @@ final class SourceSession implements RequestConnection.Observer {
             return null;
         }
         pathIds = readIndex.pathIds();
-        extendDeadline();
         return readIndex;
     }
-
-    private void extendDeadline() { deadlineNs = clock.getMonotonicNs() + RESPONSE_TIMEOUT_NS; }
 }

@@ -66,7 +66,9 @@ public final class ClusterInitializer {
         if (tls) {
             replicas.forEach(replica -> checkTlsHostName(replica.address().getHostString()));
         }
-        return new ClusterProperties(replicas, List.of(),
+        return new ClusterProperties(
+                replicas,
+                List.of(),
                 tls,
                 null,
                 ClusterProperties.DEFAULT_CREDENTIALS_DIRECTORY,

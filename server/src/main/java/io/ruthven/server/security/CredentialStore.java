@@ -77,12 +77,21 @@ public final class CredentialStore implements Closeable {
             throw new ConfigException("principal " + principal.name() + " already exists; rotate or revoke it");
         }
         int replicaId = principal.getReplicaId();
- if (principal.role() == Role.LEARNER ? properties.learners().stream().noneMatch(learner -> learner.getId() == replicaId) : replicaId > properties.replicas().size()) {
- throw new ConfigException("principal " + principal.name() + " names no configured " + principal.role()); }
+        if (principal.role() == Role.LEARNER
+                ? properties.learners().stream().noneMatch(learner -> learner.getId() == replicaId)
+                : replicaId > properties.replicas().size()) {
+            throw new ConfigException("principal " + principal.name() + " names no configured " + principal.role());
+        }
         Credential credential = addCredential(principal, certificateFile);
         if (!principal.role().isServer()) {
             ClusterProperties client = new ClusterProperties(
-                    properties.replicas(), principal.role() == Role.GATEWAY ? List.of() : properties.learners(), properties.tls(), properties.clusterId(), ".", principal.name(), Map.of());
+                    properties.replicas(),
+                    principal.role() == Role.GATEWAY ? List.of() : properties.learners(),
+                    properties.tls(),
+                    properties.clusterId(),
+                    ".",
+                    principal.name(),
+                    Map.of());
             writePrivateFile(directory.getClientConfigFile(principal.name()), client.formatText());
         }
         return credential;

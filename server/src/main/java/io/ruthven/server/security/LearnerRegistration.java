@@ -1,16 +1,16 @@
 package io.ruthven.server.security;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Files;
-import io.ruthven.client.config.ConfigException;
-import io.ruthven.client.file.OutputFile;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.io.IOException;
-import java.nio.file.Path;
 import io.ruthven.client.config.ClusterProperties;
+import io.ruthven.client.config.ConfigException;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.client.file.OutputFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Adds and removes learners by editing cluster.properties and the credentials, both of which running replicas reload. */
 public final class LearnerRegistration {
@@ -18,7 +18,11 @@ public final class LearnerRegistration {
 
     /** Returns the ID above all that are configured. */
     public static int findNextId(ClusterProperties properties) {
-        return properties.listAllReplicas().stream().mapToInt(ReplicaAddress::id).max().orElseThrow() + 1;
+        return properties.listAllReplicas().stream()
+                        .mapToInt(ReplicaAddress::id)
+                        .max()
+                        .orElseThrow()
+                + 1;
     }
 
     /**
@@ -26,12 +30,16 @@ public final class LearnerRegistration {
      *
      * @param certificateFile a certificate from the firm's own authority; null to generate a credential
      */
-    public static Path addLearner(Path configFile, LearnerAddress learner, @Nullable Path certificateFile) throws IOException {
+    public static Path addLearner(Path configFile, LearnerAddress learner, @Nullable Path certificateFile)
+            throws IOException {
         Principal principal = Principal.ofLearner(learner.getId());
-        try (CredentialStore store = new CredentialStore(configFile, ClusterProperties.readFile(configFile).withLearners(List.of(learner)))) {
+        try (CredentialStore store = new CredentialStore(
+                configFile, ClusterProperties.readFile(configFile).withLearners(List.of(learner)))) {
             for (ReplicaAddress other : ClusterProperties.readFile(configFile).listAllReplicas()) {
-                if (other.id() == learner.getId() || other.address().equals(learner.replica().address())) {
-                    throw new ConfigException(configFile + " already has replica " + other.id() + " at " + ReplicaAddress.formatAddress(other.address()));
+                if (other.id() == learner.getId()
+                        || other.address().equals(learner.replica().address())) {
+                    throw new ConfigException(configFile + " already has replica " + other.id() + " at "
+                            + ReplicaAddress.formatAddress(other.address()));
                 }
             }
             // The configuration is written last, so an interrupted call leaves only a credential, which is replaced.
@@ -45,18 +53,24 @@ public final class LearnerRegistration {
     /** Revokes the learner's credentials, which closes its connections, and deletes its lines from {@code configFile}. */
     public static void removeLearner(Path configFile, int learnerId) throws IOException {
         try (CredentialStore store = new CredentialStore(configFile)) {
-            if (ClusterProperties.readFile(configFile).learners().stream().noneMatch(learner -> learner.getId() == learnerId)) {
+            if (ClusterProperties.readFile(configFile).learners().stream()
+                    .noneMatch(learner -> learner.getId() == learnerId)) {
                 throw new ConfigException(configFile + " has no learner " + learnerId);
             }
             revokeCredentials(store, learnerId);
             String prefix = ClusterProperties.LEARNER_PREFIX + learnerId + ".";
-            replaceText(configFile, Files.readAllLines(configFile).stream().filter(line -> !line.strip().startsWith(prefix)).collect(Collectors.joining("\n", "", "\n")));
+            replaceText(
+                    configFile,
+                    Files.readAllLines(configFile).stream()
+                            .filter(line -> !line.strip().startsWith(prefix))
+                            .collect(Collectors.joining("\n", "", "\n")));
         }
     }
 
     private static void revokeCredentials(CredentialStore store, int learnerId) throws IOException {
         PrincipalRegistry registry = store.readRegistry();
-        store.writeRegistry(registry.withoutCredentials(registry.getCredentials(Principal.ofLearner(learnerId).name())));
+        store.writeRegistry(registry.withoutCredentials(
+                registry.getCredentials(Principal.ofLearner(learnerId).name())));
     }
 
     private static void replaceText(Path configFile, String text) throws IOException {

@@ -32,9 +32,11 @@ public record Principal(String name, Role role, SourceSet sources) {
         return new Principal(CredentialsDirectory.formatReplicaName(replicaId), Role.REPLICA);
     }
 
-    public static Principal ofLearner(int replicaId) { return new Principal(CredentialsDirectory.formatReplicaName(replicaId), Role.LEARNER); }
+    public static Principal ofLearner(int replicaId) {
+        return new Principal(CredentialsDirectory.formatReplicaName(replicaId), Role.LEARNER);
+    }
 
- /** Returns the ID of a voter or learner, and 0 for any other role. */
+    /** Returns the ID of a voter or learner, and 0 for any other role. */
     public int getReplicaId() {
         Matcher matcher = REPLICA_NAME.matcher(name);
         return matcher.matches() ? Integer.parseInt(matcher.group(1)) : 0;

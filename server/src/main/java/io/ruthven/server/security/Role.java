@@ -5,7 +5,7 @@ import java.util.Locale;
 /** What a principal may do. */
 public enum Role {
     REPLICA,
- LEARNER,
+    LEARNER,
     GATEWAY,
     READER,
     ADMINISTRATOR;
@@ -16,13 +16,17 @@ public enum Role {
                 return role;
             }
         }
-        throw new IllegalArgumentException("role '" + name + "' is not one of replica, learner, gateway, reader, administrator");
+        throw new IllegalArgumentException(
+                "role '" + name + "' is not one of replica, learner, gateway, reader, administrator");
     }
 
     /** Returns whether this is the role of a server, whose principal is named {@code replica-K}. */
- public boolean isServer() { return this == REPLICA || this == LEARNER; }
+    public boolean isServer() {
+        return this == REPLICA || this == LEARNER;
+    }
 
- @Override public String toString() {
+    @Override
+    public String toString() {
         return name().toLowerCase(Locale.ROOT);
     }
 }

@@ -1,7 +1,6 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.ReplicatedLog;
-import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.Response.Failure;

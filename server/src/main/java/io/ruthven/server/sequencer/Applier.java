@@ -1,9 +1,8 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.EntryType;
 import io.ruthven.consensus.LogEntry;
-import io.ruthven.consensus.RaftNode;
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;

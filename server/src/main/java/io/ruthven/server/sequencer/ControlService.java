@@ -1,13 +1,9 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.consensus.ReplicatedLog;
-import io.ruthven.consensus.Incarnation;
-import io.ruthven.consensus.RaftNode;
 import io.ruthven.consensus.RaftStatus;
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.VoterState;
-import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReplicaStatus;
-import io.ruthven.protocol.wire.ReplicaStatus.Role;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.server.store.StateStore;
@@ -16,8 +12,14 @@ import java.util.stream.Stream;
 
 /** Answers the requests that concern this replica itself and do not go through the log. */
 record ControlService(
-        ReplicatedLog raft, Applier applier, InternalCommandProposer internalCommands, StateStore store, ReplicaRole role) {
-Response answerRequest(Request request) { return request instanceof Request.GetStatus ? getStatus() : role.answerOperatorRequest(request); }
+        ReplicatedLog raft,
+        Applier applier,
+        InternalCommandProposer internalCommands,
+        StateStore store,
+        ReplicaRole role) {
+    Response answerRequest(Request request) {
+        return request instanceof Request.GetStatus ? getStatus() : role.answerOperatorRequest(request);
+    }
 
     private ReplicaStatus getStatus() {
         RaftStatus status = raft.getStatus();
@@ -42,5 +44,4 @@ Response answerRequest(Request request) { return request instanceof Request.GetS
                 status.serving() ? applier.getState().getVersion() : 1,
                 role.assessHealth());
     }
-
 }

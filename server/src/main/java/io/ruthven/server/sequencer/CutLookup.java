@@ -1,7 +1,6 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.ReplicatedLog;
-import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.DescribeCut;

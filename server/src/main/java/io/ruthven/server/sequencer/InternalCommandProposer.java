@@ -1,7 +1,6 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.ReplicatedLog;
-import io.ruthven.consensus.RaftNode;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Genesis;

@@ -1,8 +1,7 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.LogEntry;
-import io.ruthven.consensus.RaftNode;
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
@@ -46,7 +45,11 @@ final class Proposals {
     private boolean isCutSharingEnabled;
 
     Proposals(
-            ReplicatedLog raft, Clock clock, LongSupplier logTimeMicros, ReplicaListener listener, long pipelineIntervalNs) {
+            ReplicatedLog raft,
+            Clock clock,
+            LongSupplier logTimeMicros,
+            ReplicaListener listener,
+            long pipelineIntervalNs) {
         this.raft = raft;
         this.clock = clock;
         this.logTimeMicros = logTimeMicros;

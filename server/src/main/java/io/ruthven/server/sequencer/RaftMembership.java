@@ -1,7 +1,7 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.RaftNode;
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.server.security.ClusterMembership;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

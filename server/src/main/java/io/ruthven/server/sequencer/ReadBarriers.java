@@ -1,7 +1,7 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.RaftNode;
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.Response.Failure;
@@ -64,9 +64,10 @@ final class ReadBarriers {
     }
 
     void runAfterReadIndex(Runnable action, Consumer<Failure> onFailure) {
- runAfter(new ReadBarrier(Watermark.NONE, true), ErrorCode.UNAVAILABLE, action, onFailure); }
+        runAfter(new ReadBarrier(Watermark.NONE, true), ErrorCode.UNAVAILABLE, action, onFailure);
+    }
 
- void releaseAppliedReads() {
+    void releaseAppliedReads() {
         while (!byPosition.isEmpty()
                 && byPosition.element().target <= applier.getWatermark().position()) {
             completeRead(byPosition.remove().read);

@@ -1,19 +1,19 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.protocol.wire.ReplicaStatus;
-import io.ruthven.protocol.wire.Response;
-import java.util.stream.Stream;
-import io.ruthven.protocol.wire.ClusterHealth;
-import org.jspecify.annotations.Nullable;
 import io.ruthven.consensus.RaftStatus;
-import java.util.List;
+import io.ruthven.protocol.wire.ClusterHealth;
+import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What differs between the sequencer of a voter and that of a learner. */
 sealed interface ReplicaRole permits VoterRole, LearnerRole {
     default void start() {}
 
- PeerLink getLink(int peerId);
+    PeerLink getLink(int peerId);
 
     /** Sends what one poll of the sequencer has produced for other voters. */
     default void flush() {}
@@ -35,7 +35,9 @@ sealed interface ReplicaRole permits VoterRole, LearnerRole {
     boolean isLastChoiceForDownloads();
 
     /** Returns why commands that add data must be refused, or null. */
-    default Response.@Nullable Failure findRefusal() { return null; }
+    default Response.@Nullable Failure findRefusal() {
+        return null;
+    }
 
     /** Returns the replicas through which entries arrive, from a voter to this replica. */
     List<Integer> listPathIds();

@@ -1,13 +1,11 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.server.learner.LearnerNode;
-import io.ruthven.server.learner.LogFeed;
-import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.RaftHost;
 import io.ruthven.consensus.RaftNode;
+import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.ChecksumReport.Subject;
@@ -24,6 +22,8 @@ import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.cut.CutService;
 import io.ruthven.server.history.HistoryService;
+import io.ruthven.server.learner.LearnerNode;
+import io.ruthven.server.learner.LogFeed;
 import io.ruthven.server.security.ClusterMembership;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.store.LoadedState;
@@ -61,7 +61,10 @@ public final class Sequencer {
             ByteBuffer resumeMemory,
             Function<StoreHost, StateStore> storeFactory,
             ReplicaListener listener) {
- public List<Integer> voterIds() { return config.getReplicaIds(); } }
+        public List<Integer> voterIds() {
+            return config.getReplicaIds();
+        }
+    }
 
     private record Subscriber(Outbox outbox, Consumer<LeaderNotice> onNotice) {}
 
@@ -71,7 +74,7 @@ public final class Sequencer {
     private final StateStore store;
     private final RaftMembership membership;
     private final ReplicaRole role;
- private final LogFeed feed;
+    private final LogFeed feed;
     private final Proposals proposals;
     private final Applier applier;
     private final ReadBarriers barriers;
@@ -95,15 +98,21 @@ public final class Sequencer {
         ReplicaSettings settings = environment.settings;
         Callbacks callbacks = new Callbacks();
         clock = platform.getClock();
-        raft = environment.config.isLearner(environment.replicaId) ? new LearnerNode(environment, callbacks) : new RaftNode(environment.replicaId, environment.voterIds(),
-                settings.raft(),
-                environment.log,
-                environment.resumeMemory,
-                callbacks,
-                platform.getRandom());
+        raft = environment.config.isLearner(environment.replicaId)
+                ? new LearnerNode(environment, callbacks)
+                : new RaftNode(
+                        environment.replicaId,
+                        environment.voterIds(),
+                        settings.raft(),
+                        environment.log,
+                        environment.resumeMemory,
+                        callbacks,
+                        platform.getRandom());
         membership = new RaftMembership(environment, raft);
         store = environment.storeFactory.apply(callbacks);
-        role = raft instanceof RaftNode voter ? new VoterRole(environment, voter, this::measurePressure, store) : new LearnerRole(environment, (LearnerNode) raft, this::measurePressure);
+        role = raft instanceof RaftNode voter
+                ? new VoterRole(environment, voter, this::measurePressure, store)
+                : new LearnerRole(environment, (LearnerNode) raft, this::measurePressure);
         proposals = new Proposals(
                 raft,
                 clock,
@@ -135,7 +144,7 @@ public final class Sequencer {
         queries = new QueryService(applier, barriers, queryWorkers, new HistoryService(platform, environment.loop));
 
         control = new ControlService(raft, applier, internalCommands, store, role);
- feed = new LogFeed(environment, raft, barriers::runAfterReadIndex, role::listPathIds);
+        feed = new LogFeed(environment, raft, barriers::runAfterReadIndex, role::listPathIds);
     }
 
     /**
@@ -178,12 +187,16 @@ public final class Sequencer {
         return cuts;
     }
 
-    public LogFeed getLogFeed() { return feed; }
+    public LogFeed getLogFeed() {
+        return feed;
+    }
 
- /** Returns the replica that feeds this learner; 0 without one, and on a voter. Thread-safe. */
- public int getSourceId() { return raft instanceof LearnerNode learner ? learner.getSourceId() : 0; }
+    /** Returns the replica that feeds this learner; 0 without one, and on a voter. Thread-safe. */
+    public int getSourceId() {
+        return raft instanceof LearnerNode learner ? learner.getSourceId() : 0;
+    }
 
- public StateStore getStore() {
+    public StateStore getStore() {
         return store;
     }
 
@@ -241,7 +254,7 @@ public final class Sequencer {
             subscribers.get(index).outbox.flush();
         }
         queries.releaseReads();
- feed.sendPages(nowNs);
+        feed.sendPages(nowNs);
         return madeProgress || raft.getCommitIndex() > commitIndex || hasLeaderChanged();
     }
 
@@ -250,11 +263,13 @@ public final class Sequencer {
         barriers.handleTimeouts(clock.getMonotonicNs());
         queries.handleTimeouts(clock.getMonotonicNs());
         long agreedMicros = role.advanceTime();
- role.tick(clock.getMonotonicNs(), applier, internalCommands);
+        role.tick(clock.getMonotonicNs(), applier, internalCommands);
         activity = new ReplicaActivity(
                 raft.isServing(),
                 raft.isLeader(),
-                role.isConnectedToAllPeers(), submissionCount, raft.getCommitIndex());
+                role.isConnectedToAllPeers(),
+                submissionCount,
+                raft.getCommitIndex());
         clockStatus = new ClockStatus(
                 role.getSkewMicros(),
                 applier.isLoaded() && raft.isLeader()

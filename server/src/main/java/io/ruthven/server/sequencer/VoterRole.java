@@ -1,22 +1,19 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.consensus.Incarnation;
+import io.ruthven.consensus.RaftNode;
+import io.ruthven.consensus.RaftStatus;
 import io.ruthven.consensus.VoterState;
+import io.ruthven.protocol.wire.ClusterHealth;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.ReplicaStatus.Role;
+import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.server.store.StateStore;
-import io.ruthven.consensus.Incarnation;
-import java.util.function.Supplier;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.runtime.Connection;
-import io.ruthven.consensus.RaftNode;
-import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.runtime.ConnectionHandler;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import io.ruthven.protocol.wire.ClusterHealth;
-import io.ruthven.consensus.RaftStatus;
-import io.ruthven.protocol.wire.Request;
-
-import io.ruthven.protocol.wire.ReplicaStatus.Role;
+import org.jspecify.annotations.Nullable;
 
 /** A voter's links to its peers, and what it does with their statuses. */
 final class VoterRole implements ReplicaRole {
@@ -32,39 +29,82 @@ final class VoterRole implements ReplicaRole {
         health = new HealthMonitor(environment, raft, peers, pressure);
     }
 
-    @Override public PeerLink getLink(int peerId) { return peers.getLink(peerId); }
-
-    @Override public void start() { peers.start(); }
-
-    @Override public void flush() { peers.flush(); }
-
-    @Override public void onServingChanged() { peers.broadcastPeerStatus(); }
-
-    @Override public void tick(long nowNs, Applier applier, InternalCommandProposer internalCommands) {
-        internalCommands.proposeIfDue(peers.getCommonVersion());
-        health.tick(nowNs);
-        if (applier.isLoaded() && applier.getState().getVersion() > 1) { raft.enableResumption(); }
+    @Override
+    public PeerLink getLink(int peerId) {
+        return peers.getLink(peerId);
     }
 
-    @Override public long advanceTime() { return peers.getClusterClock().advanceTime(); }
+    @Override
+    public void start() {
+        peers.start();
+    }
 
-    @Override public long getSkewMicros() { return peers.getClusterClock().getSkewMicros(); }
+    @Override
+    public void flush() {
+        peers.flush();
+    }
 
-    @Override public boolean isConnectedToAllPeers() { return raft.isConnectedToAllPeers(); }
+    @Override
+    public void onServingChanged() {
+        peers.broadcastPeerStatus();
+    }
 
-    @Override public boolean isSlow() { return health.isSlow(); }
+    @Override
+    public void tick(long nowNs, Applier applier, InternalCommandProposer internalCommands) {
+        internalCommands.proposeIfDue(peers.getCommonVersion());
+        health.tick(nowNs);
+        if (applier.isLoaded() && applier.getState().getVersion() > 1) {
+            raft.enableResumption();
+        }
+    }
 
-    @Override public boolean isLastChoiceForDownloads() { return peers.assessHealth().isLastChoiceForDownloads(replicaId); }
+    @Override
+    public long advanceTime() {
+        return peers.getClusterClock().advanceTime();
+    }
 
-    @Override public Response.@Nullable Failure findRefusal() { return health.findRefusal(); }
+    @Override
+    public long getSkewMicros() {
+        return peers.getClusterClock().getSkewMicros();
+    }
 
-    @Override public List<Integer> listPathIds() { return List.of(replicaId); }
+    @Override
+    public boolean isConnectedToAllPeers() {
+        return raft.isConnectedToAllPeers();
+    }
 
-    @Override public Stream<String> listDetails() { return peers.listWarnings(); }
+    @Override
+    public boolean isSlow() {
+        return health.isSlow();
+    }
 
-    @Override public ClusterHealth assessHealth() { return peers.assessHealth().toClusterHealth(); }
+    @Override
+    public boolean isLastChoiceForDownloads() {
+        return peers.assessHealth().isLastChoiceForDownloads(replicaId);
+    }
 
-    @Override public Role describeRole(RaftStatus status) {
+    @Override
+    public Response.@Nullable Failure findRefusal() {
+        return health.findRefusal();
+    }
+
+    @Override
+    public List<Integer> listPathIds() {
+        return List.of(replicaId);
+    }
+
+    @Override
+    public Stream<String> listDetails() {
+        return peers.listWarnings();
+    }
+
+    @Override
+    public ClusterHealth assessHealth() {
+        return peers.assessHealth().toClusterHealth();
+    }
+
+    @Override
+    public Role describeRole(RaftStatus status) {
         if (status.voterState() != VoterState.ACTIVE) {
             return Role.RECOVERING;
         }
@@ -78,7 +118,8 @@ final class VoterRole implements ReplicaRole {
         };
     }
 
-    @Override public Response answerOperatorRequest(Request request) {
+    @Override
+    public Response answerOperatorRequest(Request request) {
         try {
             if (request instanceof Request.Bootstrap bootstrap) {
                 raft.bootstrap(bootstrap.clusterId());
@@ -107,5 +148,4 @@ final class VoterRole implements ReplicaRole {
         String subject = targetId == 0 ? "no replica is" : "replica " + targetId + " is not";
         return new Response.Failure(ErrorCode.FAILED_PRECONDITION, subject + " a connected, active follower");
     }
-
 }

@@ -30,8 +30,10 @@ public final class AccessRules {
         if (request instanceof Request.GetCutPart || request instanceof Request.GetCutManifest) {
             return role == Role.READER;
         }
-        if (request instanceof Request.SubscribeToLog || request instanceof Request.GetReadIndex) { return role == Role.LEARNER; }
- return role.isServer() && (request instanceof Request.ListFiles || request instanceof Request.FetchFile);
+        if (request instanceof Request.SubscribeToLog || request instanceof Request.GetReadIndex) {
+            return role == Role.LEARNER;
+        }
+        return role.isServer() && (request instanceof Request.ListFiles || request instanceof Request.FetchFile);
     }
 
     public static boolean allowsCategory(Role role, Category category) {

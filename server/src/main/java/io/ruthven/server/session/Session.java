@@ -1,9 +1,9 @@
 package io.ruthven.server.session;
 
-import io.ruthven.protocol.command.CommandType;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.CommandPermissions;
+import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.Query;
@@ -187,13 +187,13 @@ final class Session implements ConnectionHandler {
             return new Failure(ErrorCode.FORBIDDEN, "only a replica may forward a session");
         }
         Principal client = Forwarder.decodePrincipal(request);
- if (principal.role() == Role.REPLICA) {
-   principal = client;
-   submissions = createQueue(client);
- } else if (AccessRules.allowsCategory(client.role(), CommandType.Category.CUT)) {
-   // A learner obtains only cuts, whichever principal it names.
-   submissions = createQueue(new Principal(client.name(), Role.READER));
- }
+        if (principal.role() == Role.REPLICA) {
+            principal = client;
+            submissions = createQueue(client);
+        } else if (AccessRules.allowsCategory(client.role(), CommandType.Category.CUT)) {
+            // A learner obtains only cuts, whichever principal it names.
+            submissions = createQueue(new Principal(client.name(), Role.READER));
+        }
         forwarder = null;
         return new Response.Done();
     }
@@ -216,10 +216,10 @@ final class Session implements ConnectionHandler {
         } else if (request instanceof Request.GetCutManifest manifest) {
             sequencer.getCutService().getManifest(manifest, responder);
         } else if (request instanceof Request.SubscribeToLog subscribe) {
- sequencer.getLogFeed().addSubscription(subscribe.afterIndex(), owner.loop, responder);
- } else if (request instanceof Request.GetReadIndex) {
- owner.toSequencer.execute(() -> sequencer.getLogFeed().answerReadIndex(responder));
- } else if (request instanceof Request.ListFiles list) {
+            sequencer.getLogFeed().addSubscription(subscribe.afterIndex(), owner.loop, responder);
+        } else if (request instanceof Request.GetReadIndex) {
+            owner.toSequencer.execute(() -> sequencer.getLogFeed().answerReadIndex(responder));
+        } else if (request instanceof Request.ListFiles list) {
             sequencer.getStore().listFiles(list, responder);
         } else if (request instanceof Request.FetchFile fetch) {
             sequencer.getStore().fetchFile(fetch, responder);
