@@ -5,7 +5,6 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.Bytes;
 import java.time.LocalDate;
 import java.util.Arrays;
-import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +20,6 @@ public final class FillId implements Comparable<FillId> {
     public static final int MAX_TEXT_LENGTH = 64;
 
     private static final int TEXT_OFFSET = 2 * Short.BYTES;
-    private static final Comparator<FillId> ORDER = Comparator.comparing(FillId::text)
-            .thenComparingInt(FillId::getEpochDay)
-            .thenComparingInt(FillId::source);
 
     private final byte[] encoding;
 
@@ -86,7 +82,11 @@ public final class FillId implements Comparable<FillId> {
     /** Orders by text first, which decides between corrections of equal chain depth. */
     @Override
     public int compareTo(FillId other) {
-        return ORDER.compare(this, other);
+        int order = text().compareTo(other.text());
+        if (order == 0) {
+            order = getEpochDay() - other.getEpochDay();
+        }
+        return order != 0 ? order : source() - other.source();
     }
 
     @Override

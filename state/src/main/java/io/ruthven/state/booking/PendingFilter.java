@@ -25,8 +25,8 @@ final class PendingFilter {
 
     /** Follows a change of the pending amendments from {@code previous} to {@code next} for one identity. */
     void updateOriginal(FillId originalId, PendingAmendments previous, PendingAmendments next) {
-        boolean wasAwaited = !previous.getAmendmentsOf(originalId).isEmpty();
-        boolean isAwaited = !next.getAmendmentsOf(originalId).isEmpty();
+        boolean wasAwaited = previous.awaitsOriginal(originalId);
+        boolean isAwaited = next.awaitsOriginal(originalId);
         if (isAwaited && !wasAwaited) {
             addOriginal(originalId);
         } else if (wasAwaited && !isAwaited) {

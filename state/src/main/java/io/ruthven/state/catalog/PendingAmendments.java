@@ -47,6 +47,10 @@ public final class PendingAmendments {
         return byId.get(id);
     }
 
+    public boolean awaitsOriginal(FillId originalId) {
+        return byOriginalId.get(originalId) != null;
+    }
+
     /** Returns the amendments that name {@code originalId} directly. */
     public Collection<Amendment> getAmendmentsOf(FillId originalId) {
         return getSiblings(originalId).values();
