@@ -27,6 +27,10 @@ final class PersistentState {
                     + voters.getIds() + "; the voter set cannot change");
         }
         advanceTerm(log.getTermAt(log.getLastIndex()));
+        // A later write would delay the responses of a voter that already counts.
+        if (!hasForeignResumeRecord()) {
+            adoptResumeLocation();
+        }
     }
 
     long getTerm() {
