@@ -125,6 +125,11 @@ public final class StateMachine {
         return state.getLedger().findDuplicates(batch);
     }
 
+    /** Does {@link Ledger#explainDuplicate}. */
+    public Result explainDuplicate(Command command, long originalPosition) {
+        return state.getLedger().explainDuplicate(command, originalPosition);
+    }
+
     /** Does {@link Ledger#preloadChains}. */
     public CompletableFuture<Void> preloadChains(PreparedBatch batch) {
         return state.getLedger().preloadChains(batch);

@@ -69,7 +69,7 @@ final class FillIdCodec {
     static void skipText(ByteReader reader) {
         int tag = reader.readUnsignedByte();
         byte[] array = reader.getArray();
-        int start = reader.skip(tag > FillId.MAX_TEXT_LENGTH ? UUID_BYTES : tag);
+        int start = reader.skip(getTextBytes(tag));
         boolean canonical = tag == LOWER_CASE_UUID
                 || (tag == UPPER_CASE_UUID ? containsLetter(array, start) : isPlainText(array, start, tag));
         if (!canonical) {
@@ -154,6 +154,11 @@ final class FillIdCodec {
             }
         }
         return false;
+    }
+
+    /** Returns the number of bytes that follow {@code tag}. */
+    static int getTextBytes(int tag) {
+        return tag > FillId.MAX_TEXT_LENGTH ? UUID_BYTES : tag;
     }
 
     private static boolean isPrintable(int character) {

@@ -1,6 +1,7 @@
 package io.ruthven.protocol.command;
 
 import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.Bytes;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.number.Decimals;
 import java.math.BigDecimal;
@@ -104,5 +105,17 @@ public final class FillView {
 
     public int getPriceScale() {
         return priceScale;
+    }
+
+    /** Returns the length of the key that starts a body of over 4 bytes, without validation. The result is at most {@code bodyLength}. */
+    public static int peekKeyLength(byte[] buffer, int bodyOffset, int bodyLength) {
+        return Math.min(
+                bodyLength,
+                Integer.BYTES + 1 + FillIdCodec.getTextBytes(Byte.toUnsignedInt(buffer[bodyOffset + Integer.BYTES])));
+    }
+
+    /** Returns the source in a body of at least 4 bytes, without validation. */
+    public static int peekSource(byte[] buffer, int bodyOffset) {
+        return Bytes.getUnsignedShort(buffer, bodyOffset + Short.BYTES);
     }
 }

@@ -1,6 +1,5 @@
 package io.ruthven.protocol.wire;
 
-import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 
@@ -24,14 +23,10 @@ public record ClientSequence(long clientId, long first, long oldestPending) {
         writer.writeLong(clientId).writeVarLong(first).writeVarLong(first - oldestPending);
     }
 
-    static ClientSequence decode(ByteReader reader) {
-        long clientId = reader.readLong();
-        long first = reader.readVarLong();
-        int pendingCount = reader.readVarInt(Integer.MAX_VALUE);
+    static void validateFields(long clientId, long first, int pendingCount) {
         if (clientId == 0 || first < pendingCount || first > MAX_NUMBER) {
             throw new MalformedDataException(
                     "invalid sequence: client " + clientId + ", number " + first + ", " + pendingCount + " pending");
         }
-        return new ClientSequence(clientId, first, first - pendingCount);
     }
 }

@@ -26,20 +26,19 @@ import java.util.function.Function;
 public record Frame(long requestId, Message message) {
     public static final long NOTICE_ID = 0;
 
-    private static final int SEQUENCED_SUBMIT_CODE = 16;
+    static final int SEQUENCED_SUBMIT_CODE = 16;
+    private static final int SUBMIT_CODE = 1;
+    private static final int RESULTS_CODE = 65;
 
     private record Type(int code, Class<? extends Message> messageClass, Function<ByteReader, Message> decoder) {}
 
     /** Searched linearly, so the frequent types come first. */
     private static final Type[] TYPES = {
-        new Type(
-                1,
-                Submit.class,
-                in -> new Submit(in.readVarLong(), in.readVarLong(), Watermark.decode(in), readRest(in))),
-        new Type(65, Results.class, in -> new Results(Watermark.decode(in), readRest(in))),
+        createSubmitType(SUBMIT_CODE),
+        new Type(RESULTS_CODE, Results.class, in -> new Results(Watermark.decode(in), readRest(in))),
         new Type(2, Read.class, in -> new Read(ReadBarrier.decode(in), Query.decode(in))),
         new Type(66, Answer.class, in -> new Answer(Watermark.decode(in), in.readBoolean(), readRest(in))),
-        new Type(SEQUENCED_SUBMIT_CODE, Submit.class, Frame::readSequencedSubmit),
+        createSubmitType(SEQUENCED_SUBMIT_CODE),
         new Type(
                 17,
                 Request.ForwardSession.class,
@@ -104,9 +103,20 @@ public record Frame(long requestId, Message message) {
         throw new MalformedDataException("unknown frame type " + code);
     }
 
-    private static Submit readSequencedSubmit(ByteReader in) {
-        return new Submit(
-                in.readVarLong(), in.readVarLong(), Watermark.decode(in), ClientSequence.decode(in), readRest(in));
+    /** Returns whether the first byte of a frame announces a {@link Submit}, whose request ID and {@link SubmitView} follow. */
+    public static boolean isSubmit(int frameType) {
+        return frameType == SUBMIT_CODE || frameType == SEQUENCED_SUBMIT_CODE;
+    }
+
+    /** Replaces the contents of {@code writer} with a frame of {@link Results}, to which the caller appends each result. */
+    public static void beginResults(ByteWriter writer, long requestId, Watermark watermark) {
+        writer.clear();
+        watermark.encode(writer.writeByte(RESULTS_CODE).writeVarLong(requestId));
+    }
+
+    private static Type createSubmitType(int code) {
+        return new Type(
+                code, Submit.class, in -> new SubmitView().readFields(code, in).readRequest(in));
     }
 
     private static byte[] readRest(ByteReader reader) {

@@ -5,6 +5,7 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.runtime.Clock;
 import io.ruthven.state.StateMachine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ final class Admission {
     private @Nullable StateMachine resolvedState;
     private @Nullable SubmissionQueue lastSubmitter;
     private long lastSubmitterBytes;
+    private long submissionCount;
     private boolean hasStartedCheck;
 
     Admission(
@@ -60,14 +62,20 @@ final class Admission {
         this.resourceCheck = resourceCheck;
     }
 
-    SubmissionCodec addCodec(Executor sessionLoop) {
-        SubmissionCodec codec = new SubmissionCodec(sessionLoop);
+    SubmissionCodec addCodec(Clock clock, Executor sessionLoop, Executor fromSequencer, Executor toSequencer) {
+        SubmissionCodec codec = new SubmissionCodec(
+                this, proposals.getCopyTable().createFilter(), clock, sessionLoop, fromSequencer, toSequencer);
         codecs.add(codec);
         return codec;
     }
 
+    long getSubmissionCount() {
+        return submissionCount;
+    }
+
     void addSubmission(Submission submission) {
-        SubmissionQueue queue = submission.queue;
+        submissionCount++;
+        SubmissionQueue queue = submission.getQueue();
         if (queue.isEmpty()) {
             activeQueues.add(queue);
         }
@@ -96,11 +104,11 @@ final class Admission {
         if (state != resolvedState) {
             activeQueues.forEach(SubmissionQueue::failStartedBatches);
             resolvedState = state;
-            codecs.forEach(codec -> codec.setResolver(state == null ? null : state.createResolver()));
+            codecs.forEach(codec -> codec.setState(state));
         }
     }
 
-    /** Returns the bytes that left {@code queue}. */
+    /** Returns the bytes that left {@code queue}, at least one for each batch. */
     private int admitFromQueue(SubmissionQueue queue) {
         int byteCount = 0;
         while (byteCount < TURN_BYTES && !queue.isAwaitingWatermark && !queue.isEmpty()) {
@@ -108,7 +116,7 @@ final class Admission {
             if (!tryRefuseBatch(batch) && !tryAdmitBatch(queue, batch)) {
                 break;
             }
-            byteCount += batch.length;
+            byteCount += Math.max(batch.length, 1);
             queue.removeFirstBatch();
         }
         return byteCount;
@@ -117,18 +125,23 @@ final class Admission {
     private boolean tryRefuseBatch(SubmittedBatch batch) {
         Failure failure = findRefusal(batch);
         if (failure != null) {
-            batch.submission.fail(failure);
+            batch.getSubmission().fail(failure);
         }
         return failure != null;
     }
 
     private @Nullable Failure findRefusal(SubmittedBatch batch) {
-        long term = batch.submission.request.term();
+        long term = batch.getSubmission().request.getTerm();
         if (!raft.isLeader() || raft.getTerm() != term) {
             return new Failure(ErrorCode.NOT_LEADER, "this replica does not lead term " + term);
         }
-        Failure earlier = batch.submission.queue.findRefusal(batch.submission.request.attempt());
-        Failure refusal = earlier != null ? earlier : fence.enterAttempt(batch.submission.request);
+        if (proposals.getCopyTable().isAbandoned(batch.getSubmission().copies)) {
+            return new Failure(ErrorCode.UNAVAILABLE, "the leader has abandoned the original of a repeated fill");
+        }
+        Failure earlier = batch.getSubmission()
+                .getQueue()
+                .findRefusal(batch.getSubmission().request.getAttempt());
+        Failure refusal = earlier != null ? earlier : fence.enterAttempt(batch.getSubmission().request);
         return refusal != null ? refusal : resourceCheck.apply(batch);
     }
 
@@ -136,25 +149,27 @@ final class Admission {
         if (!applier.isReadyToLead()
                 || !proposals.hasCapacityFor(batch)
                 || (queue.getUsedBytes(proposals.getOpenEntryNumber()) >= QUOTA_BYTES && !isExclusive(queue))
-                || !checkWatermark(queue, batch.submission)
-                || !checkRepeats(queue, batch)
-                || !fence.tryAdmit(batch)) {
+                || !checkWatermark(queue, batch.getSubmission())
+                || !fence.isOpen(batch.getSubmission().request)
+                || !checkRepeats(queue, batch)) {
             return false;
         }
         if (!batch.tryRestoreResults(applier.getState())) {
-            batch.submission.fail(new Failure(ErrorCode.UNAVAILABLE, "the leader cannot read the history of a retry"));
+            batch.getSubmission()
+                    .fail(new Failure(ErrorCode.UNAVAILABLE, "the leader cannot read the history of a retry"));
             return true;
         }
         queue.addUsedBytes(proposals.getOpenEntryNumber(), batch.length);
         lastSubmitterBytes = batch.length + (queue == lastSubmitter ? lastSubmitterBytes : 0);
         lastSubmitter = queue;
+        fence.recordAdmission(batch);
         proposals.addBatch(batch);
         return true;
     }
 
     /** Returns true if this log is known to contain the client's watermark; otherwise starts to find out. */
     private boolean checkWatermark(SubmissionQueue queue, Submission submission) {
-        Watermark watermark = submission.request.watermark();
+        Watermark watermark = submission.request.getWatermark();
         if (queue.watermarkChecked || barriers.hasApplied(watermark)) {
             return true;
         }
@@ -191,7 +206,7 @@ final class Admission {
         if (isExclusive(queue)) {
             return EXCLUSIVE_LOOKAHEAD_BYTES;
         }
-        return first.commands.isLikelyReplay() ? first.length : LOOKAHEAD_BYTES;
+        return first.isLikelyReplay() ? first.length : LOOKAHEAD_BYTES;
     }
 
     /** Returns whether no other connection has submitted recently, so that {@code queue} has nobody to delay. */

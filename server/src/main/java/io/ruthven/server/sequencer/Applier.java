@@ -128,7 +128,7 @@ final class Applier {
             getPreparer().applyEntry(entry);
         }
         for (SubmittedBatch batch : ownBatches) {
-            getState().applyBatch(batch.commands, batch.getLoggedPrincipal());
+            batch.applyCommands(getState());
         }
         updateWatermark();
         proposals.completeDecided(watermark);

@@ -4,6 +4,7 @@ import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.SubmitView;
 import io.ruthven.state.client.ClientTable;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
@@ -39,35 +40,39 @@ final class AttemptFence {
 
     /** Makes the attempt of {@code request} current, or returns a failure if a later one is. */
     @Nullable
-    Failure enterAttempt(Request.Submit request) {
-        if (!request.sequence().isPresent()) {
+    Failure enterAttempt(SubmitView request) {
+        if (!request.getSequence().isPresent()) {
             return null;
         }
-        Client client = clients.getOrAdd(request.sequence().clientId());
-        if (request.attempt() > client.attempt) {
-            client.attempt = request.attempt();
+        Client client = clients.getOrAdd(request.getSequence().clientId());
+        if (request.getAttempt() > client.attempt) {
+            client.attempt = request.getAttempt();
             client.fenceIndex = client.entryNumber < 0 ? 0 : UNKNOWN_INDEX;
         }
-        return request.attempt() < client.attempt ? SUPERSEDED : null;
+        return request.getAttempt() < client.attempt ? SUPERSEDED : null;
     }
 
-    /** Returns whether a batch of the current attempt may enter the log: once earlier attempts are applied. */
-    boolean tryAdmit(SubmittedBatch batch) {
-        Request.Submit request = batch.submission.request;
-        if (!request.sequence().isPresent()) {
+    /** Returns whether the current attempt may look for duplicates and enter the log: once earlier attempts are applied. */
+    boolean isOpen(SubmitView request) {
+        if (!request.getSequence().isPresent()) {
             return true;
         }
-        Client client = clients.getOrAdd(request.sequence().clientId());
+        Client client = clients.getOrAdd(request.getSequence().clientId());
         if (client.fenceIndex == UNKNOWN_INDEX && client.entryNumber < proposals.getOpenEntryNumber()) {
             client.fenceIndex = raft.getStatus().lastIndex();
         }
-        if (client.fenceIndex > raft.getAppliedIndex()) {
-            return false;
+        return client.fenceIndex <= raft.getAppliedIndex();
+    }
+
+    void recordAdmission(SubmittedBatch batch) {
+        SubmitView request = batch.getSubmission().request;
+        if (!request.getSequence().isPresent()) {
+            return;
         }
+        Client client = clients.getOrAdd(request.getSequence().clientId());
         client.entryNumber = proposals.getEntryNumberFor(batch);
-        if (request.attempt() == Request.Submit.UNNUMBERED_ATTEMPT) {
+        if (request.getAttempt() == Request.Submit.UNNUMBERED_ATTEMPT) {
             client.fenceIndex = UNKNOWN_INDEX;
         }
-        return true;
     }
 }

@@ -43,7 +43,7 @@ final class LearnerRole implements ReplicaRole {
     }
 
     @Override
-    public void tick(long nowNs, Applier applier, InternalCommandProposer internalCommands) {
+    public void tick(long nowNs, boolean isVersion2Active, InternalCommandProposer internalCommands) {
         if (nowNs - nextHealthNs >= 0) {
             nextHealthNs = nowNs + HEALTH_INTERVAL_NS;
             learner.requestSourceHealth();

@@ -6,6 +6,7 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.Clock;
+import io.ruthven.server.copy.CopyTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,9 @@ final class Proposals {
     private final long pipelineIntervalNs;
     private final EntryPayload payload = new EntryPayload();
     private final ArrayDeque<Proposal> outstanding = new ArrayDeque<>();
-    private Proposal open = new Proposal();
+    private final ArrayDeque<List<SubmittedBatch>> spareLists = new ArrayDeque<>();
+    private final CopyTable copyTable = new CopyTable();
+    private Proposal open = new Proposal(new ArrayList<>());
     private long openEntryNumber;
     private long outstandingBytes;
     private int undecidedActionCount;
@@ -62,6 +65,10 @@ final class Proposals {
         return openEntryNumber;
     }
 
+    CopyTable getCopyTable() {
+        return copyTable;
+    }
+
     boolean hasOutstandingEntries() {
         return !outstanding.isEmpty();
     }
@@ -83,7 +90,7 @@ final class Proposals {
                 && open.cutMarksVersion != null
                 && open.cutMarksVersion.equals(batch.findCutMarksVersion())
                 && batch.commands.getCommandCount() == 1
-                && batch.submission.queue.getUsedBytes(openEntryNumber) == 0;
+                && batch.getSubmission().getQueue().getUsedBytes(openEntryNumber) == 0;
     }
 
     /** Returns the number of the entry that {@link #addBatch} would add {@code batch} to. */
@@ -101,6 +108,7 @@ final class Proposals {
         batch.commands.copyLoggedCommands(entry);
         open.commandCount += batch.encodeSequenceRanges(payload.getSequenceRanges(), open.commandCount);
         open.batches.add(batch);
+        batch.recordAdmission(copyTable);
         undecidedActionCount += batch.startsEntry() ? 1 : 0;
         if (batch.hasCut()) {
             hasUndecidedCut = true;
@@ -140,14 +148,18 @@ final class Proposals {
                 undecidedActionCount -= batch.startsEntry() ? 1 : 0;
                 batch.complete(applied, nowNs, listener);
             }
+            proposal.batches.clear();
+            spareLists.push(proposal.batches);
         }
     }
 
     /** Abandons every proposal. Those that are in the log may still commit, so {@code failure} is retryable. */
     void failAll(Failure failure) {
         outstanding.add(open);
-        outstanding.forEach(proposal -> proposal.batches.forEach(batch -> batch.submission.fail(failure)));
+        outstanding.forEach(proposal ->
+                proposal.batches.forEach(batch -> batch.getSubmission().fail(failure)));
         outstanding.clear();
+        copyTable.abandonBatches();
         outstandingBytes = 0;
         undecidedActionCount = 0;
         hasUndecidedCut = false;
@@ -180,12 +192,12 @@ final class Proposals {
     }
 
     private void openNextEntry() {
-        open = new Proposal();
+        open = new Proposal(spareLists.isEmpty() ? new ArrayList<>() : spareLists.pop());
         openEntryNumber++;
     }
 
     private static final class Proposal {
-        final List<SubmittedBatch> batches = new ArrayList<>();
+        final List<SubmittedBatch> batches;
         long proposedNs;
         long index;
         long term;
@@ -195,5 +207,9 @@ final class Proposals {
 
         @Nullable
         String cutMarksVersion;
+
+        Proposal(List<SubmittedBatch> batches) {
+            this.batches = batches;
+        }
     }
 }

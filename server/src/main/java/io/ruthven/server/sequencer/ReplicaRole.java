@@ -21,7 +21,7 @@ sealed interface ReplicaRole permits VoterRole, LearnerRole {
     default void onServingChanged() {}
 
     /** Called once per tick interval. */
-    void tick(long nowNs, Applier applier, InternalCommandProposer internalCommands);
+    void tick(long nowNs, boolean isVersion2Active, InternalCommandProposer internalCommands);
 
     /** Returns the log time for a new entry. */
     long advanceTime();

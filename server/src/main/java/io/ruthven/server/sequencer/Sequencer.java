@@ -32,7 +32,6 @@ import io.ruthven.server.store.StoreHost;
 import io.ruthven.state.StateListener;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.StateSnapshot;
-import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.storage.log.SegmentedLog;
 import java.nio.ByteBuffer;
@@ -87,7 +86,8 @@ public final class Sequencer {
     private final ControlService control;
     private final List<Subscriber> subscribers = new ArrayList<>();
     private LeaderNotice notice = new LeaderNotice(0, 0, false);
-    private long submissionCount;
+
+    private boolean isVersion2Active;
     private volatile ReplicaActivity activity = ReplicaActivity.STARTING;
     private volatile ClockStatus clockStatus = new ClockStatus(0, 0);
     private volatile boolean isMemoryLow;
@@ -148,18 +148,13 @@ public final class Sequencer {
     }
 
     /**
-     * Registers a session loop, before {@link #start}. Returns an executor through which the sequencer reaches that loop
-     * in batches. {@code onNotice} runs on the loop.
+     * Registers a session loop, before {@link #start}. {@code onNotice} runs on the loop, and the loop flushes {@code
+     * toSequencer}.
      */
-    public Executor addSessionLoop(EventLoop sessionLoop, Consumer<LeaderNotice> onNotice) {
+    public SubmissionCodec addSessionLoop(EventLoop sessionLoop, Outbox toSequencer, Consumer<LeaderNotice> onNotice) {
         Outbox outbox = new Outbox(sessionLoop);
         subscribers.add(new Subscriber(outbox, onNotice));
-        return outbox;
-    }
-
-    /** Returns a codec for the result of {@link #addSessionLoop}, before {@link #start}. */
-    public SubmissionCodec addSubmissionCodec(Executor sessionLoop) {
-        return admission.addCodec(sessionLoop);
+        return admission.addCodec(clock, sessionLoop, outbox, toSequencer);
     }
 
     public void start() {
@@ -223,11 +218,6 @@ public final class Sequencer {
         return role.getLink(peerId).acceptConnection(connection);
     }
 
-    public void addSubmission(Submission submission) {
-        submissionCount++;
-        admission.addSubmission(submission);
-    }
-
     public void answerRead(Request.Read read, Responder responder) {
         queries.answerRead(read, responder);
     }
@@ -263,12 +253,12 @@ public final class Sequencer {
         barriers.handleTimeouts(clock.getMonotonicNs());
         queries.handleTimeouts(clock.getMonotonicNs());
         long agreedMicros = role.advanceTime();
-        role.tick(clock.getMonotonicNs(), applier, internalCommands);
+        role.tick(clock.getMonotonicNs(), isVersion2Active, internalCommands);
         activity = new ReplicaActivity(
                 raft.isServing(),
                 raft.isLeader(),
                 role.isConnectedToAllPeers(),
-                submissionCount,
+                admission.getSubmissionCount(),
                 raft.getCommitIndex());
         clockStatus = new ClockStatus(
                 role.getSkewMicros(),
@@ -285,12 +275,12 @@ public final class Sequencer {
     }
 
     private void publishLeaderChange() {
-        boolean tracksClients = applier.isLoaded() && applier.getState().getVersion() >= ClientCatalog.MIN_VERSION;
-        if (!hasLeaderChanged() && tracksClients == notice.tracksClients() && role.isSlow() == notice.isSlow()) {
+
+        if (!hasLeaderChanged() && isVersion2Active == notice.tracksClients() && role.isSlow() == notice.isSlow()) {
             return;
         }
         LeaderNotice current = new LeaderNotice(
-                raft.getTerm(), Math.max(0, raft.getLeaderId()), raft.isServing(), tracksClients, role.isSlow());
+                raft.getTerm(), Math.max(0, raft.getLeaderId()), raft.isServing(), isVersion2Active, role.isSlow());
         subscribers.forEach(subscriber -> subscriber.outbox.execute(() -> subscriber.onNotice.accept(current)));
         if (hasLeaderChanged()) {
             proposals.failAll(new Failure(ErrorCode.NOT_LEADER, "this replica no longer leads term " + notice.term()));
@@ -345,6 +335,7 @@ public final class Sequencer {
         @Override
         public void loadCheckpoint(long minIndex) {
             loadCount++;
+            isVersion2Active = false;
             applier.discardState();
             store.load(minIndex, this::onStateLoaded);
         }
@@ -363,9 +354,9 @@ public final class Sequencer {
 
         private void onStateLoaded(LoadedState state) {
             state.stateMachine().setListener(this);
-            environment.log.raiseFormatVersion(state.stateMachine().getVersion());
+            onVersionActivated(state.stateMachine().getVersion());
             applier.installState(state);
-            proposals.setCutSharingEnabled(state.stateMachine().getVersion() > 1);
+
             internalCommands.recordCheckpoint();
             if (!state.checksum().isEmpty()) {
                 reportCheckpoint(state.stateMachine().getPosition(), state.checksum());
@@ -401,7 +392,8 @@ public final class Sequencer {
 
         @Override
         public void onVersionActivated(int version) {
-            proposals.setCutSharingEnabled(version > 1);
+            isVersion2Active = version > 1;
+            proposals.setCutSharingEnabled(isVersion2Active);
             LOG.info("State machine version {} is active", version);
             environment.log.raiseFormatVersion(version);
         }

@@ -1,66 +1,110 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.protocol.wire.Request.Submit;
-import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.SubmitView;
 import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.server.copy.CopyList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** One validated {@link Submit}. A session loop creates it; until it is answered, only the sequencer uses it. */
-public final class Submission {
-    final Submit request;
-    final SubmissionQueue queue;
-    final long arrivalNs;
+/**
+ * One submitted frame. A session loop prepares it; from then until it is answered, only the sequencer uses it. The loop
+ * reuses a submission unless it has failed, in which case the sequencer may still hold its batches.
+ */
+final class Submission {
+    final SubmitView request = new SubmitView();
+    final CopyList copies = new CopyList();
+
+    /** The commands other than {@link #copies}. */
+    final ByteWriter commands = new ByteWriter();
+
+    final ByteReader unpreparedCommands = new ByteReader(commands.getArray());
     final List<SubmittedBatch> batches = new ArrayList<>(1);
+    final Runnable admissionTask;
+    long requestId;
+    long arrivalNs;
+    int cost;
+
+    /** Includes the copies. */
+    int commandCount;
+
+    /** The number of commands, without the copies, in {@link #batches}. */
+    int preparedCount;
+
+    /** The number of batches that a reader thread holds. */
+    int lookupCount;
+
+    Watermark watermark = Watermark.NONE;
+
+    @Nullable
+    Failure failure;
 
     private final SubmissionCodec codec;
-    private final Consumer<Response> responder;
-    private int commandCount;
+    private final Runnable responseTask = () -> getPipeline().sendResponse(this);
+    private @Nullable SubmissionPipeline pipeline;
     private int completedBatchCount;
-    private boolean answered;
+    private boolean isAnswered;
 
-    Submission(
-            SubmissionCodec codec,
-            Submit request,
-            SubmissionQueue queue,
-            long arrivalNs,
-            Consumer<Response> responder) {
+    Submission(SubmissionCodec codec, Admission admission) {
         this.codec = codec;
-        this.request = request;
-        this.queue = queue;
-        this.arrivalNs = arrivalNs;
-        this.responder = responder;
+        admissionTask = () -> admission.addSubmission(this);
     }
 
-    void addBatch(SubmittedBatch batch) {
-        batches.add(batch);
-        commandCount += batch.commands.getCommandCount();
+    SubmissionPipeline getPipeline() {
+        return Objects.requireNonNull(pipeline);
     }
 
-    int getCommandCount() {
-        return commandCount;
+    void setPipeline(SubmissionPipeline pipeline) {
+        this.pipeline = pipeline;
     }
 
-    /** Counts one batch as decided. After the last, returns true and passes the batches back to the session loop. */
+    SubmissionQueue getQueue() {
+        return getPipeline().queue;
+    }
+
+    /** A submission of only copies has one empty batch. */
+    boolean isPrepared() {
+        return !batches.isEmpty() && !unpreparedCommands.hasRemaining();
+    }
+
+    /** Counts one batch as decided. After the last, returns true and passes the submission back to the session loop. */
     boolean completeBatch(Watermark applied) {
         if (++completedBatchCount < batches.size()) {
             return false;
         }
-        answerOnce(() -> responder.accept(new Response.Results(applied, codec.encodeResults(this))));
+        if (!isAnswered) {
+            watermark = applied;
+            scheduleResponse();
+        }
         return true;
     }
 
     /** Fails this submission and the rest of its attempt, which must not overtake it. */
-    void fail(Response.Failure failure) {
-        queue.refuseAttempt(request.attempt(), failure);
-        answerOnce(() -> responder.accept(failure));
+    void fail(Failure cause) {
+        getQueue().refuseAttempt(request.getAttempt(), cause);
+        if (!isAnswered) {
+            failure = cause;
+            scheduleResponse();
+        }
     }
 
-    private void answerOnce(Runnable answer) {
-        if (!answered) {
-            answered = true;
-            codec.sessionLoop.execute(answer);
-        }
+    void clear() {
+        copies.clear();
+        commands.clear();
+        batches.clear();
+        pipeline = null;
+        watermark = Watermark.NONE;
+        preparedCount = 0;
+        completedBatchCount = 0;
+        isAnswered = false;
+    }
+
+    private void scheduleResponse() {
+        isAnswered = true;
+        codec.fromSequencer.execute(responseTask);
     }
 }

@@ -3,78 +3,119 @@ package io.ruthven.server.sequencer;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
-import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.ResultSink;
+import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.wire.Request.Submit;
-import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.SubmitView;
+import io.ruthven.runtime.Clock;
+import io.ruthven.server.copy.CopyFilter;
+import io.ruthven.state.StateMachine;
 import io.ruthven.state.prepare.BatchParser;
 import io.ruthven.state.prepare.FillResolver;
-import io.ruthven.state.prepare.PreparedBatch;
+import io.ruthven.state.prepare.RetryFinder;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The share of one session loop in a submission: it prepares the commands for the sequencer and encodes the results. */
+/** What the {@link SubmissionPipeline}s of one session loop share: the stages, and the objects that they reuse. */
 public final class SubmissionCodec {
-    private static final int MAX_SPARE_BATCH_COUNT = 1024;
+    private static final int MAX_SPARE_COUNT = 1024;
+    private static final int MAX_SPARE_BYTES = 4 << 20;
 
-    /** Reaches the session loop from the sequencer. */
-    final Executor sessionLoop;
+    private record Stages(FillResolver resolver, RetryFinder retryFinder) {}
 
+    /** Reaches the session loop from any thread. */
+    final Executor loop;
+
+    final Executor fromSequencer;
+    final Executor toSequencer;
+    int replayLookupCount;
+
+    private final Admission admission;
+    private final Clock clock;
+    private final CopyFilter copyFilter;
+    private final ResponseEncoder responseEncoder;
     private final BatchParser parser = new BatchParser();
-    private final ArrayDeque<PreparedBatch> spareBatches = new ArrayDeque<>();
-    private final ByteWriter results = new ByteWriter();
-    private final ResultSink resultEncoder =
-            (status, position, reason) -> new Result(status, position, reason).encode(results);
-    private volatile @Nullable FillResolver resolver;
+    private final ArrayDeque<Submission> spareSubmissions = new ArrayDeque<>();
+    private final ArrayDeque<SubmittedBatch> spareBatches = new ArrayDeque<>();
+    private int spareBytes;
+    private volatile @Nullable Stages stages;
 
-    SubmissionCodec(Executor sessionLoop) {
-        this.sessionLoop = sessionLoop;
+    SubmissionCodec(
+            Admission admission,
+            CopyFilter copyFilter,
+            Clock clock,
+            Executor loop,
+            Executor fromSequencer,
+            Executor toSequencer) {
+        this.admission = admission;
+        this.copyFilter = copyFilter;
+        this.responseEncoder = new ResponseEncoder(copyFilter);
+        this.clock = clock;
+        this.loop = loop;
+        this.fromSequencer = fromSequencer;
+        this.toSequencer = toSequencer;
     }
 
-    /**
-     * Validates and prepares the commands. An invalid one is rejected on its own.
-     *
-     * @param responder called once, on the session loop
-     * @throws MalformedDataException if the boundaries between the commands cannot be determined
-     */
-    public Submission decodeSubmission(
-            Submit request, SubmissionQueue queue, long arrivalNs, Consumer<Response> responder) {
-        int byteCount = request.commands().length;
+    /** Runs on the sequencer, which itself resolves the batches that arrive while {@code state} is null. */
+    void setState(@Nullable StateMachine state) {
+        stages = state == null ? null : new Stages(state.createResolver(), state.createRetryFinder());
+    }
+
+    Submission decodeSubmission(SubmitView request, ByteReader frame, CommandPermissions permissions) {
+        Submission submission = takeSubmission();
+        submission.arrivalNs = clock.getMonotonicNs();
+        submission.request.copyFields(request);
+        int byteCount = frame.getRemaining();
         if (byteCount == 0 || byteCount > Submit.MAX_COMMAND_BYTES) {
             throw new MalformedDataException(
                     "a submission has " + byteCount + " bytes of commands; expected 1 to " + Submit.MAX_COMMAND_BYTES);
         }
-        Submission submission = new Submission(this, request, queue, arrivalNs, responder);
-        FillResolver currentResolver = resolver;
-        ByteReader input = new ByteReader(request.commands());
-        while (input.hasRemaining()) {
-            PreparedBatch commands = spareBatches.isEmpty() ? new PreparedBatch() : spareBatches.pop();
-            submission.addBatch(new SubmittedBatch(submission, input, parser, commands));
-            if (currentResolver != null) {
-                currentResolver.resolveBatch(commands);
-            }
-        }
+        submission.commandCount = copyFilter.removeCopies(frame, permissions, submission.copies, submission.commands);
+        submission.unpreparedCommands.wrap(submission.commands.getArray(), 0, submission.commands.getLength());
         return submission;
     }
 
-    /** Also recycles the batches of {@code submission}, all of which are decided. */
-    byte[] encodeResults(Submission submission) {
-        results.clear();
-        for (int index = 0; index < submission.batches.size(); index++) {
-            PreparedBatch commands = submission.batches.get(index).commands;
-            commands.emitResults(resultEncoder);
-            if (spareBatches.size() < MAX_SPARE_BATCH_COUNT) {
-                commands.clear();
-                spareBatches.push(commands);
-            }
+    /** Prepares the next batch. Returns it if a reader thread now holds it for a lookup, and otherwise null. */
+    @Nullable
+    SubmittedBatch prepareBatch(Submission submission) {
+        SubmittedBatch batch = spareBatches.isEmpty() ? new SubmittedBatch(loop) : spareBatches.pop();
+        batch.parseCommands(submission, parser);
+        Stages current = stages;
+        if (current == null) {
+            return null;
         }
-        return results.toByteArray();
+        batch.resolveCommands(current.resolver, copyFilter);
+        return current.retryFinder.answerRetries(batch.commands, batch.onLookupDone) ? null : batch;
     }
 
-    /** Runs on the sequencer, which itself resolves the batches that arrive while {@code newResolver} is null. */
-    void setResolver(@Nullable FillResolver newResolver) {
-        resolver = newResolver;
+    /** Also recycles a decided submission. */
+    ByteWriter encodeResponse(Submission submission, int protocolVersion) {
+        ByteWriter response = responseEncoder.encodeResponse(submission, protocolVersion);
+        if (submission.failure == null) {
+            recycleSubmission(submission);
+        }
+        return response;
+    }
+
+    private Submission takeSubmission() {
+        if (spareSubmissions.isEmpty()) {
+            return new Submission(this, admission);
+        }
+        spareBytes -= spareSubmissions.element().commands.getArray().length;
+        return spareSubmissions.pop();
+    }
+
+    private void recycleSubmission(Submission submission) {
+        for (int index = 0; index < submission.batches.size() && spareBatches.size() < MAX_SPARE_COUNT; index++) {
+            SubmittedBatch batch = submission.batches.get(index);
+            batch.clear();
+            spareBatches.push(batch);
+        }
+        int byteCount = submission.commands.getArray().length;
+        if (spareSubmissions.size() < MAX_SPARE_COUNT && spareBytes + byteCount <= MAX_SPARE_BYTES) {
+            submission.clear();
+            spareSubmissions.push(submission);
+            spareBytes += byteCount;
+        }
     }
 }

@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's commands that wait for {@link Admission}, in order. Only the sequencer changes it. */
-public final class SubmissionQueue {
+final class SubmissionQueue {
     final String principal;
     final CommandPermissions permissions;
 
@@ -26,7 +26,7 @@ public final class SubmissionQueue {
     private long refusedAttempt = -1;
     private @Nullable Failure refusal;
 
-    public SubmissionQueue(String principal, CommandPermissions permissions) {
+    SubmissionQueue(String principal, CommandPermissions permissions) {
         this.principal = principal;
         this.permissions = permissions;
     }
@@ -78,7 +78,7 @@ public final class SubmissionQueue {
     /** Called when the state is replaced, because the lookups in its history never complete. */
     void failStartedBatches() {
         startedBatches.forEach(batch ->
-                batch.submission.fail(new Failure(ErrorCode.UNAVAILABLE, "the leader is reloading its state")));
+                batch.getSubmission().fail(new Failure(ErrorCode.UNAVAILABLE, "the leader is reloading its state")));
     }
 
     void removeFirstBatch() {

@@ -13,13 +13,19 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.server.copy.CopyFilter;
+import io.ruthven.server.copy.CopyList;
+import io.ruthven.server.copy.CopyTable;
+import io.ruthven.server.copy.PublishedBatch;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.client.SequenceRange;
 import io.ruthven.state.prepare.BatchParser;
+import io.ruthven.state.prepare.FillResolver;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +33,21 @@ import org.jspecify.annotations.Nullable;
  * command whose result is known beforehand, because it is invalid or already applied, is left out of the entry.
  */
 final class SubmittedBatch {
-    final Submission submission;
-    final PreparedBatch commands;
-    final int length;
 
-    /** The index of the first command in its submission. */
-    private final int startIndex;
+    final PreparedBatch commands = new PreparedBatch();
 
+    /** Returns the batch from a reader thread to its session loop. */
+    final Runnable onLookupDone;
+
+    int length;
+    private @Nullable Submission submission;
+
+    /** The number of commands in the submission's earlier batches. */
+    private int startIndex;
+
+    private @Nullable PublishedBatch published;
     private boolean isSequenceLogged;
+    private boolean isLikelyReplay;
     private boolean addsData;
     private boolean hasCut;
     private boolean hasPastCut;
@@ -43,12 +56,17 @@ final class SubmittedBatch {
     private boolean endsEntry;
     private @Nullable CompletableFuture<Void> repeatCheck;
 
-    /** Takes the next batch from {@code input} and parses it into {@code commands}. */
-    SubmittedBatch(Submission submission, ByteReader input, BatchParser parser, PreparedBatch commands) {
-        this.submission = submission;
-        this.commands = commands;
-        this.startIndex = submission.getCommandCount();
-        CommandPermissions permissions = submission.queue.permissions;
+    SubmittedBatch(Executor sessionLoop) {
+        Runnable completion = () -> getSubmission().getPipeline().completeLookup(this);
+        onLookupDone = () -> sessionLoop.execute(completion);
+    }
+
+    /** Makes this empty batch the next one of {@code owner}. */
+    void parseCommands(Submission owner, BatchParser parser) {
+        submission = owner;
+        startIndex = owner.preparedCount;
+        ByteReader input = owner.unpreparedCommands;
+        CommandPermissions permissions = owner.getQueue().permissions;
         needsPrincipal = permissions.needsFillAttribution();
         int offset = input.getOffset();
         commands.reset(input.getArray(), offset);
@@ -69,6 +87,49 @@ final class SubmittedBatch {
             }
         }
         length = input.getOffset() - offset;
+        owner.batches.add(this);
+        owner.preparedCount += commands.getCommandCount();
+    }
+
+    void resolveCommands(FillResolver resolver, CopyFilter copyFilter) {
+        resolver.resolveBatch(commands);
+        isLikelyReplay = commands.isLikelyReplay();
+        int offset = getSubmission().unpreparedCommands.getOffset() - length;
+        published = isLikelyReplay ? null : copyFilter.publishBatch(commands, offset, length);
+    }
+
+    void clear() {
+        commands.clear();
+        submission = null;
+        published = null;
+        repeatCheck = null;
+        isLikelyReplay = false;
+        addsData = false;
+        hasCut = false;
+        hasPastCut = false;
+        startsEntry = false;
+        endsEntry = false;
+    }
+
+    Submission getSubmission() {
+        return Objects.requireNonNull(submission);
+    }
+
+    boolean isLikelyReplay() {
+        return isLikelyReplay;
+    }
+
+    /** Reports the batch to {@code copyTable} as it enters the open log entry. */
+    void recordAdmission(CopyTable copyTable) {
+        copyTable.admitBatch(commands, published);
+    }
+
+    void applyCommands(StateMachine state) {
+        long firstPosition = state.getPosition() + 1;
+        state.applyBatch(commands, getLoggedPrincipal());
+        if (published != null) {
+            published.recordResults(commands, firstPosition, state);
+        }
     }
 
     private void recordType(CommandType type) {
@@ -111,7 +172,7 @@ final class SubmittedBatch {
 
     /** A fill's source identifies its gateway, so only other commands pay for the principal's name in the log. */
     String getLoggedPrincipal() {
-        return needsPrincipal ? submission.queue.principal : "";
+        return needsPrincipal ? getSubmission().getQueue().principal : "";
     }
 
     /** Rejects the commands of a version that is not active, and starts to give each repeat its early result. */
@@ -130,14 +191,16 @@ final class SubmittedBatch {
      * Returns false if a failed lookup may have hidden that a command is a duplicate.
      */
     boolean tryRestoreResults(StateMachine state) {
-        ClientSequence sequence = submission.request.sequence();
+        ClientSequence sequence = getSubmission().request.getSequence();
         isSequenceLogged = sequence.isPresent() && state.getVersion() >= ClientCatalog.MIN_VERSION;
+        int copyCount = 0;
         long first = sequence.first() + startIndex;
         long decidedCount = state.getClients().getNextSequence(sequence.clientId()) - first;
         for (int index = 0; index < Math.min(decidedCount, commands.getCommandCount()); index++) {
+            copyCount = getSubmission().copies.countCopiesBefore(startIndex + index, copyCount);
             Result result = commands.hasEarlyResult(index)
                     ? null
-                    : state.getClients().findResult(sequence.clientId(), first + index);
+                    : state.getClients().findResult(sequence.clientId(), first + index + copyCount);
             if (result == null
                     || (result.reason() == Reason.OUT_OF_ORDER && hasClosedDate(commands.getCommand(index), state))) {
                 continue;
@@ -162,25 +225,38 @@ final class SubmittedBatch {
 
     /** Describes the logged commands, which start at {@code entryIndex} of their entry, and returns their count. */
     int encodeSequenceRanges(ByteWriter ranges, int entryIndex) {
+        CopyList copies = getSubmission().copies;
+        int copyCount = 0;
         int loggedCount = 0;
+        int previousEnd = 0;
         int start = 0;
         while (start < commands.getCommandCount()) {
-            int end = commands.findSingleApplyCommand(start);
-            while (end < commands.getCommandCount() && !commands.hasEarlyResult(end)) {
-                end = commands.findSingleApplyCommand(end + 1);
+            copyCount = copies.countCopiesBefore(startIndex + start, copyCount);
+            int count = findUnloggedCommand(start, copies.getRemainingIndex(copyCount) - startIndex) - start;
+            int submissionIndex = startIndex + start + copyCount;
+            if (isSequenceLogged && count > 0) {
+                if (loggedCount == 0) {
+                    SequenceRange.encode(
+                            ranges, getSubmission().request.getSequence(), submissionIndex, entryIndex, count);
+                } else {
+                    SequenceRange.encodeContinuation(ranges, submissionIndex - previousEnd, count);
+                }
+                previousEnd = submissionIndex + count;
             }
-            if (isSequenceLogged && end > start) {
-                SequenceRange.encode(
-                        ranges,
-                        submission.request.sequence(),
-                        startIndex + start,
-                        entryIndex + loggedCount,
-                        end - start);
-            }
-            loggedCount += end - start;
-            start = end + 1;
+            loggedCount += count;
+            start += Math.max(count, 1);
         }
         return loggedCount;
+    }
+
+    /** Returns the first index from {@code start} on that has an early result, ends the batch or is {@code maxIndex}. */
+    private int findUnloggedCommand(int start, int maxIndex) {
+        int limit = Math.min(maxIndex, commands.getCommandCount());
+        int index = commands.findSingleApplyCommand(start);
+        while (index < limit && !commands.hasEarlyResult(index)) {
+            index = commands.findSingleApplyCommand(index + 1);
+        }
+        return Math.min(index, limit);
     }
 
     /** Reports the batch as decided, which answers its submission if it is the last. */
@@ -193,8 +269,10 @@ final class SubmittedBatch {
             batchEligibleCount--;
         }
         listener.onResults(Status.APPLIED, batchEligibleCount);
-        if (submission.completeBatch(applied)) {
-            listener.onSubmissionAnswered(submission.getCommandCount(), nowNs - submission.arrivalNs);
+        Submission owner = getSubmission();
+        if (owner.completeBatch(applied)) {
+            listener.onResults(Status.DUPLICATE, owner.copies.getCount());
+            listener.onSubmissionAnswered(owner.commandCount, nowNs - owner.arrivalNs);
         }
     }
 }

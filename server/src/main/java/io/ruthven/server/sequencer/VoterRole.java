@@ -50,10 +50,10 @@ final class VoterRole implements ReplicaRole {
     }
 
     @Override
-    public void tick(long nowNs, Applier applier, InternalCommandProposer internalCommands) {
+    public void tick(long nowNs, boolean isVersion2Active, InternalCommandProposer internalCommands) {
         internalCommands.proposeIfDue(peers.getCommonVersion());
         health.tick(nowNs);
-        if (applier.isLoaded() && applier.getState().getVersion() > 1) {
+        if (isVersion2Active) {
             raft.enableResumption();
         }
     }

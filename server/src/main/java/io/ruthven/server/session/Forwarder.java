@@ -8,6 +8,7 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Response.LeaderNotice;
+import io.ruthven.protocol.wire.SubmitView;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.Role;
 import io.ruthven.server.security.SourceSet;
@@ -34,14 +35,17 @@ final class Forwarder {
 
     /** Returns the connection for {@link #forwardRequest}, or null if this replica must answer {@code request}. */
     @Nullable
-    RequestConnection selectRoute(Request request) {
-        if (request instanceof Request.Submit submit) {
-            if (submit.attempt() > attempt) {
-                attempt = submit.attempt();
-                attemptRoute = connectToLeader(submit.term());
-            }
-            return attemptRoute;
+    RequestConnection selectRoute(SubmitView request) {
+        if (request.getAttempt() > attempt) {
+            attempt = request.getAttempt();
+            attemptRoute = connectToLeader(request.getTerm());
         }
+        return attemptRoute;
+    }
+
+    /** Does the same for a request other than a submission. */
+    @Nullable
+    RequestConnection selectRoute(Request request) {
         return request instanceof Request.TransferLeadership
                 ? connectToLeader(owner.getNotice().term())
                 : null;

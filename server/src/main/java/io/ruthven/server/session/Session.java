@@ -1,6 +1,8 @@
 package io.ruthven.server.session;
 
 import io.ruthven.client.transport.RequestConnection;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.command.CommandType;
@@ -12,13 +14,13 @@ import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Answer;
 import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.SubmitView;
 import io.ruthven.runtime.Connection;
 import io.ruthven.runtime.ConnectionHandler;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.Role;
 import io.ruthven.server.sequencer.Sequencer;
-import io.ruthven.server.sequencer.Submission;
-import io.ruthven.server.sequencer.SubmissionQueue;
+import io.ruthven.server.sequencer.SubmissionPipeline;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
@@ -58,8 +60,10 @@ final class Session implements ConnectionHandler {
 
     private final Queue<Runnable> fragmentRequests = new ArrayDeque<>();
     private final IdleTimeout idleTimeout;
+    private final ByteReader frameReader = new ByteReader(new byte[0]);
+    private final SubmitView submitView = new SubmitView();
     private Principal principal;
-    private SubmissionQueue submissions;
+    private SubmissionPipeline submissions;
 
     /** Null for a session that is itself forwarded, and for a client that does not expect forwarding. */
     private @Nullable Forwarder forwarder;
@@ -76,7 +80,7 @@ final class Session implements ConnectionHandler {
         this.output = new OutputBudget.Output(connection, this::close);
         this.principal = principal;
         this.protocolVersion = protocolVersion;
-        submissions = createQueue(principal);
+        submissions = createPipeline(principal);
         forwarder = protocolVersion > 1 ? new Forwarder(owner, principal) : null;
         connection.setFrameLimit(MAX_REQUEST_BYTES);
         idleTimeout = new IdleTimeout(owner.loop, connection, () -> outstandingCost > 0, this::close);
@@ -87,12 +91,18 @@ final class Session implements ConnectionHandler {
         idleTimeout.recordActivity();
         long requestId = Frame.NOTICE_ID;
         try {
-            Frame frame = Frame.decode(buffer, offset, length);
-            requestId = frame.requestId();
-            if (!(frame.message() instanceof Request request)) {
-                throw new MalformedDataException("expected a request, found a response");
+            int frameType = frameReader.wrap(buffer, offset, length).readUnsignedByte();
+            if (Frame.isSubmit(frameType)) {
+                requestId = frameReader.readVarLong();
+                handleSubmission(requestId, submitView.readFields(frameType, frameReader), length + SMALL_REQUEST_COST);
+            } else {
+                Frame frame = Frame.decode(buffer, offset, length);
+                requestId = frame.requestId();
+                if (!(frame.message() instanceof Request request)) {
+                    throw new MalformedDataException("expected a request, found a response");
+                }
+                handleRequest(requestId, request, length + estimateCost(request));
             }
-            handleRequest(requestId, request, length + estimateCost(request));
             updateReadInterest();
         } catch (MalformedDataException e) {
             // Later frames could overtake this one, so the connection cannot continue.
@@ -135,11 +145,14 @@ final class Session implements ConnectionHandler {
         isHeartbeatDue = submissionCost > 0 && connection.getUnsentBytes() < MAX_UNSENT_BYTES;
     }
 
-    private static SubmissionQueue createQueue(Principal principal) {
-        return new SubmissionQueue(
+    private SubmissionPipeline createPipeline(Principal principal) {
+        return new SubmissionPipeline(
+                owner.codec,
                 principal.name(),
                 new CommandPermissions(
-                        category -> AccessRules.allowsCategory(principal.role(), category), principal::maySubmitFor));
+                        category -> AccessRules.allowsCategory(principal.role(), category), principal::maySubmitFor),
+                protocolVersion,
+                this::completeSubmission);
     }
 
     private void close() {
@@ -147,26 +160,34 @@ final class Session implements ConnectionHandler {
         onClosed("closed by the replica");
     }
 
+    /** The commands are the rest of {@link #frameReader}. */
+    private void handleSubmission(long requestId, SubmitView request, int cost) {
+        RequestConnection route = forwarder == null ? null : forwarder.selectRoute(request);
+        if (route == null) {
+            submissions.addSubmission(requestId, request, frameReader, cost);
+        } else {
+            Forwarder.forwardRequest(
+                    route,
+                    request.readRequest(frameReader),
+                    response -> completeSubmission(encodeResponse(requestId, response), cost));
+        }
+        addSubmissionCost(cost);
+    }
+
+    private void completeSubmission(ByteWriter response, int cost) {
+        addSubmissionCost(-cost);
+        sendFrame(response);
+        updateReadInterest();
+    }
+
     private void handleRequest(long requestId, Request request, int cost) {
         outstandingCost += cost;
         RequestConnection route = forwarder == null ? null : forwarder.selectRoute(request);
         if (route != null) {
-            int forwardedCost = request instanceof Request.Submit ? cost : 0;
-            addSubmissionCost(forwardedCost);
-            Forwarder.forwardRequest(route, request, response -> {
-                addSubmissionCost(-forwardedCost);
-                completeRequest(requestId, cost, response);
-            });
+
+            Forwarder.forwardRequest(route, request, response -> completeRequest(requestId, cost, response));
         } else if (request instanceof Request.ForwardSession forward) {
             completeRequest(requestId, cost, acceptForwardedSession(forward));
-        } else if (request instanceof Request.Submit submit) {
-            Submission submission =
-                    owner.codec.decodeSubmission(submit, submissions, owner.clock.getMonotonicNs(), response -> {
-                        addSubmissionCost(-cost);
-                        completeRequest(requestId, cost, response);
-                    });
-            addSubmissionCost(cost);
-            owner.toSequencer.execute(() -> sequencer.addSubmission(submission));
         } else if (AccessRules.allowsRequest(principal, request)) {
             routeRequest(
                     request,
@@ -189,16 +210,17 @@ final class Session implements ConnectionHandler {
         Principal client = Forwarder.decodePrincipal(request);
         if (principal.role() == Role.REPLICA) {
             principal = client;
-            submissions = createQueue(client);
+            submissions = createPipeline(client);
         } else if (AccessRules.allowsCategory(client.role(), CommandType.Category.CUT)) {
             // A learner obtains only cuts, whichever principal it names.
-            submissions = createQueue(new Principal(client.name(), Role.READER));
+            submissions = createPipeline(new Principal(client.name(), Role.READER));
         }
         forwarder = null;
         return new Response.Done();
     }
 
     private void addSubmissionCost(int cost) {
+        outstandingCost += cost;
         submissionCost += cost;
         owner.submissionCost += cost;
         owner.scheduleHeartbeats();
@@ -233,7 +255,7 @@ final class Session implements ConnectionHandler {
         if (request instanceof Request.Read read && read.query() instanceof Query.Positions positions) {
             return positions.instrumentId() == 0 ? ACCOUNT_READ_COST : SMALL_REQUEST_COST;
         }
-        return request instanceof Request.Submit ? SMALL_REQUEST_COST : LARGE_REQUEST_COST;
+        return LARGE_REQUEST_COST;
     }
 
     private void onResponse(long requestId, int cost, Response response, Runnable onCopied) {
@@ -277,8 +299,16 @@ final class Session implements ConnectionHandler {
     }
 
     void sendResponse(long requestId, Response response) {
+        sendFrame(encodeResponse(requestId, response));
+    }
+
+    private ByteWriter encodeResponse(long requestId, Response response) {
+        return owner.encodeFrame(new Frame(requestId, response).downgradeTo(protocolVersion));
+    }
+
+    private void sendFrame(ByteWriter frame) {
         isHeartbeatDue = false;
-        owner.sendFrame(connection, new Frame(requestId, response).downgradeTo(protocolVersion));
+        connection.send(frame.getArray(), 0, frame.getLength());
         owner.outputBudget.recordOutput(output);
     }
 

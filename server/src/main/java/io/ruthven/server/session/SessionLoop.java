@@ -42,7 +42,7 @@ public final class SessionLoop {
         this.sequencer = sequencer;
         outputBudget = new OutputBudget(MAX_UNSENT_BYTES, clock);
         toSequencer = new Outbox(sequencer.getLoop());
-        codec = sequencer.addSubmissionCodec(sequencer.addSessionLoop(loop, this::broadcastNotice));
+        codec = sequencer.addSessionLoop(loop, toSequencer, this::broadcastNotice);
         loop.execute(() -> loop.addAgent(() -> {
             toSequencer.flush();
             return false;
@@ -64,9 +64,10 @@ public final class SessionLoop {
         return session;
     }
 
-    void sendFrame(Connection connection, Frame frame) {
+    /** The result is valid until the next call. */
+    ByteWriter encodeFrame(Frame frame) {
         frame.encode(frameWriter);
-        connection.send(frameWriter.getArray(), 0, frameWriter.getLength());
+        return frameWriter;
     }
 
     LeaderNotice getNotice() {

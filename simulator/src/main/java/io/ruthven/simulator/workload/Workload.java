@@ -30,11 +30,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends bookings, reads, cuts and administrative commands through several clients, open loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // A SimulatedClient checks every outcome itself.
 public final class Workload {
+    private static final long MAX_COPY_DELAY_NS = 3_000_000;
     private static final int CLIENT_COUNT = 3;
     private static final int OPERATIONS_PER_INVALID_REQUEST = 20;
     private static final int OPERATIONS_PER_COUNTER_BURST = 60;
@@ -107,7 +109,7 @@ public final class Workload {
                     startInvalidRequest(scheduler.drawElement(clients));
                 }
                 if (random.nextInt(OPERATIONS_PER_COUNTER_BURST) == 0) {
-                    generator.createCounterBurst().forEach(scheduler.drawElement(clients)::submitCommand);
+                    submitRedundantly(scheduler.drawElement(clients), generator.createCounterBurst());
                 }
                 scheduleOperation(meanIntervalNs);
             }
@@ -119,9 +121,11 @@ public final class Workload {
         if (percentile < 45) {
             client.submitCommand(generator.createBooking());
         } else if (percentile < 50) {
-            for (int count = random.nextInt(30); count > 0; count--) {
-                client.submitCommand(generator.createBooking());
-            }
+            submitRedundantly(
+                    client,
+                    Stream.generate(generator::createBooking)
+                            .limit(random.nextInt(30))
+                            .toList());
         } else if (percentile < 65) {
             client.submitCommand(generator.createBooking()).thenRun(() -> readRandomPositions(client));
         } else if (percentile < 91) {
@@ -135,6 +139,18 @@ public final class Workload {
             drawCutPosition().ifPresent(client::fetchCut);
         } else {
             startAdministration(client);
+        }
+    }
+
+    /** Often a second gateway repeats the commands, while they are in flight or soon afterwards. */
+    private void submitRedundantly(SimulatedClient client, List<? extends Command> commands) {
+        commands.forEach(client::submitCommand);
+        if (random.nextBoolean()) {
+            scheduler.scheduleEvent(random.nextLong(MAX_COPY_DELAY_NS), () -> {
+                if (running) {
+                    commands.forEach(scheduler.drawElement(clients)::submitCommand);
+                }
+            });
         }
     }
 

@@ -151,10 +151,17 @@ public final class Ledger {
         }
         if (result.status() == Status.DUPLICATE) {
             context.recordDuplicate(result.position());
-            result = context.isVersion1() ? result : TradeRules.explainDuplicate(context, bookings, result.position());
+            result = explainDuplicate(command, result.position());
         }
         context.recorder().recordCommand(command, result, principal);
         return result;
+    }
+
+    /** Returns the result, with its reason, of a retry of the bookings that applied at {@code originalPosition}. */
+    public Result explainDuplicate(Command command, long originalPosition) {
+        return context.isVersion1()
+                ? Result.ofDuplicate(originalPosition)
+                : TradeRules.explainDuplicate(context, IdentityCheck.getBookings(command), originalPosition);
     }
 
     /** Rejects a retired ID, and a definition that would reinterpret rows or pending amendments. */

@@ -36,7 +36,11 @@ public final class ClientCatalog {
         }
         entryRanges.wrap(payload, offset, position);
         while (entryRanges.advance()) {
-            additionCount += clients.getOrAdd(entryRanges.clientId).recordCommands(entryRanges) ? 1 : 0;
+            ClientRecord client = clients.getOrAdd(entryRanges.clientId);
+            client.discardResultsBefore(entryRanges.oldestPending);
+            do {
+                additionCount += client.recordCommands(entryRanges) ? 1 : 0;
+            } while (entryRanges.isContinued() && entryRanges.advance());
         }
         entryRanges.wrap(payload, offset, position);
     }

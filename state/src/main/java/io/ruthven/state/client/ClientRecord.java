@@ -50,7 +50,7 @@ final class ClientRecord {
 
     /** Returns whether commands were skipped. The leader answered those without logging them. */
     boolean recordCommands(SequenceRange logged) {
-        discardResultsBefore(logged.oldestPending);
+
         long firstSkipped = Math.max(nextSequence, firstRetainedSequence);
         boolean hasSkipped = firstSkipped < logged.firstSequence;
         if (hasSkipped) {

@@ -6,6 +6,9 @@ import io.ruthven.protocol.wire.ClientSequence;
 
 /** A cursor over the ranges of one log entry. A range gives consecutive commands their client and their numbers. */
 public final class SequenceRange {
+    /** Each range ends with the skipped count of its continuation, or with this value. */
+    private static final int NO_CONTINUATION = 0;
+
     long clientId;
     long firstSequence;
     long oldestPending;
@@ -14,6 +17,7 @@ public final class SequenceRange {
 
     private final ByteReader reader = new ByteReader(new byte[0]);
     private long entryPosition;
+    private int nextSkippedCount;
 
     /**
      * Appends a range.
@@ -25,7 +29,13 @@ public final class SequenceRange {
             ByteWriter writer, ClientSequence sequence, int submissionIndex, int entryIndex, int commandCount) {
         long first = sequence.first() + submissionIndex;
         writer.writeLong(sequence.clientId()).writeVarLong(first).writeVarLong(first - sequence.oldestPending());
-        writer.writeVarLong(entryIndex).writeVarLong(commandCount);
+        writer.writeVarLong(entryIndex).writeVarLong(commandCount).writeByte(NO_CONTINUATION);
+    }
+
+    /** Appends a range that follows the previous one directly in the entry, and after {@code skippedCount} > 0 of its client's numbers. */
+    public static void encodeContinuation(ByteWriter writer, int skippedCount, int commandCount) {
+        writer.setLength(writer.getLength() - 1);
+        writer.writeVarLong(skippedCount).writeVarLong(commandCount).writeByte(NO_CONTINUATION);
     }
 
     /** Moves before the first range of an entry whose first command has {@code position}. */
@@ -34,18 +44,30 @@ public final class SequenceRange {
         entryPosition = position;
         firstPosition = position;
         commandCount = 0;
+        nextSkippedCount = NO_CONTINUATION;
     }
 
     boolean advance() {
         if (!reader.hasRemaining()) {
             return false;
         }
-        clientId = reader.readLong();
-        firstSequence = reader.readVarLong();
-        oldestPending = firstSequence - reader.readVarLong();
-        firstPosition = entryPosition + reader.readVarLong();
+        if (isContinued()) {
+            firstSequence += (long) commandCount + nextSkippedCount;
+            firstPosition += commandCount;
+        } else {
+            clientId = reader.readLong();
+            firstSequence = reader.readVarLong();
+            oldestPending = firstSequence - reader.readVarLong();
+            firstPosition = entryPosition + reader.readVarLong();
+        }
         commandCount = reader.readVarInt(Integer.MAX_VALUE);
+        nextSkippedCount = reader.readVarInt(Integer.MAX_VALUE);
         return true;
+    }
+
+    /** Returns whether the next range has the same client. */
+    boolean isContinued() {
+        return nextSkippedCount != NO_CONTINUATION;
     }
 
     /** Moves forward to the range that contains {@code position}, and returns whether there is one. */

@@ -1,0 +1,64 @@
+package io.ruthven.server.copy;
+
+import io.ruthven.protocol.command.ResultSink;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The copies that were removed from one submission, in order, each with its original. Reusable. */
+public final class CopyList {
+    /** The epoch in which every original was admitted. */
+    long epoch;
+
+    /** Consecutive copies mostly have their originals in one batch, which is then listed once. */
+    private final List<PublishedBatch> batches = new ArrayList<>();
+
+    /** From the high bits: the index in the submission (32), in {@link #batches} (24) and in that batch (8). */
+    private long[] copies = {};
+
+    private int count;
+
+    public int getCount() {
+        return count;
+    }
+
+    /** Returns the index of a copy in its submission, or {@link Integer#MAX_VALUE} if {@code copyIndex} is the count. */
+    public int getSubmissionIndex(int copyIndex) {
+        return copyIndex < count ? (int) (copies[copyIndex] >>> Integer.SIZE) : Integer.MAX_VALUE;
+    }
+
+    /** Returns the number of remaining commands that precede a copy, or more than any if {@code copyIndex} is the count. */
+    public int getRemainingIndex(int copyIndex) {
+        return getSubmissionIndex(copyIndex) - copyIndex;
+    }
+
+    /** Returns the number of copies before the remaining command at {@code remainingIndex}, given that it is at least {@code minCount}. */
+    public int countCopiesBefore(int remainingIndex, int minCount) {
+        int copyCount = minCount;
+        while (getRemainingIndex(copyCount) <= remainingIndex) {
+            copyCount++;
+        }
+        return copyCount;
+    }
+
+    /** Requires that the submission has been decided. */
+    public void emitResult(int copyIndex, ResultSink sink) {
+        int original = (int) copies[copyIndex];
+        batches.get(original >>> Byte.SIZE).emitCopyResult(original & 0xFF, sink);
+    }
+
+    public void clear() {
+        count = 0;
+        batches.clear();
+    }
+
+    void addCopy(int submissionIndex, PublishedBatch batch, int batchIndex) {
+        if (count == 0 || batches.get(batches.size() - 1) != batch) {
+            batches.add(batch);
+        }
+        if (count == copies.length) {
+            copies = Arrays.copyOf(copies, Math.max(8, 2 * count));
+        }
+        copies[count++] = ((long) submissionIndex << Integer.SIZE) | ((batches.size() - 1L) << Byte.SIZE) | batchIndex;
+    }
+}

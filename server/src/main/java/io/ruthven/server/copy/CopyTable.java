@@ -1,0 +1,123 @@
+package io.ruthven.server.copy;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.Group;
+import io.ruthven.state.prepare.PreparedBatch;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Locates the newest fills of all session loops by the hash of their identity. A miss proves nothing, so entries may be
+ * overwritten at any time.
+ *
+ * <p>A copy takes its result from an original that the sequencer admitted in the current <em>epoch</em>. That original
+ * precedes the copy's submission in the log, so the client's later commands cannot overtake it or commit without it.
+ */
+public final class CopyTable {
+    /** From the low bits, an entry has the offset of a record in a ring, the ring's number, and bits of the hash. */
+    private static final int RING_NUMBER_SHIFT = Integer.SIZE;
+
+    private static final int TAG_SHIFT = RING_NUMBER_SHIFT + 12;
+    private static final int SLOT_COUNT = 1 << 17;
+    private static final Hasher64 HASHER = Hashing.komihash5_0();
+
+    private final AtomicLongArray slots = new AtomicLongArray(SLOT_COUNT);
+    private volatile FillRing[] rings = {};
+    private volatile long activeUntilPosition;
+    private volatile long epoch = 1;
+    private long minValidEpoch;
+
+    /** Returns the filter for one session loop. */
+    public CopyFilter createFilter() {
+        return new CopyFilter(this);
+    }
+
+    /** Reports that {@code commands}, with their fills in {@code published}, enter the open log entry. Runs on the sequencer. */
+    public void admitBatch(PreparedBatch commands, @Nullable PublishedBatch published) {
+        if (published != null) {
+            published.excludeUnloggedFills(commands);
+            published.epoch = epoch;
+        }
+        for (int index = 0; !commands.hasOnlyFills() && index < commands.getCommandCount(); index++) {
+            if (!commands.hasOnlyFills(index) && !commands.hasEarlyResult(index)) {
+                hideAffectedFills(Objects.requireNonNull(commands.getCommand(index)));
+            }
+        }
+    }
+
+    /** Hides the fills whose copies may have another result after {@code command}, which may also close a date. */
+    private void hideAffectedFills(Command command) {
+        if (command instanceof Group group) {
+            group.members().forEach(this::hideAffectedFills);
+        } else if (command instanceof Amendment amendment) {
+            byte[] key = amendment.originalId().toBytes();
+            slots.set(getSlot(hashKey(key, 0, key.length)), 0);
+        } else if (command.getType().getCategory() == CommandType.Category.ADMINISTRATION) {
+            startEpoch();
+        }
+    }
+
+    /** Reports that admitted batches may never be decided. Runs on the sequencer. */
+    public void abandonBatches() {
+        minValidEpoch = startEpoch();
+    }
+
+    /** Returns whether an original of {@code copies} may have been abandoned. Runs on the sequencer. */
+    public boolean isAbandoned(CopyList copies) {
+        return copies.getCount() > 0 && copies.epoch < minValidEpoch;
+    }
+
+    static long hashKey(byte[] buffer, int offset, int length) {
+        return HASHER.hashBytesToLong(buffer, offset, length) | Long.MIN_VALUE;
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    long getActiveUntilPosition() {
+        return activeUntilPosition;
+    }
+
+    void setActiveUntilPosition(long position) {
+        activeUntilPosition = position;
+    }
+
+    synchronized FillRing addRing() {
+        FillRing[] extended = Arrays.copyOf(rings, rings.length + 1);
+        extended[rings.length] = new FillRing(rings.length);
+        rings = extended;
+        return extended[extended.length - 1];
+    }
+
+    /** Returns the entry of a fill that most likely has {@code hash}, or 0. */
+    long findEntry(long hash) {
+        long entry = slots.getAcquire(getSlot(hash));
+        return (entry ^ hash) >>> TAG_SHIFT == 0 ? entry : 0;
+    }
+
+    void putEntry(long hash, FillRing ring, int recordOffset) {
+        long location = ((long) ring.number << RING_NUMBER_SHIFT) | Integer.toUnsignedLong(recordOffset);
+        slots.setRelease(getSlot(hash), (hash & (-1L << TAG_SHIFT)) | location);
+    }
+
+    FillRing getRing(long entry) {
+        return rings[(int) ((entry & ~(-1L << TAG_SHIFT)) >>> RING_NUMBER_SHIFT)];
+    }
+
+    private long startEpoch() {
+        long next = epoch + 1;
+        epoch = next;
+        return next;
+    }
+
+    private static int getSlot(long hash) {
+        return (int) hash & (SLOT_COUNT - 1);
+    }
+}

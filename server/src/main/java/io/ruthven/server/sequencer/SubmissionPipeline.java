@@ -1,0 +1,117 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.CommandPermissions;
+import io.ruthven.protocol.wire.SubmitView;
+import java.util.ArrayDeque;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Takes the submissions of one connection to the sequencer, in order. It runs on the session loop, where it removes
+ * copies, prepares the other commands and answers retries. While a retry's original is read from disk, only this
+ * connection waits.
+ */
+public final class SubmissionPipeline {
+    /** Bounds how long a large frame delays the other connections of the loop. */
+    private static final int MAX_BATCHES_PER_TURN = 4;
+
+    private static final int MAX_LOOKUP_COUNT = 16;
+
+    /** A replay's lookup reads many blocks. Beyond this many on one loop, each connection has only one at a time. */
+    private static final int MAX_LOOP_REPLAY_LOOKUP_COUNT = 3;
+
+    final SubmissionQueue queue;
+    private final SubmissionCodec codec;
+    private final int protocolVersion;
+    private final ObjIntConsumer<ByteWriter> responder;
+    private final ArrayDeque<Submission> unprepared = new ArrayDeque<>();
+
+    /** These precede {@link #unprepared}, and the first waits for a lookup. */
+    private final ArrayDeque<Submission> prepared = new ArrayDeque<>();
+
+    private final Runnable turnTask = this::runScheduledTurn;
+    private boolean isTurnScheduled;
+    private int lookupCount;
+    private int replayLookupCount;
+
+    /** {@code responder} receives each encoded response, which is valid during the call, with the cost of its submission. */
+    public SubmissionPipeline(
+            SubmissionCodec codec,
+            String principal,
+            CommandPermissions permissions,
+            int protocolVersion,
+            ObjIntConsumer<ByteWriter> responder) {
+        this.queue = new SubmissionQueue(principal, permissions);
+        this.codec = codec;
+        this.protocolVersion = protocolVersion;
+        this.responder = responder;
+    }
+
+    /**
+     * Copies {@code request} and its {@code commands}. An invalid command is rejected on its own.
+     *
+     * @throws MalformedDataException if the boundaries between the commands cannot be determined
+     */
+    public void addSubmission(long requestId, SubmitView request, ByteReader commands, int cost) {
+        Submission submission = codec.decodeSubmission(request, commands, queue.permissions);
+        submission.setPipeline(this);
+        submission.requestId = requestId;
+        submission.cost = cost;
+        unprepared.add(submission);
+        advanceSubmissions();
+    }
+
+    void completeLookup(SubmittedBatch batch) {
+        countLookups(batch, -1);
+        advanceSubmissions();
+    }
+
+    void sendResponse(Submission submission) {
+        responder.accept(codec.encodeResponse(submission, protocolVersion), submission.cost);
+    }
+
+    private void runScheduledTurn() {
+        isTurnScheduled = false;
+        advanceSubmissions();
+    }
+
+    private void advanceSubmissions() {
+        for (int batchCount = 0; !isTurnScheduled && !unprepared.isEmpty() && canStartLookup(); batchCount++) {
+            if (batchCount == MAX_BATCHES_PER_TURN) {
+                isTurnScheduled = true;
+                codec.loop.execute(turnTask);
+            } else {
+                prepareNextBatch();
+            }
+        }
+        while (!prepared.isEmpty() && prepared.element().lookupCount == 0) {
+            codec.toSequencer.execute(prepared.remove().admissionTask);
+        }
+    }
+
+    private boolean canStartLookup() {
+        return lookupCount < MAX_LOOKUP_COUNT
+                && (replayLookupCount == 0 || codec.replayLookupCount < MAX_LOOP_REPLAY_LOOKUP_COUNT);
+    }
+
+    private void prepareNextBatch() {
+        SubmittedBatch batch = codec.prepareBatch(unprepared.element());
+        if (batch != null) {
+            countLookups(batch, 1);
+        }
+        if (unprepared.element().isPrepared()) {
+            prepared.add(unprepared.remove());
+        }
+    }
+
+    private void countLookups(SubmittedBatch batch, int change) {
+        batch.getSubmission().lookupCount += change;
+        lookupCount += change;
+        if (batch.isLikelyReplay()) {
+            replayLookupCount += change;
+            codec.replayLookupCount += change;
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.ruthven.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.client.ClientSettings;
+import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.simulator.cluster.SimulatedClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A second gateway repeats the fills of the first. */
+class CopyScenarioTest extends ThreeReplicaFixture {
+    private final SimulatedClient dropCopy = cluster.startClient(ClientSettings.DEFAULT);
+    private final List<Fill> fills = createFills(20);
+
+    @BeforeEach
+    void activateCopyTable() {
+        List<Fill> earlier = createFills(40);
+        awaitResults(submitFills(scenario.client, earlier));
+        awaitResults(submitFills(dropCopy, earlier));
+        cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void copiesOfFillsInFlightAreNotLogged() {
+        List<CompletableFuture<Result>> originals = submitWithoutCommit();
+        List<CompletableFuture<Result>> copies = submitFills(dropCopy, fills);
+        CompletableFuture<Result> next = dropCopy.submitCommand(scenario.createFill());
+        resumeCommits();
+
+        List<Long> positions =
+                awaitResults(originals).stream().map(Result::position).toList();
+        assertThat(awaitResults(copies))
+                .isEqualTo(positions.stream().map(Result::ofDuplicate).toList());
+        assertThat(cluster.awaitResult(next)).isEqualTo(Result.ofApplied(positions.get(0) + fills.size()));
+    }
+
+    @Test
+    void copyInFlightReportsACancelThatPrecededItsOriginal() {
+        scenario.submitCommand(createCancel(fills.get(3)));
+        submitWithoutCommit();
+        List<CompletableFuture<Result>> copies = submitFills(dropCopy, fills);
+        resumeCommits();
+
+        assertThat(cluster.awaitResult(copies.get(3)))
+                .extracting(Result::status, Result::reason)
+                .containsExactly(Status.DUPLICATE, Reason.CANCELLED);
+        assertThat(cluster.awaitResult(copies.get(4)).reason()).isEqualTo(Reason.NONE);
+    }
+
+    @Test
+    void copiesKeepTheirOrderIfTheLeaderOfTheirOriginalsIsLost() {
+        submitWithoutCommit();
+        List<CompletableFuture<Result>> copies = submitFills(dropCopy, fills);
+        Result next = cluster.awaitResult(dropCopy.submitCommand(scenario.createFill()));
+        resumeCommits();
+
+        assertThat(awaitResults(copies)).allMatch(copy -> copy.isSuccess() && copy.position() < next.position());
+    }
+
+    @Test
+    void laterCopiesSeeCancelsConflictsAndClosedDates() {
+        List<Result> originals = awaitResults(submitFills(scenario.client, fills));
+        scenario.submitCommand(createCancel(fills.get(0)));
+        Fill changed = new Fill(fills.get(1).id(), fills.get(2).execution());
+
+        assertThat(awaitResults(submitFills(dropCopy, List.of(fills.get(0), changed, fills.get(2)))))
+                .containsExactly(
+                        new Result(Status.DUPLICATE, originals.get(0).position(), Reason.CANCELLED),
+                        Result.ofConflict(originals.get(1).position()),
+                        Result.ofDuplicate(originals.get(2).position()));
+        scenario.deleteHistory();
+        assertThat(awaitResults(submitFills(dropCopy, fills))).containsOnly(Result.ofUnknown(Reason.DATE_CLOSED));
+    }
+
+    private List<CompletableFuture<Result>> submitWithoutCommit() {
+        List<String> followerHosts = List.of(b.getHost(), c.getHost());
+        cluster.getNetwork()
+                .setPartition((sender, recipient) -> sender.equals(a.getHost()) && followerHosts.contains(recipient));
+        List<CompletableFuture<Result>> results = submitFills(scenario.client, fills);
+        cluster.runFor(Duration.ofMillis(10));
+        return results;
+    }
+
+    private void resumeCommits() {
+        cluster.runFor(Duration.ofMillis(10));
+        cluster.getNetwork().healPartition();
+    }
+
+    private List<Fill> createFills(int count) {
+        return Stream.generate(scenario::createFill).limit(count).toList();
+    }
+
+    private static Cancel createCancel(Fill fill) {
+        return new Cancel(new FillId(fill.id().tradeDate(), fill.id().source(), "cancel"), fill.id());
+    }
+
+    private static List<CompletableFuture<Result>> submitFills(SimulatedClient client, List<Fill> batch) {
+        return batch.stream().map(client::submitCommand).toList();
+    }
+
+    private List<Result> awaitResults(List<CompletableFuture<Result>> calls) {
+        return calls.stream().map(cluster::awaitResult).toList();
+    }
+}
