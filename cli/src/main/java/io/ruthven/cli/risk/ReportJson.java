@@ -1,5 +1,9 @@
 package io.ruthven.cli.risk;
 
+import io.ruthven.cli.framework.JsonObject.FieldWriter;
+import io.ruthven.cli.framework.JsonObject.Streamed;
+import java.util.stream.IntStream;
+import java.util.Collections;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Account;
@@ -28,14 +32,15 @@ final class ReportJson {
     static final String MODEL_NOTE =
             "The model is linear: it has no gamma, vega or time decay unless --scenario-profits supplies them.";
 
-    private static final List<String> FIGURE_NAMES =
+    private static final Comparator<AccountRisk> BY_ACCOUNT_ID = Comparator.comparingInt(risk -> risk.account().id());
+private static final List<String> FIGURE_NAMES =
             List.of("profit", "profit_since_eod", "gross_exposure", "net_exposure", "var", "es");
 
     private final RiskReport report;
     private final EndOfDayBaseline baseline;
     private final @Nullable RiskReport previous;
     private final Map<String, @Nullable RiskFigures> previousDesks = new HashMap<>();
-    private final Map<Integer, @Nullable RiskFigures> previousAccounts = new HashMap<>();
+    
 
     /** {@code previous} is a report in the same currency to show the changes against. */
     ReportJson(RiskReport report, EndOfDayBaseline baseline, @Nullable RiskReport previous) {
@@ -44,8 +49,7 @@ final class ReportJson {
         this.previous = previous;
         if (previous != null) {
             previous.desks().forEach(desk -> previousDesks.put(desk.desk(), desk.figures()));
-            previous.accounts()
-                    .forEach(risk -> previousAccounts.put(risk.account().id(), risk.figures()));
+            
         }
     }
 
@@ -59,28 +63,10 @@ final class ReportJson {
         if (previous != null) {
             json.put("previous_position", previous.cutHeader().position());
         }
-        // Lazy, so that the objects of 400,000 accounts are never in memory together.
-        List<JsonObject> accounts = new AbstractList<>() {
-            @Override
-            public JsonObject get(int index) {
-                return describeAccount(report.accounts().get(index));
-            }
-
-            @Override
-            public int size() {
-                return report.accounts().size();
-            }
-        };
-        return json.put(
-                        "firm",
-                        putFigures(
-                                new JsonObject(),
-                                report.firm(),
-                                report.listAccounts(),
-                                previous == null ? null : previous.firm()))
-                .put("desks", report.desks().stream().map(this::describeDesk).toList())
-                .put("accounts", accounts);
-    }
+return json.put("firm", describeFirm())
+.put("desks", report.desks().stream().map(this::describeDesk).toList())
+.put("accounts", IntStream.range(0, report.accounts().size()).mapToObj(this::describeAccount).toList());
+}
 
     static JsonObject describeInputs(RiskReport report, EndOfDayBaseline baseline) {
         CutHeader header = report.cutHeader();
@@ -118,64 +104,64 @@ final class ReportJson {
                 .toList();
     }
 
-    private JsonObject describeDesk(DeskRisk desk) {
-        return putFigures(
-                new JsonObject().put("desk", desk.desk()),
-                desk.figures(),
-                desk.accounts(),
-                previousDesks.get(desk.desk()));
-    }
+private Streamed describeFirm() {
+return json -> putFigures(json, report.firm(), report.listAccounts(), previous == null ? null : previous.firm());
+}
 
-    private JsonObject describeAccount(AccountRisk risk) {
-        Account account = risk.account();
-        JsonObject json = new JsonObject()
-                .put("account_id", account.id())
-                .put("name", account.name())
-                .put("desk", account.desk());
-        return putFigures(json, risk.figures(), List.of(account), previousAccounts.get(account.id()));
-    }
+private Streamed describeDesk(DeskRisk desk) {
+return json -> putFigures(json.put("desk", desk.desk()), desk.figures(), desk.accounts(), previousDesks.get(desk.desk()));
+}
 
-    private JsonObject putFigures(
-            JsonObject json, @Nullable RiskFigures figures, List<Account> accounts, @Nullable RiskFigures earlier) {
-        if (figures == null) {
-            FIGURE_NAMES.forEach(name -> json.put(name, null));
-            return json.put("top_instruments", List.of());
-        }
-        json.put("profit", figures.amounts().profit())
-                .put("profit_since_eod", baseline.computeProfitSince(figures, accounts))
-                .put("gross_exposure", figures.amounts().grossExposure())
-                .put("net_exposure", figures.amounts().netExposure())
-                .put("var", figures.valueAtRisk())
-                .put("es", figures.expectedShortfall());
-        if (earlier != null) {
-            json.put(
-                    "change",
-                    new JsonObject()
-                            .put(
-                                    "profit",
-                                    figures.amounts()
-                                            .profit()
-                                            .subtract(earlier.amounts().profit()))
-                            .put("var", figures.valueAtRisk() - earlier.valueAtRisk())
-                            .put("es", figures.expectedShortfall() - earlier.expectedShortfall()));
-        }
-        if (!figures.topAccounts().isEmpty()) {
-            json.put("top_accounts", describeContributors(figures.topAccounts(), "account_id", "name"));
-        }
-        return json.put("top_instruments", describeContributors(figures.topInstruments(), "instrument_id", "symbol"));
-    }
+private Streamed describeAccount(int index) {
+return json -> {
+AccountRisk risk = report.accounts().get(index);
+Account account = risk.account();
+json.put("account_id", account.id()).put("name", account.name()).put("desk", account.desk());
+putFigures(json, risk.figures(), List.of(account), findPreviousFigures(risk, index));
+};
+}
 
-    private static List<JsonObject> describeContributors(
-            List<Contributor> contributors, String idField, String nameField) {
-        List<JsonObject> objects = new ArrayList<>(contributors.size());
-        for (Contributor contributor : contributors) {
-            objects.add(new JsonObject()
-                    .put(idField, contributor.id())
-                    .put(nameField, contributor.name())
-                    .put("es", contributor.expectedShortfall()));
-        }
-        return objects;
-    }
+/** An account keeps its index unless one with a lower ID was added. */
+private @Nullable RiskFigures findPreviousFigures(AccountRisk risk, int index) {
+List<AccountRisk> accounts = previous == null ? List.of() : previous.accounts();
+int previousIndex = index < accounts.size() && BY_ACCOUNT_ID.compare(accounts.get(index), risk) == 0 ? index : Collections.binarySearch(accounts, risk, BY_ACCOUNT_ID);
+return previousIndex < 0 ? null : accounts.get(previousIndex).figures();
+}
+
+private void putFigures(FieldWriter json, @Nullable RiskFigures figures, List<Account> accounts, @Nullable RiskFigures earlier) {
+if (figures == null) {
+FIGURE_NAMES.forEach(name -> json.put(name, null));
+json.put("top_instruments", List.of());
+return;
+}
+json.put("profit", figures.amounts().profit())
+.put("profit_since_eod", baseline.computeProfitSince(figures, accounts))
+.put("gross_exposure", figures.amounts().grossExposure())
+.put("net_exposure", figures.amounts().netExposure())
+.put("var", figures.valueAtRisk())
+.put("es", figures.expectedShortfall());
+if (earlier != null) {
+json.put("change", describeChange(figures, earlier));
+}
+if (!figures.topAccounts().isEmpty()) {
+json.put("top_accounts", describeContributors(figures.topAccounts(), "account_id", "name"));
+}
+json.put("top_instruments", describeContributors(figures.topInstruments(), "instrument_id", "symbol"));
+}
+
+private static Streamed describeChange(RiskFigures figures, RiskFigures earlier) {
+return json -> json.put("profit", figures.amounts().profit().subtract(earlier.amounts().profit()))
+.put("var", figures.valueAtRisk() - earlier.valueAtRisk())
+.put("es", figures.expectedShortfall() - earlier.expectedShortfall());
+}
+
+private static List<Streamed> describeContributors(List<Contributor> contributors, String idField, String nameField) {
+List<Streamed> objects = new ArrayList<>(contributors.size());
+for (Contributor contributor : contributors) {
+objects.add(json -> json.put(idField, contributor.id()).put(nameField, contributor.name()).put("es", contributor.expectedShortfall()));
+}
+return objects;
+}
 
     static List<JsonObject> describeOverrides(RiskReport report) {
         List<JsonObject> objects = new ArrayList<>();

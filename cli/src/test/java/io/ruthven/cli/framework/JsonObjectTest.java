@@ -1,5 +1,7 @@
 package io.ruthven.cli.framework;
 
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,7 +28,17 @@ class JsonObjectTest {
     }
 
     @Test
-    void writesExactNumbersAsPlainStrings() {
+void longListHasTheSameTextInAStreamAndInAWriter() {
+JsonObject json = new JsonObject().put("names", IntStream.range(0, 1025).mapToObj(index -> "é" + index).toList());
+StringWriter text = new StringWriter();
+ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+json.writeJson(text);
+json.writeJson(bytes);
+
+assertThat(bytes.toString(StandardCharsets.UTF_8)).isEqualTo(text.toString()).contains("\"é511\",\"é512\"");
+}
+
+@Test void writesExactNumbersAsPlainStrings() {
         StringWriter writer = new StringWriter();
         new JsonObject()
                 .put(
