@@ -1,15 +1,14 @@
 package io.ruthven.cli.framework;
 
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.export.OrderedPipeline;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,19 +34,19 @@ public final class JsonObject {
 
     private final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
 
-/** An object that computes its fields as they are written, for arrays that are too long to hold as maps. */
-@FunctionalInterface
-public interface Streamed {
-void writeFields(FieldWriter writer);
-}
+    /** An object that computes its fields as they are written, for arrays that are too long to hold as maps. */
+    @FunctionalInterface
+    public interface Streamed {
+        void writeFields(FieldWriter writer);
+    }
 
-public record FieldWriter(JsonGenerator generator) {
-/** Converts {@code value} as {@link JsonObject#put} does. */
-public FieldWriter put(String name, @Nullable Object value) {
-writeValue(generator.writeName(name), value);
-return this;
-}
-}
+    public record FieldWriter(JsonGenerator generator) {
+        /** Converts {@code value} as {@link JsonObject#put} does. */
+        public FieldWriter put(String name, @Nullable Object value) {
+            writeValue(generator.writeName(name), value);
+            return this;
+        }
+    }
 
     /**
      * Sets a field. Null, booleans, integers, doubles, {@link JsonObject} and {@link Iterable} map to their JSON types.
@@ -123,14 +122,15 @@ return this;
         } else if (value instanceof Boolean flag) {
             generator.writeBoolean(flag);
         } else if (value instanceof Streamed object) {
-generator.writeStartObject();
-object.writeFields(new FieldWriter(generator));
-generator.writeEndObject();
-} else if (value instanceof JsonObject object) {
+            generator.writeStartObject();
+            object.writeFields(new FieldWriter(generator));
+            generator.writeEndObject();
+        } else if (value instanceof JsonObject object) {
             generator.writeStartObject();
             object.fields.forEach((name, field) -> writeValue(generator.writeName(name), field));
             generator.writeEndObject();
-        } else if (value instanceof List<?> elements && elements.size() > ELEMENTS_PER_BLOCK ) { writeArrayInParallel(generator, elements);
+        } else if (value instanceof List<?> elements && elements.size() > ELEMENTS_PER_BLOCK) {
+            writeArrayInParallel(generator, elements);
         } else if (value instanceof Iterable<?> elements && !(value instanceof Path)) {
             generator.writeStartArray();
             elements.forEach(element -> writeValue(generator, element));
@@ -140,47 +140,48 @@ generator.writeEndObject();
         }
     }
 
-private static void writeArrayInParallel(JsonGenerator generator, List<?> elements) {
-generator.writeStartArray();
-try {
-OrderedPipeline.processBlocks((elements.size() - 1) / ELEMENTS_PER_BLOCK + 1, () -> new ElementEncoder(elements, generator));
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-generator.writeEndArray();
-}
+    private static void writeArrayInParallel(JsonGenerator generator, List<?> elements) {
+        generator.writeStartArray();
+        try {
+            OrderedPipeline.processBlocks(
+                    (elements.size() - 1) / ELEMENTS_PER_BLOCK + 1, () -> new ElementEncoder(elements, generator));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        generator.writeEndArray();
+    }
 
-/** Encodes a block as an array of its own, and appends the bytes between its brackets to {@code target}. */
-private static final class ElementEncoder extends ByteArrayOutputStream implements OrderedPipeline.BlockEncoder {
-private final List<?> elements;
-private final JsonGenerator target;
-private int start;
+    /** Encodes a block as an array of its own, and appends the bytes between its brackets to {@code target}. */
+    private static final class ElementEncoder extends ByteArrayOutputStream implements OrderedPipeline.BlockEncoder {
+        private final List<?> elements;
+        private final JsonGenerator target;
+        private int start;
 
-ElementEncoder(List<?> elements, JsonGenerator target) {
-this.elements = elements;
-this.target = target;
-}
+        ElementEncoder(List<?> elements, JsonGenerator target) {
+            this.elements = elements;
+            this.target = target;
+        }
 
-@Override
-public void encodeBlock(int blockIndex) {
-start = blockIndex * ELEMENTS_PER_BLOCK;
-reset();
-try (JsonGenerator generator = FACTORY.createGenerator(ObjectWriteContext.empty(), this)) {
-writeValue(generator, elements.subList(start, Math.min(elements.size(), start + ELEMENTS_PER_BLOCK)));
-}
-}
+        @Override
+        public void encodeBlock(int blockIndex) {
+            start = blockIndex * ELEMENTS_PER_BLOCK;
+            reset();
+            try (JsonGenerator generator = FACTORY.createGenerator(ObjectWriteContext.empty(), this)) {
+                writeValue(generator, elements.subList(start, Math.min(elements.size(), start + ELEMENTS_PER_BLOCK)));
+            }
+        }
 
-@Override
-public void writeBlock() throws IOException {
-if (start > 0) {
-target.writeRaw(',');
-}
-if (target.streamWriteOutputTarget() instanceof OutputStream output) {
-target.flush();
-output.write(buf, 1, count - 2);
-} else {
-target.writeRaw(new String(buf, 1, count - 2, StandardCharsets.UTF_8));
-}
-}
-}
+        @Override
+        public void writeBlock() throws IOException {
+            if (start > 0) {
+                target.writeRaw(',');
+            }
+            if (target.streamWriteOutputTarget() instanceof OutputStream output) {
+                target.flush();
+                output.write(buf, 1, count - 2);
+            } else {
+                target.writeRaw(new String(buf, 1, count - 2, StandardCharsets.UTF_8));
+            }
+        }
+    }
 }

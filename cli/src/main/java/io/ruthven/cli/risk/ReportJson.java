@@ -1,10 +1,8 @@
 package io.ruthven.cli.risk;
 
+import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.JsonObject.FieldWriter;
 import io.ruthven.cli.framework.JsonObject.Streamed;
-import java.util.stream.IntStream;
-import java.util.Collections;
-import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.SourceStatistics;
@@ -16,8 +14,8 @@ import io.ruthven.risk.report.RiskReport;
 import io.ruthven.risk.report.RiskReport.AccountRisk;
 import io.ruthven.risk.report.RiskReport.DeskRisk;
 import java.time.LocalDate;
-import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a report. It depends on the report's inputs alone; ages are measured at the cut's logged time. */
@@ -32,15 +31,15 @@ final class ReportJson {
     static final String MODEL_NOTE =
             "The model is linear: it has no gamma, vega or time decay unless --scenario-profits supplies them.";
 
-    private static final Comparator<AccountRisk> BY_ACCOUNT_ID = Comparator.comparingInt(risk -> risk.account().id());
-private static final List<String> FIGURE_NAMES =
+    private static final Comparator<AccountRisk> BY_ACCOUNT_ID =
+            Comparator.comparingInt(risk -> risk.account().id());
+    private static final List<String> FIGURE_NAMES =
             List.of("profit", "profit_since_eod", "gross_exposure", "net_exposure", "var", "es");
 
     private final RiskReport report;
     private final EndOfDayBaseline baseline;
     private final @Nullable RiskReport previous;
     private final Map<String, @Nullable RiskFigures> previousDesks = new HashMap<>();
-    
 
     /** {@code previous} is a report in the same currency to show the changes against. */
     ReportJson(RiskReport report, EndOfDayBaseline baseline, @Nullable RiskReport previous) {
@@ -49,7 +48,6 @@ private static final List<String> FIGURE_NAMES =
         this.previous = previous;
         if (previous != null) {
             previous.desks().forEach(desk -> previousDesks.put(desk.desk(), desk.figures()));
-            
         }
     }
 
@@ -63,10 +61,14 @@ private static final List<String> FIGURE_NAMES =
         if (previous != null) {
             json.put("previous_position", previous.cutHeader().position());
         }
-return json.put("firm", describeFirm())
-.put("desks", report.desks().stream().map(this::describeDesk).toList())
-.put("accounts", IntStream.range(0, report.accounts().size()).mapToObj(this::describeAccount).toList());
-}
+        return json.put("firm", describeFirm())
+                .put("desks", report.desks().stream().map(this::describeDesk).toList())
+                .put(
+                        "accounts",
+                        IntStream.range(0, report.accounts().size())
+                                .mapToObj(this::describeAccount)
+                                .toList());
+    }
 
     static JsonObject describeInputs(RiskReport report, EndOfDayBaseline baseline) {
         CutHeader header = report.cutHeader();
@@ -104,64 +106,74 @@ return json.put("firm", describeFirm())
                 .toList();
     }
 
-private Streamed describeFirm() {
-return json -> putFigures(json, report.firm(), report.listAccounts(), previous == null ? null : previous.firm());
-}
+    private Streamed describeFirm() {
+        return json ->
+                putFigures(json, report.firm(), report.listAccounts(), previous == null ? null : previous.firm());
+    }
 
-private Streamed describeDesk(DeskRisk desk) {
-return json -> putFigures(json.put("desk", desk.desk()), desk.figures(), desk.accounts(), previousDesks.get(desk.desk()));
-}
+    private Streamed describeDesk(DeskRisk desk) {
+        return json -> putFigures(
+                json.put("desk", desk.desk()), desk.figures(), desk.accounts(), previousDesks.get(desk.desk()));
+    }
 
-private Streamed describeAccount(int index) {
-return json -> {
-AccountRisk risk = report.accounts().get(index);
-Account account = risk.account();
-json.put("account_id", account.id()).put("name", account.name()).put("desk", account.desk());
-putFigures(json, risk.figures(), List.of(account), findPreviousFigures(risk, index));
-};
-}
+    private Streamed describeAccount(int index) {
+        return json -> {
+            AccountRisk risk = report.accounts().get(index);
+            Account account = risk.account();
+            json.put("account_id", account.id()).put("name", account.name()).put("desk", account.desk());
+            putFigures(json, risk.figures(), List.of(account), findPreviousFigures(risk, index));
+        };
+    }
 
-/** An account keeps its index unless one with a lower ID was added. */
-private @Nullable RiskFigures findPreviousFigures(AccountRisk risk, int index) {
-List<AccountRisk> accounts = previous == null ? List.of() : previous.accounts();
-int previousIndex = index < accounts.size() && BY_ACCOUNT_ID.compare(accounts.get(index), risk) == 0 ? index : Collections.binarySearch(accounts, risk, BY_ACCOUNT_ID);
-return previousIndex < 0 ? null : accounts.get(previousIndex).figures();
-}
+    /** An account keeps its index unless one with a lower ID was added. */
+    private @Nullable RiskFigures findPreviousFigures(AccountRisk risk, int index) {
+        List<AccountRisk> accounts = previous == null ? List.of() : previous.accounts();
+        int previousIndex = index < accounts.size() && BY_ACCOUNT_ID.compare(accounts.get(index), risk) == 0
+                ? index
+                : Collections.binarySearch(accounts, risk, BY_ACCOUNT_ID);
+        return previousIndex < 0 ? null : accounts.get(previousIndex).figures();
+    }
 
-private void putFigures(FieldWriter json, @Nullable RiskFigures figures, List<Account> accounts, @Nullable RiskFigures earlier) {
-if (figures == null) {
-FIGURE_NAMES.forEach(name -> json.put(name, null));
-json.put("top_instruments", List.of());
-return;
-}
-json.put("profit", figures.amounts().profit())
-.put("profit_since_eod", baseline.computeProfitSince(figures, accounts))
-.put("gross_exposure", figures.amounts().grossExposure())
-.put("net_exposure", figures.amounts().netExposure())
-.put("var", figures.valueAtRisk())
-.put("es", figures.expectedShortfall());
-if (earlier != null) {
-json.put("change", describeChange(figures, earlier));
-}
-if (!figures.topAccounts().isEmpty()) {
-json.put("top_accounts", describeContributors(figures.topAccounts(), "account_id", "name"));
-}
-json.put("top_instruments", describeContributors(figures.topInstruments(), "instrument_id", "symbol"));
-}
+    private void putFigures(
+            FieldWriter json, @Nullable RiskFigures figures, List<Account> accounts, @Nullable RiskFigures earlier) {
+        if (figures == null) {
+            FIGURE_NAMES.forEach(name -> json.put(name, null));
+            json.put("top_instruments", List.of());
+            return;
+        }
+        json.put("profit", figures.amounts().profit())
+                .put("profit_since_eod", baseline.computeProfitSince(figures, accounts))
+                .put("gross_exposure", figures.amounts().grossExposure())
+                .put("net_exposure", figures.amounts().netExposure())
+                .put("var", figures.valueAtRisk())
+                .put("es", figures.expectedShortfall());
+        if (earlier != null) {
+            json.put("change", describeChange(figures, earlier));
+        }
+        if (!figures.topAccounts().isEmpty()) {
+            json.put("top_accounts", describeContributors(figures.topAccounts(), "account_id", "name"));
+        }
+        json.put("top_instruments", describeContributors(figures.topInstruments(), "instrument_id", "symbol"));
+    }
 
-private static Streamed describeChange(RiskFigures figures, RiskFigures earlier) {
-return json -> json.put("profit", figures.amounts().profit().subtract(earlier.amounts().profit()))
-.put("var", figures.valueAtRisk() - earlier.valueAtRisk())
-.put("es", figures.expectedShortfall() - earlier.expectedShortfall());
-}
+    private static Streamed describeChange(RiskFigures figures, RiskFigures earlier) {
+        return json -> json.put(
+                        "profit",
+                        figures.amounts().profit().subtract(earlier.amounts().profit()))
+                .put("var", figures.valueAtRisk() - earlier.valueAtRisk())
+                .put("es", figures.expectedShortfall() - earlier.expectedShortfall());
+    }
 
-private static List<Streamed> describeContributors(List<Contributor> contributors, String idField, String nameField) {
-List<Streamed> objects = new ArrayList<>(contributors.size());
-for (Contributor contributor : contributors) {
-objects.add(json -> json.put(idField, contributor.id()).put(nameField, contributor.name()).put("es", contributor.expectedShortfall()));
-}
-return objects;
-}
+    private static List<Streamed> describeContributors(
+            List<Contributor> contributors, String idField, String nameField) {
+        List<Streamed> objects = new ArrayList<>(contributors.size());
+        for (Contributor contributor : contributors) {
+            objects.add(json -> json.put(idField, contributor.id())
+                    .put(nameField, contributor.name())
+                    .put("es", contributor.expectedShortfall()));
+        }
+        return objects;
+    }
 
     static List<JsonObject> describeOverrides(RiskReport report) {
         List<JsonObject> objects = new ArrayList<>();

@@ -1,13 +1,13 @@
 package io.ruthven.cli.framework;
 
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -28,17 +28,23 @@ class JsonObjectTest {
     }
 
     @Test
-void longListHasTheSameTextInAStreamAndInAWriter() {
-JsonObject json = new JsonObject().put("names", IntStream.range(0, 1025).mapToObj(index -> "é" + index).toList());
-StringWriter text = new StringWriter();
-ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-json.writeJson(text);
-json.writeJson(bytes);
+    void longListHasTheSameTextInAStreamAndInAWriter() {
+        JsonObject json = new JsonObject()
+                .put(
+                        "names",
+                        IntStream.range(0, 1025).mapToObj(index -> "é" + index).toList());
+        StringWriter text = new StringWriter();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        json.writeJson(text);
+        json.writeJson(bytes);
 
-assertThat(bytes.toString(StandardCharsets.UTF_8)).isEqualTo(text.toString()).contains("\"é511\",\"é512\"");
-}
+        assertThat(bytes.toString(StandardCharsets.UTF_8))
+                .isEqualTo(text.toString())
+                .contains("\"é511\",\"é512\"");
+    }
 
-@Test void writesExactNumbersAsPlainStrings() {
+    @Test
+    void writesExactNumbersAsPlainStrings() {
         StringWriter writer = new StringWriter();
         new JsonObject()
                 .put(

@@ -124,6 +124,14 @@ class RiskCommandTest {
                         .isEqualByComparingTo("26");
             }
 
+            cluster.loadCsv(
+                            "splits",
+                            "trade_date,booking_id,instrument_id,reason,numerator,denominator\n2024-02-02,s,1,split,2,1\n")
+                    .assertExitStatus(0);
+            assertThat(watcher.runReport(cutSupplier).report().splits().entries())
+                    .as("a split since the previous report")
+                    .hasSize(1);
+
             cluster.loadCsv("fills", FILL_HEADER + "2024-02-01,1,b,1,2,1,1\n").assertExitStatus(0);
             CommandResult failed = cluster.runCommand(
                     "risk",
