@@ -46,7 +46,7 @@ final class MaintenanceProbe {
         JsonObject sample = new JsonObject().put("date", dateNumber);
         measureCuts(sample);
         LocalReplica observed = cluster.getReplica(OBSERVED_REPLICA_ID);
-        return sample.put("backup_ms", measureBackupMs(directory.resolve("backup-" + dateNumber)))
+        return sample.put("backup_ms", measureBackupMs())
                 .put("restart_ms", measureStartMs(cluster.getReplica(RESTARTED_REPLICA_ID), false))
                 .put("replacement_ms", measureStartMs(cluster.getReplica(REPLACED_REPLICA_ID), true))
                 .put("live_heap_kb", Resources.measureLiveHeapBytes(observed.getPid()) / 1000)
@@ -71,7 +71,9 @@ final class MaintenanceProbe {
         sample.put("cut_p50_ms", durationsMs[TIMED_CUT_COUNT / 2]).put("cut_max_ms", durationsMs[TIMED_CUT_COUNT - 1]);
     }
 
-    private double measureBackupMs(Path backup) {
+    /** Takes a backup that is incremental to the previous one, and deletes that. */
+double measureBackupMs() {
+Path backup = directory.resolve("backup-" + UUID.randomUUID());
         List<String> arguments = new ArrayList<>(
                 List.of("backup", "--config=" + cluster.getConfigFile(), "--output-directory=" + backup));
 

@@ -50,7 +50,10 @@ public final class Soak implements Callable<Integer> {
             description = "Dates between two samples, each with a backup, a restart and a replaced disk.")
     private int sampleInterval = 200;
 
-    @Option(names = "--heap", description = "The fixed heap of each replica.")
+    @Option(names = "--retained-dates", description = "At this interval, delete older history and unsampled cuts, to fit a small disk. 0 keeps everything.")
+private int retainedDateCount;
+
+@Option(names = "--heap", description = "The fixed heap of each replica.")
     private String heapSize = "512m";
 
     @Option(names = "--seed", description = "Selects the fills.")
@@ -95,16 +98,19 @@ public final class Soak implements Callable<Integer> {
         List<JsonObject> samples = new ArrayList<>();
         long startNs = System.nanoTime();
         for (int dateNumber = 1; dateNumber <= dateCount; dateNumber++) {
-            boolean isSampled =
-                    dateNumber == FIRST_SAMPLED_DATE || dateNumber == dateCount || dateNumber % sampleInterval == 0;
+            boolean isSampled = dateNumber == FIRST_SAMPLED_DATE || dateNumber == dateCount || dateNumber % sampleInterval == 0;
+if (isSampled) {
+// The sample's backup then copies one date, as a daily one does.
+probe.measureBackupMs();
+}
             long dateStartNs = System.nanoTime();
             driver.runTradeDate(isSampled);
             if (isSampled) {
                 double dateMs = MaintenanceProbe.getElapsedMs(dateStartNs);
                 JsonObject sample = probe.takeSample(dateNumber).put("date_ms", dateMs);
                 sample.writeJson(System.err);
-                samples.add(sample);
-            }
+                samples.add(sample); }
+if (retainedDateCount > 0 && dateNumber > retainedDateCount && dateNumber % retainedDateCount == 0) { driver.deleteOldDates(retainedDateCount); }
         }
         return new JsonObject()
                 .put("samples", samples)

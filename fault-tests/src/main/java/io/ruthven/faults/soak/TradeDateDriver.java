@@ -1,5 +1,9 @@
 package io.ruthven.faults.soak;
 
+import io.ruthven.protocol.command.DeleteHistory;
+import io.ruthven.protocol.command.ReleaseCut;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import io.ruthven.cli.bench.TemporaryDirectory;
@@ -48,7 +52,9 @@ final class TradeDateDriver {
     private final int fillsPerDate;
     private final Queue<CompletableFuture<Result>> unanswered = new ArrayDeque<>();
     private final NavigableMap<LocalDate, Set<String>> unarchivedIds = new TreeMap<>();
-    private final Map<Long, String> sampledChecksums = new TreeMap<>();
+    private final NavigableMap<Long, String> sampledIntradayChecksums = new TreeMap<>();
+private final Map<Long, String> sampledEndOfDayChecksums = new TreeMap<>();
+private final NavigableSet<Long> unsampledEndOfDayPositions = new TreeSet<>();
     private LocalDate previousDate;
     private LocalDate date;
     private long archivedCount;
@@ -65,7 +71,7 @@ final class TradeDateDriver {
 
     /** Runs the next trade date. If {@code isSampled}, {@link #verifySampledCuts} fetches its cuts again. */
     void runTradeDate(boolean isSampled) throws IOException {
-        Map<Long, String> checksums = isSampled ? sampledChecksums : new HashMap<>();
+        
         LocalDate nextDate = date.plusDays(date.getDayOfWeek() == DayOfWeek.FRIDAY ? 3 : 1);
         sendFills(previousDate, fillsPerDate / OFF_HOURS_DIVISOR).forEach(book::countFill);
         book.replaceOptions(date, this::sendCommand);
@@ -76,7 +82,7 @@ final class TradeDateDriver {
             try (Cut cut =
                     client.getCutClient().createCut(date + "-" + index, "").join()) {
                 book.verifyTotals(cut);
-                checksums.put(cut.getPosition(), cut.getChecksum());
+                if (isSampled) { sampledIntradayChecksums.put(cut.getPosition(), cut.getChecksum()); }
             }
         }
         List<Fill> nightSession = sendFills(nextDate, fillsPerDate / OFF_HOURS_DIVISOR);
@@ -84,7 +90,8 @@ final class TradeDateDriver {
 
         JobContext context = JobContext.of(client, unit -> count -> {}, System.err::println);
         Manifest manifest = new EndOfDayJob(context, new EndOfDayRequest(date, extractDirectory, "", Set.of())).run();
-        checksums.put(manifest.getPosition(), manifest.getChecksum());
+        if (isSampled) { sampledEndOfDayChecksums.put(manifest.getPosition(), manifest.getChecksum()); }
+else { unsampledEndOfDayPositions.add(manifest.getPosition()); }
         book.verifyTotals(Extract.readTradeDateView(extractDirectory));
         for (LocalDate closedDate : List.copyOf(unarchivedIds.headMap(date).keySet())) {
             verifyArchive(closedDate, Objects.requireNonNull(unarchivedIds.remove(closedDate)));
@@ -96,8 +103,22 @@ final class TradeDateDriver {
         date = nextDate;
     }
 
-    /** Returns the number of cuts that it fetched. The root checksum covers every byte. */
-    int verifySampledCuts() {
+    /** Deletes the history and cuts before the last {@code retainedDateCount} dates, except the sampled end-of-day cuts. */
+void deleteOldDates(int retainedDateCount) {
+long lastPosition = 0;
+while (unsampledEndOfDayPositions.size() > retainedDateCount) {
+lastPosition = Objects.requireNonNull(unsampledEndOfDayPositions.pollFirst());
+sendCommand(new ReleaseCut(lastPosition));
+}
+sendCommand(new DeleteHistory(lastPosition));
+waitForResults();
+sampledIntradayChecksums.headMap(lastPosition).clear();
+}
+
+/** Returns the number of cuts that it fetched. The root checksum covers every byte. */
+int verifySampledCuts() {
+Map<Long, String> sampledChecksums = new TreeMap<>(sampledEndOfDayChecksums);
+sampledChecksums.putAll(sampledIntradayChecksums);
         sampledChecksums.forEach((position, expected) -> {
             try (Cut cut = client.getCutClient().getCut(position).join()) {
                 if (!cut.getChecksum().equals(expected)) {
