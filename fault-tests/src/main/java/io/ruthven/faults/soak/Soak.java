@@ -53,6 +53,9 @@ public final class Soak implements Callable<Integer> {
     @Option(names = "--retained-dates", description = "At this interval, delete older history and unsampled cuts, to fit a small disk. 0 keeps everything.")
 private int retainedDateCount;
 
+@Option(names = "--extract-only-samples", description = "On other dates, log the commands of an end of day but write no extract or archive.")
+private boolean extractsOnlySamples;
+
 @Option(names = "--heap", description = "The fixed heap of each replica.")
     private String heapSize = "512m";
 
@@ -104,7 +107,7 @@ if (isSampled) {
 probe.measureBackupMs();
 }
             long dateStartNs = System.nanoTime();
-            driver.runTradeDate(isSampled);
+            driver.runTradeDate(isSampled, isSampled || !extractsOnlySamples);
             if (isSampled) {
                 double dateMs = MaintenanceProbe.getElapsedMs(dateStartNs);
                 JsonObject sample = probe.takeSample(dateNumber).put("date_ms", dateMs);

@@ -1,5 +1,11 @@
 package io.ruthven.faults.soak;
 
+import java.util.UUID;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.client.RetirementClient;
+import io.ruthven.protocol.command.CloseDates;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.ReleaseCut;
 import java.util.TreeSet;
@@ -44,7 +50,7 @@ final class TradeDateDriver {
     /** The night session and the late fills are each this fraction of a day. */
     private static final int OFF_HOURS_DIVISOR = 20;
 
-    private static final int MAX_UNANSWERED_COUNT = 50_000;
+    private static final int MAX_UNANSWERED_COUNT = 50_000; private static final String NO_ARCHIVE_CHECKSUM = "0".repeat(64);
 
     private final RuthvenClient client;
     private final SoakBook book;
@@ -70,7 +76,7 @@ private final NavigableSet<Long> unsampledEndOfDayPositions = new TreeSet<>();
     }
 
     /** Runs the next trade date. If {@code isSampled}, {@link #verifySampledCuts} fetches its cuts again. */
-    void runTradeDate(boolean isSampled) throws IOException {
+void runTradeDate(boolean isSampled, boolean writesExtract) throws IOException {
         
         LocalDate nextDate = date.plusDays(date.getDayOfWeek() == DayOfWeek.FRIDAY ? 3 : 1);
         sendFills(previousDate, fillsPerDate / OFF_HOURS_DIVISOR).forEach(book::countFill);
@@ -88,7 +94,25 @@ private final NavigableSet<Long> unsampledEndOfDayPositions = new TreeSet<>();
         List<Fill> nightSession = sendFills(nextDate, fillsPerDate / OFF_HOURS_DIVISOR);
         waitForResults();
 
-        JobContext context = JobContext.of(client, unit -> count -> {}, System.err::println);
+        if (writesExtract) { runEndOfDay(isSampled); } else { sendEndOfDayCommands(); }
+nightSession.forEach(book::countFill);
+previousDate = date;
+date = nextDate;
+}
+
+/** Logs what {@link EndOfDayJob} would, but writes no file. */
+private void sendEndOfDayCommands() {
+long position = client.submit(new PinEndOfDay(date, "eod-" + UUID.randomUUID(), "", CreateCut.FORMAT_VERSION, false, false)).join().position();
+unsampledEndOfDayPositions.add(position);
+sendCommand(new CloseDates(date, position, NO_ARCHIVE_CHECKSUM, false));
+waitForResults();
+unarchivedIds.headMap(date).clear();
+new RetirementClient(client).retireExpiredInstruments(date);
+sendCommand(new Checkpoint());
+}
+
+private void runEndOfDay(boolean isSampled) throws IOException {
+JobContext context = JobContext.of(client, unit -> count -> {}, System.err::println);
         Manifest manifest = new EndOfDayJob(context, new EndOfDayRequest(date, extractDirectory, "", Set.of())).run();
         if (isSampled) { sampledEndOfDayChecksums.put(manifest.getPosition(), manifest.getChecksum()); }
 else { unsampledEndOfDayPositions.add(manifest.getPosition()); }
@@ -97,10 +121,6 @@ else { unsampledEndOfDayPositions.add(manifest.getPosition()); }
             verifyArchive(closedDate, Objects.requireNonNull(unarchivedIds.remove(closedDate)));
         }
         TemporaryDirectory.deleteRecursively(extractDirectory);
-
-        nightSession.forEach(book::countFill);
-        previousDate = date;
-        date = nextDate;
     }
 
     /** Deletes the history and cuts before the last {@code retainedDateCount} dates, except the sampled end-of-day cuts. */
@@ -166,9 +186,7 @@ sampledChecksums.putAll(sampledIntradayChecksums);
                     .add(booking.id().text());
         }
         unanswered.add(client.submit(command));
-        if (unanswered.size() == MAX_UNANSWERED_COUNT) {
-            waitForResults();
-        }
+        if (unanswered.size() == MAX_UNANSWERED_COUNT) { waitForResults(); }
     }
 
     private void waitForResults() {
