@@ -25,7 +25,7 @@ final class RecordCursor implements HistoryCursor {
     private @Nullable HistoryCursor currentRange = () -> null;
     private long nextRangeBlock;
     private long segmentEndBlock;
-    private long segmentFirstPosition;
+    private long segmentFirstPosition; private Segment segment;
     private long segmentEndPosition;
 
     RecordCursor(RecordLog log, SegmentFiles segments, IoPacer pacer, long firstPosition, long lastPosition) {
@@ -34,7 +34,7 @@ final class RecordCursor implements HistoryCursor {
         this.pacer = pacer;
         this.firstPosition = Math.max(1, firstPosition);
         this.lastPosition = lastPosition;
-        this.logEndBlock = log.getEndBlock();
+        this.segment = segments.getOpenSegment(); this.logEndBlock = log.getEndBlock();
         this.segmentEndPosition = this.firstPosition - 1;
     }
 
@@ -75,7 +75,7 @@ final class RecordCursor implements HistoryCursor {
     }
 
     private void enterSegment(long position) {
-        Segment segment = segments.findByPosition(position);
+        segment = segments.findByPosition(position);
         if (segment.startPosition() >= position) {
             throw describeDeletion(position);
         }
@@ -96,11 +96,11 @@ final class RecordCursor implements HistoryCursor {
         long high = segmentEndBlock - 1;
         // A change stream reads near the end of the log, so the search starts there, in blocks that are still in
         // memory.
-        long maxStep = segmentEndBlock == logEndBlock ? 0 : high;
+        long blockCount = high - low + 1; long maxStep = segmentEndBlock == logEndBlock ? 0 : blockCount;
         while (low < high) {
-            long middle = Math.max((low + high + 1) >>> 1, high - maxStep);
-            maxStep = Math.min(high, 4 * maxStep + 1);
-            readBlocks(middle, 1, block, segmentFirstPosition);
+            long middle = Math.max((low + high + 1) >> 1, high - maxStep);
+            maxStep = Math.min(blockCount, 4 * maxStep + 1);
+            readBlocks(segment, middle, 1, block, segmentFirstPosition);
             if (BlockParser.getFirstPosition(block, 0) < position) {
                 low = middle;
             } else {
@@ -110,12 +110,12 @@ final class RecordCursor implements HistoryCursor {
         return low;
     }
 
-    private int readBlocks(long firstBlock, int maxBlockCount, byte[] target, long reachedPosition) {
-        int blockCount = log.readBlocks(firstBlock, maxBlockCount, target, pacer);
-        if (blockCount == 0) {
-            throw describeDeletion(reachedPosition);
-        }
-        return blockCount;
+    /** A checkpoint can move {@code source} to the stored segments while it is being read. */
+private int readBlocks(Segment source, long firstBlock, int maxBlockCount, byte[] target, long reachedPosition) {
+int blockCount = firstBlock < 0 ? 0 : log.readBlocks(firstBlock, maxBlockCount, target, pacer);
+if (blockCount > 0) { return blockCount; }
+pacer.runStep(() -> { if (!segments.readStoredBlocks(source, firstBlock, maxBlockCount, target)) { throw describeDeletion(reachedPosition); } });
+return maxBlockCount;
     }
 
     private byte[] takeBuffer(int minLength) {
@@ -131,7 +131,7 @@ final class RecordCursor implements HistoryCursor {
     /** Reads consecutive blocks of one segment. Different threads may use different ranges. */
     private final class RangeCursor implements HistoryCursor {
         private final BlockParser parser = new BlockParser();
-        private final long endBlock;
+        private final Segment source = segment; private final long endBlock;
         private long nextBlock;
         private byte[] buffer = {};
         private int bufferedBlockCount;
@@ -172,7 +172,7 @@ final class RecordCursor implements HistoryCursor {
                 if (buffer.length == 0) {
                     buffer = takeBuffer(blockCount * BLOCK_BYTES);
                 }
-                bufferedBlockCount = readBlocks(nextBlock, blockCount, buffer, reachedPosition);
+                bufferedBlockCount = readBlocks(source, nextBlock, blockCount, buffer, reachedPosition);
                 parsedBlockCount = 0;
                 nextBlock += bufferedBlockCount;
             }

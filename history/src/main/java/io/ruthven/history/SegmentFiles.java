@@ -1,5 +1,7 @@
 package io.ruthven.history;
 
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import io.ruthven.history.ReaderPool.FileKey;
 import io.ruthven.history.Segment.FileType;
 import io.ruthven.history.index.StoredRun;
@@ -23,7 +25,7 @@ final class SegmentFiles {
     private final Map<FileType, Long> durablePositions = new ConcurrentHashMap<>();
     private volatile List<Segment> segments = List.of(new Segment(0, Segment.OPEN, 0, Segment.OPEN));
 
-    private volatile Set<Long> coldEndPositions = Set.of();
+    private volatile Set<Long> coldEndPositions = Set.of(); private volatile StoredSegments stored = position -> Optional.empty();
 
     SegmentFiles(DataDirectory directory, ReaderPool readerPool, Consumer<String> onCorruptFile) {
         this.directory = directory;
@@ -51,7 +53,9 @@ final class SegmentFiles {
         segments = updated;
     }
 
-    void setColdSegments(Set<Long> endPositions) {
+    void setStoredSegments(StoredSegments storedSegments) { stored = storedSegments; }
+
+void setColdSegments(Set<Long> endPositions) {
         coldEndPositions = endPositions;
     }
 
@@ -60,10 +64,27 @@ final class SegmentFiles {
         durablePositions.put(type, position);
     }
 
-    /** Returns the segment that holds {@code position}, or the next retained one. */
-    Segment findByPosition(long position) {
-        return findFirst(segment -> segment.endPosition() >= position);
-    }
+    /** Returns the segment that holds {@code position}, or the next retained one. May block. */
+Segment findByPosition(long position) {
+Segment recent = findFirst(segment -> segment.endPosition() >= position);
+return recent.startPosition() < position ? recent : stored.findSegment(position).filter(file -> file.position() < recent.endPosition()).map(Segment::describeStoredFile).orElse(recent); }
+
+/** Reads blocks of a segment that is not, or no longer, in memory. Returns false unless it is a stored one. */
+boolean readStoredBlocks(Segment segment, long firstBlock, int blockCount, byte[] target) {
+Segment current = findStoredSegment(segment.startPosition());
+if (current == null) { return false; }
+FileKey file = new FileKey(segment.startPosition(), FileType.HISTORY);
+BlockReader pooled = readerPool.takeReader(file);
+try {
+return useReader(file, pooled != null ? pooled : openReader(current, FileType.HISTORY), segment, createRead(firstBlock, blockCount, target));
+} catch (CorruptFileException e) {
+if (pooled != null || findStoredSegment(segment.startPosition()) == null) { return readStoredBlocks(segment, firstBlock, blockCount, target); }
+onCorruptFile.accept(e.getFileName());
+throw e;
+}}
+
+private @Nullable Segment findStoredSegment(long startPosition) {
+return stored.findSegment(startPosition + 1).filter(file -> file.startPosition() == startPosition).map(Segment::describeStoredFile).orElse(null); }
 
     /** Reads written blocks of one segment for a lookup. Returns false if that segment is cold or no longer retained. */
     boolean readBlocks(long firstBlock, int blockCount, byte[] target) {
@@ -90,11 +111,10 @@ final class SegmentFiles {
     }
 
     private boolean readBlocks(long firstBlock, int blockCount, byte[] target, Predicate<Segment> filter) {
-        return readFile(FileType.HISTORY, firstBlock, filter, false, (reader, segment) -> {
-            reader.readBlocks(firstBlock - segment.firstBlock(), blockCount, target, 0);
-            return true;
-        });
-    }
+        return readFile(FileType.HISTORY, firstBlock, filter, false, createRead(firstBlock, blockCount, target)); }
+
+private static BiFunction<BlockReader, Segment, Boolean> createRead(long firstBlock, int blockCount, byte[] target) {
+return (reader, segment) -> { reader.readBlocks(firstBlock - segment.firstBlock(), blockCount, target, 0); return true; }; }
 
     /** Applies {@code read} to a file of the segment that holds {@code block}, if it is retained and passes {@code filter}. */
     private <T> T readFile(

@@ -86,7 +86,7 @@ public final class Replica {
         StoreEnvironment storeEnvironment = new StoreEnvironment(
                 platform,
                 loop,
-                settings.store().wrapDirectory(directory),
+                settings.store().wrapDirectory(directory, log::getHardState),
                 settings.store(),
                 settings.history(),
                 settings.positions(),

@@ -1,5 +1,6 @@
 package io.ruthven.state;
 
+import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Booking;
@@ -250,20 +251,8 @@ public final class StateMachine {
         return catalogs.findChecksum(subject, position);
     }
 
-    /** Returns the checkpoint from which a retained cut is rebuilt; 0 is the empty state. */
-    public long getBaseCheckpoint(long cutPosition) {
-        return catalogs.getCheckpoints().getBaseCheckpoint(cutPosition);
-    }
-
-    /** Directly after {@link #restore}, equals {@link StateSnapshot#getRetainedCheckpoints}. */
-    public List<Long> getRetainedCheckpoints() {
-        return catalogs.getRetainedCheckpoints();
-    }
-
-    /** Directly after {@link #restore}, equals {@link StateSnapshot#getRetainedSegments}. */
-    public List<HistorySegment> getRetainedSegments() {
-        return catalogs.getRetainedSegments();
-    }
+    /** Returns a copy, made in constant time, that any thread may read. */
+public CheckpointCatalog getCheckpoints() { return catalogs.getCheckpoints().copy(); }
 
     /** Directly after {@link #restore}, equals {@link StateSnapshot#getHotSegments}. */
     public List<HistorySegment> getHotSegments() {

@@ -1,5 +1,6 @@
 package io.ruthven.state;
 
+import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.GatherBuffer;
@@ -39,15 +40,8 @@ public final class StateSnapshot implements AutoCloseable {
         return catalogs.getLog().getPosition();
     }
 
-    /** Returns the checkpoints that must be kept while this one is in use, itself included, in ascending order. */
-    public List<Long> getRetainedCheckpoints() {
-        return catalogs.getRetainedCheckpoints();
-    }
-
-    /** Returns the history segments that must be kept while this checkpoint is in use, in ascending order. */
-    public List<HistorySegment> getRetainedSegments() {
-        return catalogs.getRetainedSegments();
-    }
+    /** Returns the files that must be kept while this checkpoint is in use. The host writes a file list at this position. */
+public CheckpointCatalog getCheckpoints() { return catalogs.getCheckpoints(); }
 
     /** Returns the retained segments that apply may read, in ascending order. */
     public List<HistorySegment> getHotSegments() {

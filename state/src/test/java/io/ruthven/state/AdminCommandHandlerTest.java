@@ -105,23 +105,23 @@ class AdminCommandHandlerTest {
         long cut = state.requireApplied(new CreateCut("cut", ""));
         long second = state.requireApplied(new Checkpoint());
         long pinned = state.requireApplied(createFill("b", "1", "1"), createPin(0, "pin", false, false));
-        assertThat(state.machine.getRetainedSegments())
+        assertThat(state.listRetainedSegments())
                 .map(HistorySegment::endPosition)
                 .containsExactly(first, second, pinned);
 
         long third = state.requireApplied(new CloseDates(DATE, pinned, "", false), new Checkpoint());
-        assertThat(state.machine.getRetainedSegments())
+        assertThat(state.listRetainedSegments())
                 .map(HistorySegment::endPosition)
                 .containsExactly(second, pinned, third);
-        assertThat(state.machine.getRetainedCheckpoints()).containsExactly(first, pinned, third);
+        assertThat(state.listRetainedCheckpoints()).containsExactly(first, pinned, third);
 
         state.machine.beginEntry(1, StateFixture.START_MICROS + 61_000_000);
         long fourth = state.requireApplied(new SetRetention(60), new Checkpoint());
         assertThat(state.machine.getCuts().isReleased(cut)).isTrue();
-        assertThat(state.machine.getRetainedSegments())
+        assertThat(state.listRetainedSegments())
                 .map(HistorySegment::endPosition)
                 .containsExactly(pinned, third, fourth);
-        assertThat(state.machine.getRetainedCheckpoints()).containsExactly(pinned, fourth);
+        assertThat(state.listRetainedCheckpoints()).containsExactly(pinned, fourth);
         assertThat(state.applyCommand(new CreateCut("cut", ""))).isEqualTo(Result.ofDuplicate(cut));
     }
 

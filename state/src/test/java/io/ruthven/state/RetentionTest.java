@@ -43,10 +43,10 @@ class RetentionTest {
         intradayCuts.forEach(position -> state.requireApplied(new ReleaseCut(position)));
         state.restartMachine(1);
 
-        assertThat(state.machine.getRetainedSegments())
+        assertThat(state.listRetainedSegments())
                 .map(HistorySegment::endPosition)
                 .containsExactlyElementsOf(state.checkpoints.keySet());
-        assertThat(state.machine.getRetainedCheckpoints()).containsAll(pins).hasSize(5);
+        assertThat(state.listRetainedCheckpoints()).containsAll(pins).hasSize(5);
         assertThat(state.machine.getHotSegments()).hasSize(1);
         assertThat(state.machine.getOldestPosition()).isZero();
     }
@@ -62,16 +62,16 @@ class RetentionTest {
         state.restartMachine(1);
 
         assertThat(state.machine.getOldestPosition()).isEqualTo(pins.get(1));
-        assertThat(state.machine.getRetainedSegments().get(0).endPosition()).isEqualTo(futureSegment);
-        assertThat(state.machine.getRetainedSegments().get(1).startPosition()).isEqualTo(pins.get(1));
-        assertThat(state.machine.getRetainedCheckpoints()).containsAll(pins);
+        assertThat(state.listRetainedSegments().get(0).endPosition()).isEqualTo(futureSegment);
+        assertThat(state.listRetainedSegments().get(1).startPosition()).isEqualTo(pins.get(1));
+        assertThat(state.listRetainedCheckpoints()).containsAll(pins);
         assertRetainedCuts(intradayCuts.subList(20, 40));
 
         assertThat(state.machine.isCheckpointDue()).isFalse();
         state.requireApplied(new ReleaseCut(pins.get(0)));
         assertThat(state.machine.isCheckpointDue()).isTrue();
         state.restartMachine(1);
-        assertThat(state.machine.getRetainedCheckpoints()).startsWith(pins.get(1));
+        assertThat(state.listRetainedCheckpoints()).startsWith(pins.get(1));
     }
 
     @Test
@@ -85,7 +85,7 @@ class RetentionTest {
         assertThat(state.machine.isCheckpointDue()).isTrue();
         state.restartMachine(1);
         assertThat(state.machine.isCheckpointDue()).isFalse();
-        assertThat(state.machine.getRetainedSegments().get(0).startPosition()).isEqualTo(pins.get(2));
+        assertThat(state.listRetainedSegments().get(0).startPosition()).isEqualTo(pins.get(2));
     }
 
     @Test
@@ -112,12 +112,12 @@ class RetentionTest {
     void upgradeRecordsTheGapOfVersion1AndDeletesNothingMore() {
         state = new StateFixture(1);
         runDays(4, 0);
-        List<HistorySegment> segments = state.machine.getRetainedSegments();
+        List<HistorySegment> segments = state.listRetainedSegments();
         state.requireApplied(new Genesis(state.machine.getClusterId(), 0, 2));
         state.restartMachine(1);
         runDays(2, 0);
 
-        assertThat(state.machine.getRetainedSegments()).containsAll(segments);
+        assertThat(state.listRetainedSegments()).containsAll(segments);
         assertThat(state.machine.getOldestPosition()).isEqualTo(pins.get(2));
     }
 

@@ -1,5 +1,9 @@
 package io.ruthven.state;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
+import io.ruthven.state.history.HistorySegment;
+import io.ruthven.state.catalog.StoredFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.ByteReader;
@@ -131,14 +135,23 @@ final class StateFixture implements StateListener {
     /** Takes a checkpoint and continues from its bytes. */
     void restartMachine(int shardCount) {
         byte[] checkpoint = checkpoints.get(requireApplied(new Checkpoint()));
-        StoredCatalog catalog = machine.getStoredCatalog();
+        StoredCatalog catalog = machine.getStoredCatalog(); StoredCatalog fileList = machine.getCheckpoints().getFileList();
         machine = restoreMachine(checkpoint, history, shardCount);
-        machine.getStoredCatalog().attachFile(catalog);
+        machine.getStoredCatalog().attachFile(catalog); machine.getCheckpoints().getFileList().attachFile(fileList);
         machine.setListener(this);
     }
 
-    Cut rebuildCut(long position) {
-        long base = machine.getBaseCheckpoint(position);
+    List<Long> listRetainedCheckpoints() {
+return Stream.concat(streamStoredFiles(StoredFile.Kind.CHECKPOINT).map(StoredFile::position), machine.getCheckpoints().getRecentCheckpoints().stream()).toList(); }
+
+List<HistorySegment> listRetainedSegments() {
+return Stream.concat(streamStoredFiles(StoredFile.Kind.SEGMENT).map(file -> new HistorySegment(file.startPosition(), file.position())), machine.getCheckpoints().getRecentSegments().stream()).sorted(Comparator.comparingLong(HistorySegment::endPosition)).toList(); }
+
+private Stream<StoredFile> streamStoredFiles(StoredFile.Kind kind) {
+return StoredFile.streamAll(machine.getCheckpoints().getFileList()).filter(file -> file.kind() == kind); }
+
+Cut rebuildCut(long position) {
+        long base = machine.getCheckpoints().getBaseCheckpoint(position);
         StateMachine replay = base == 0
                 ? new StateMachine(
                         new InMemoryFillHistory(), new PositionStore(PositionSettings.createSmall(1), Runnable::run), 2)

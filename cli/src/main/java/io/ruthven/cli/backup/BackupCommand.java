@@ -50,7 +50,7 @@ public final class BackupCommand extends BaseCommand {
             SealedFileNames.CATALOG,
             SealedFileNames.CHECKPOINTS,
             SealedFileNames.HISTORY,
-            SealedFileNames.INDEX,
+            SealedFileNames.INDEX, SealedFileNames.FILE_LIST,
             SealedFileNames.SCRATCH,
             "lock",
             "lost+found");
@@ -188,7 +188,7 @@ public final class BackupCommand extends BaseCommand {
                         + " can lack acknowledged fills; use another replica's disk, or pass --allow-damaged-log");
             }
             Archive archive =
-                    archiveDirectory == null ? null : new Archive(DiskDirectory.openReadOnly(archiveDirectory));
+                    archiveDirectory == null ? null : new Archive(DiskDirectory.openReadOnly(archiveDirectory), log::getHardState);
             long position;
             try (Platform platform = new NioPlatform(null, fatalError::completeExceptionally)) {
                 position = OfflineBackup.startBackup(

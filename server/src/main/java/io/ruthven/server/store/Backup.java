@@ -1,5 +1,6 @@
 package io.ruthven.server.store;
 
+import java.util.stream.Collectors;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.HardState;
 import io.ruthven.state.history.InMemoryFillHistory;
@@ -38,8 +39,7 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
     public List<SealedFileInfo> listFiles() {
         CheckpointHeader header = readHeader();
         VerifiedDirectory files = createVerifiedView(directory);
-        header.expectFiles(files);
-        return header.listRequiredNames().stream()
+        return ColdFileSet.expectAllFiles(header, files).listRequiredNames().stream()
                 .map(files::resolveExpectedFile)
                 .toList();
     }
@@ -65,7 +65,7 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
 
     /** Deletes what an earlier backup or an interrupted run has left. */
     public void deleteUnlistedFiles() {
-        deleteFilesExcept(directory, Set.copyOf(readHeader().listRequiredNames()));
+        deleteFilesExcept(directory, listFiles().stream().map(SealedFileInfo::name).collect(Collectors.toSet()));
     }
 
     /** Reads every byte back. */

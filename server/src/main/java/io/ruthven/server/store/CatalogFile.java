@@ -57,18 +57,16 @@ final class CatalogFile implements CatalogTable {
     });
 
     /** Blocks to read the footer. */
-    CatalogFile(DataDirectory directory, long position, Consumer<String> corruptionListener) {
+    CatalogFile(DataDirectory directory, String name, Consumer<String> corruptionListener) {
         this.directory = directory;
         this.corruptionListener = corruptionListener;
-        try (SealedFile file = SealedFile.open(directory, formatName(position))) {
+        try (SealedFile file = SealedFile.open(directory, name)) {
             info = file.getInfo();
             blockCount = file.getBlockCount();
         }
     }
 
-    static String formatName(long position) {
-        return SealedFileNames.formatName(SealedFileNames.CATALOG, position);
-    }
+    
 
     @Override
     public Iterator<CatalogEntry> scanFrom(byte[] firstKey) {

@@ -1,5 +1,7 @@
 package io.ruthven.server.store;
 
+import java.util.Optional;
+import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The start of a checkpoint file, which tells what the checkpoint depends on without loading it.
  *
- * @param checkpoints the positions of the retained checkpoints in ascending order; the last is {@code position}
+ * @param checkpoints the retained checkpoints that the file list lacks, in ascending order; the last is {@code position}
  * @param contents null under state machine version 1, where every file is hot and only its footer identifies it
  */
 record CheckpointHeader(
@@ -33,12 +35,14 @@ record CheckpointHeader(
     static final CheckpointHeader EMPTY = new CheckpointHeader(CheckpointMetadata.INITIAL, 0, List.of(), List.of());
 
     /**
-     * Every required file but the checkpoint's own, so the checkpoint's logged checksum confirms them all.
+     * With the file list, which is hot, every required file but the checkpoint's own. Its logged checksum confirms them all.
      *
      * @param hotFiles what a replica needs to apply commands
-     * @param coldFiles what only readers of the past need
+     * @param coldFiles what only readers of the past need, unless the file list names it
+     * @param deletionPosition no command has deleted a file above this position
+     * @param recentIndexes the log indexes of the last checkpoints, this one included, in ascending order
      */
-    record Contents(List<SealedFileInfo> hotFiles, List<SealedFileInfo> coldFiles) {}
+    record Contents(List<SealedFileInfo> hotFiles, List<SealedFileInfo> coldFiles, long deletionPosition, List<Long> recentIndexes) {}
 
     CheckpointHeader(
             CheckpointMetadata metadata, long position, List<Long> checkpoints, List<HistorySegment> segments) {
@@ -47,9 +51,9 @@ record CheckpointHeader(
 
     /** Describes {@code snapshot}, whose history and catalog {@code directory} must already expect. */
     static CheckpointHeader describeSnapshot(
-            CheckpointMetadata metadata, StateSnapshot snapshot, int version, VerifiedDirectory directory) {
+            CheckpointMetadata metadata, StateSnapshot snapshot, int version, List<Long> recentIndexes, VerifiedDirectory directory) { CheckpointCatalog files = snapshot.getCheckpoints();
         CheckpointHeader header = new CheckpointHeader(
-                metadata, snapshot.getPosition(), snapshot.getRetainedCheckpoints(), snapshot.getRetainedSegments());
+                metadata, snapshot.getPosition(), files.getRecentCheckpoints(), files.getRecentSegments());
         if (version == 1) {
             return header;
         }
@@ -57,16 +61,16 @@ record CheckpointHeader(
         snapshot.getHotSegments().forEach(segment -> hotNames.add(formatName(segment)));
         long catalogPosition = snapshot.getStoredCatalog().getPosition();
         if (catalogPosition > 0) {
-            hotNames.add(CatalogFile.formatName(catalogPosition));
-        }
+            hotNames.add(SealedFileNames.formatName(SealedFileNames.CATALOG, catalogPosition)); }
+long fileListPosition = files.getFileList().getPosition();
+if (fileListPosition > 0) { hotNames.add(SealedFileNames.formatName(SealedFileNames.FILE_LIST, fileListPosition)); }
         String ownName = header.getFileName();
         Contents contents = new Contents(
                 hotNames.stream().map(directory::resolveExpectedFile).toList(),
                 header.listHotNames().stream()
                         .filter(name -> !hotNames.contains(name) && !name.equals(ownName))
                         .map(directory::resolveExpectedFile)
-                        .toList());
-        return new CheckpointHeader(metadata, header.position, header.checkpoints, header.segments, contents);
+                        .toList(), files.getDeletionPosition(), recentIndexes); return new CheckpointHeader(metadata, header.position, header.checkpoints, header.segments, contents);
     }
 
     static String formatName(HistorySegment segment) {
@@ -88,15 +92,17 @@ record CheckpointHeader(
                         .toList();
     }
 
-    List<SealedFileInfo> listColdFiles() {
+    Optional<String> findFileListName() { return listHotNames().stream().filter(name -> name.startsWith(SealedFileNames.FILE_LIST)).findAny(); }
+
+long getDeletionPosition() { return contents == null ? 0 : contents.deletionPosition; }
+
+List<Long> listRecentIndexes() { return contents == null ? List.of() : contents.recentIndexes; }
+
+List<SealedFileInfo> listRecentColdFiles() {
         return contents == null ? List.of() : contents.coldFiles;
     }
 
-    /** Returns the cold and then the hot files, none of which can be recomputed. */
-    List<String> listRequiredNames() {
-        return Stream.concat(listColdFiles().stream().map(SealedFileInfo::name), listHotNames().stream())
-                .toList();
-    }
+    
 
     /** Returns the index files of the hot history, which loading rebuilds if they are missing. */
     List<String> listIndexNames() {
@@ -109,7 +115,7 @@ record CheckpointHeader(
     /** Returns the number of data blocks of each cold history segment, by its end position. */
     Map<Long, Long> getColdBlockCounts() {
         Map<Long, Long> counts = new TreeMap<>();
-        listColdFiles().stream()
+        listRecentColdFiles().stream()
                 .filter(file -> file.name().startsWith(SealedFileNames.HISTORY))
                 .forEach(file -> counts.put(SealedFileNames.parseNumber(file.name()), file.getBlockCount()));
         return counts;
@@ -136,7 +142,7 @@ record CheckpointHeader(
                         output.writeVarLong(segment.startPosition()).writeVarLong(segment.endPosition()));
         if (contents != null) {
             writer.writeList(contents.hotFiles, CheckpointHeader::encodeFile)
-                    .writeList(contents.coldFiles, CheckpointHeader::encodeFile);
+                    .writeList(contents.coldFiles, CheckpointHeader::encodeFile).writeVarLong(contents.deletionPosition).writeList(contents.recentIndexes, (index, output) -> output.writeVarLong(index));
         }
     }
 
@@ -152,7 +158,7 @@ record CheckpointHeader(
                         header.segments,
                         new Contents(
                                 reader.readList(CheckpointHeader::decodeFile),
-                                reader.readList(CheckpointHeader::decodeFile)));
+                                reader.readList(CheckpointHeader::decodeFile), reader.readVarLong(), reader.readList(ByteReader::readVarLong)));
     }
 
     static CheckpointHeader decodeVersion1(ByteReader reader) {

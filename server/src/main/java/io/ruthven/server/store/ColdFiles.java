@@ -1,5 +1,8 @@
 package io.ruthven.server.store;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.sealed.Archive;
 import io.ruthven.storage.sealed.SealedFileInfo;
@@ -33,7 +36,7 @@ final class ColdFiles {
     private final Consumer<String> damageListener;
     private final Executor executor;
     private final FileTransfer transfer;
-    private final String writerId;
+    private final Supplier<ColdFileSet> files; private final AtomicInteger pendingCheckCount = new AtomicInteger();
 
     /** The files of which this replica has, or may have, no copy. */
     private final Set<String> missingNames = new ConcurrentSkipListSet<>();
@@ -48,7 +51,7 @@ final class ColdFiles {
 
     private final NavigableSet<String> queuedNames = new ConcurrentSkipListSet<>();
     private final AtomicLong repairCount = new AtomicLong();
-    private volatile Map<String, SealedFileInfo> files = Map.of();
+    
 
     // These belong to the executor's thread.
     private final Set<String> failedNames = new TreeSet<>();
@@ -57,8 +60,7 @@ final class ColdFiles {
 
     /** {@code archivedListener} receives the name of a file whose local copy may be deleted. */
     ColdFiles(
-            StoreEnvironment environment,
-            List<FileSource> peers,
+            StoreEnvironment environment, Supplier<ColdFileSet> files, List<FileSource> peers,
             Consumer<String> damageListener,
             Consumer<String> archivedListener) {
         this.damageListener = damageListener;
@@ -68,11 +70,11 @@ final class ColdFiles {
         directory = environment.directory();
         executor = environment.platform().startWorkerPool("store-cold", 1);
         transfer = environment.createTransfer("cold-copy", executor);
-        writerId = Long.toHexString(environment.platform().getRandom().nextLong());
+        this.files = files;
     }
 
-    int getMissingCount() {
-        return missingNames.size();
+    /** A check of all files counts as one until it ends. */
+int getMissingCount() { return Math.min(1, pendingCheckCount.get()) + missingNames.size();
     }
 
     long getRepairCount() {
@@ -83,21 +85,18 @@ final class ColdFiles {
         return corruptNames.size();
     }
 
-    /** Replaces the cold files with those of a new checkpoint. Only the recovery thread calls it. */
-    void setFiles(List<SealedFileInfo> coldFiles) {
-        Map<String, SealedFileInfo> previous = files;
-        Map<String, SealedFileInfo> current = new TreeMap<>();
-        coldFiles.forEach(file -> current.put(file.name(), file));
-        files = current;
-        directory.setColdFiles(current::containsKey);
-        List<String> addedNames = current.keySet().stream()
-                .filter(name -> !previous.containsKey(name))
-                .toList();
-        missingNames.addAll(addedNames);
-        if (queuedNames.addAll(addedNames)) {
-            executor.execute(this::startWork);
-        }
-    }
+/** Takes over the files that a new checkpoint has made cold. */
+void addFiles(List<String> names) {
+missingNames.addAll(names);
+queuedNames.addAll(names);
+executor.execute(() -> { deleteFromArchive(); startWork(); });
+}
+
+/** Queues every file that is missing or belongs in the archive, after a load. */
+void checkAllFiles() {
+pendingCheckCount.incrementAndGet();
+executor.execute(this::runCheck);
+}
 
     /** Fetches or repairs the file before any other. */
     void reportFailedRead(String name) {
@@ -107,7 +106,36 @@ final class ColdFiles {
         }
     }
 
-    private void startWork() {
+    private void runCheck() {
+Archive archive = directory.getArchive();
+try {
+files.get().streamFiles().forEach(file -> {
+boolean isMissing = isMissing(file);
+if (isMissing) { missingNames.add(file.name()); }
+if (isMissing || (archive != null && directory.hasFile(file.name()))) { queuedNames.add(file.name()); }
+});
+pendingCheckCount.decrementAndGet();
+deleteFromArchive();
+} catch (CorruptFileException e) {
+environment.scheduleTask(environment.settings().retryIntervalNs(), executor, this::runCheck);
+}
+startWork();
+}
+
+private boolean isMissing(SealedFileInfo file) {
+Archive archive = directory.getArchive();
+return !directory.hasFile(file.name()) && (archive == null || !archive.hasFile(file)); }
+
+/** Every replica does this, because one that lags may have stored a file again after another deleted it. */
+private void deleteFromArchive() {
+Archive archive = directory.getArchive();
+ColdFileSet current = files.get();
+if (archive != null && current.getHeader().getDeletionPosition() > 0) {
+try { archive.deleteFiles(current::isDeleted); }
+catch (CorruptFileException | UncheckedIOException e) { LOG.warn("Deleted history stays in the archive until the next checkpoint: {}", e.getMessage()); }
+}}
+
+private void startWork() {
         if (!isWorking) {
             isWorking = true;
             processNextFile();
@@ -123,22 +151,39 @@ final class ColdFiles {
             isWorking = false;
             return;
         }
-        SealedFileInfo file = files.get(name);
-        Archive archive = directory.getArchive();
-        boolean isMissing = file != null && !directory.hasFile(name) && (archive == null || !archive.hasFile(file));
+        lookUpFile(name, file -> processFile(name, file)); }
+
+/** Calls {@code action}, unless the file list is unreadable, in which case it continues with the next file. */
+private void lookUpFile(String name, Consumer<@Nullable SealedFileInfo> action) {
+SealedFileInfo file;
+try { file = files.get().findFile(name); }
+catch (CorruptFileException e) { retryLater(name, String.valueOf(e.getMessage())); executor.execute(this::processNextFile); return; }
+action.accept(file);
+}
+
+private void processFile(String name, @Nullable SealedFileInfo file) {
+boolean isMissing = file != null && isMissing(file);
         boolean isSuspect = suspectNames.remove(name) && file != null;
         if (isMissing) {
             // The archive may be unreachable, in which case its copy needs no repair.
             missingNames.add(name);
             corruptNames.remove(name);
-        } else if (isSuspect
-                && !directory.isIntact(name, transfer.pacer())
-                && files.containsKey(name)
-                && corruptNames.add(name)) {
-            LOG.error("Cold file {} is unreadable or fails a checksum", name);
-            damageListener.accept(name);
-        }
-        if (file != null && (isMissing || corruptNames.contains(name))) {
+        } else if (isSuspect && !directory.isIntact(name, transfer.pacer())) {
+// The read also fails if the file has been deleted meanwhile, or if the file list is damaged.
+lookUpFile(name, current -> {
+boolean isPresent = current != null && !isMissing(current);
+if (isPresent && corruptNames.add(name)) {
+LOG.error("Cold file {} is unreadable or fails a checksum", name);
+damageListener.accept(name); }
+fetchFile(name, current, !isPresent);
+});
+return;
+}
+fetchFile(name, file, isMissing);
+}
+
+private void fetchFile(String name, @Nullable SealedFileInfo file, boolean isMissing) {
+if (file != null && (isMissing || corruptNames.contains(name))) {
             Offers.collectOffers(
                     peers,
                     executor,
@@ -147,15 +192,14 @@ final class ColdFiles {
                             repairCount.incrementAndGet();
                             LOG.warn("Repaired file {}, which was unreadable or failed a checksum", name);
                         }
-                        finishFile(name, succeeded);
+                        lookUpFile(name, current -> finishFile(name, current, succeeded));
                     }));
         } else {
-            finishFile(name, true);
+            finishFile(name, file, true);
         }
     }
 
-    private void finishFile(String name, boolean hasCopy) {
-        SealedFileInfo file = files.get(name);
+    private void finishFile(String name, @Nullable SealedFileInfo file, boolean hasCopy) {
         if (file == null) {
             missingNames.remove(name);
             corruptNames.remove(name);
@@ -174,7 +218,7 @@ final class ColdFiles {
             return;
         }
         try {
-            archive.storeFile(directory, file, writerId, transfer.pacer());
+            archive.storeFile(directory, file, transfer.pacer());
             archivedListener.accept(file.name());
         } catch (CorruptFileException | UncheckedIOException e) {
             retryLater(file.name(), "it stays on this disk: " + e.getMessage());

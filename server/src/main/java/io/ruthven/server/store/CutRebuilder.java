@@ -1,5 +1,6 @@
 package io.ruthven.server.store;
 
+import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -61,7 +62,7 @@ final class CutRebuilder {
     private volatile LongPredicate hasFreeBytes = byteCount -> true;
 
     private record Request<T>(
-            long basePosition,
+            CheckpointCatalog checkpoints,
             long position,
             CompletableFuture<Long> rowCount,
             Function<StateMachine, CompletableFuture<T>> replay,
@@ -106,7 +107,7 @@ final class CutRebuilder {
                 .takeSnapshot()
                 .thenApplyAsync(snapshot -> estimateRowCount(snapshot, cuts, position), executor);
         Request<T> request =
-                new Request<>(live.getBaseCheckpoint(position), position, rowCount, replay, new CompletableFuture<>());
+                new Request<>(live.getCheckpoints(), position, rowCount, replay, new CompletableFuture<>());
         executor.execute(() -> {
             requests.add(request);
             if (requests.size() == 1) {
@@ -127,7 +128,7 @@ final class CutRebuilder {
         startedCount++;
         CompletableFuture<T> rebuild = request.rowCount
                 .thenAcceptAsync(rowCount -> reserveHeap(request.position, rowCount), executor)
-                .thenApply(unused -> readBase(request.basePosition))
+                .thenApply(unused -> readBase(request.checkpoints.getBaseCheckpoint(request.position)))
                 .thenCompose(request.replay);
         var unused = rebuild.whenComplete((result, failure) -> executor.execute(() -> finishRebuild(request, rebuild)));
     }

@@ -1,5 +1,6 @@
 package io.ruthven.server.store;
 
+import java.util.Comparator;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.IoPacer;
@@ -35,6 +36,8 @@ final class FileCatalog {
     private volatile FileListing listing = new FileListing(false, CheckpointHeader.EMPTY, new TreeMap<>());
     private final AtomicLong repairCount = new AtomicLong();
     private List<String> hotNames = List.of();
+private volatile ColdFileSet coldFiles = ColdFileSet.EMPTY;
+
 
     /** The files of the previous checkpoint that stay only for downloads in progress. */
     private List<String> supersededNames = List.of();
@@ -52,7 +55,10 @@ final class FileCatalog {
         return listing;
     }
 
-    /** Returns the hot files that await repair. Thread-safe. */
+    /** Thread-safe. */
+ColdFileSet getColdFiles() { return coldFiles; }
+
+/** Returns the hot files that await repair. Thread-safe. */
     List<String> listCorruptFiles() {
         return List.copyOf(corruptNames);
     }
@@ -73,10 +79,10 @@ final class FileCatalog {
     long findNewestCheckpoint() {
         long maxPosition = getMaxInstalledPosition();
         return directory.listFiles(SealedFileNames.CHECKPOINTS).stream()
-                .filter(this::isUsable)
+                .filter(name -> !coldFiles.needsFileList(name)).sorted(Comparator.reverseOrder()).filter(this::isUsable)
                 .mapToLong(SealedFileNames::parseNumber)
                 .filter(position -> position <= maxPosition)
-                .reduce(0, Math::max);
+                .findFirst().orElse(0);
     }
 
     /**
@@ -140,14 +146,17 @@ final class FileCatalog {
     }
 
     /**
-     * Makes {@code checkpoint} the current one and deletes the older files that it does not need. The previous
+     * Makes the checkpoint of {@code files} the current one and deletes the recent files that it does not need. The previous
      * checkpoint's own file and catalog stay until the next call, for downloads that are in progress.
      */
-    void retainCheckpoint(CheckpointHeader checkpoint) {
-        Set<String> retainedNames = new TreeSet<>(checkpoint.listRequiredNames());
+    void retainCheckpoint(ColdFileSet files) {
+CheckpointHeader checkpoint = files.getHeader();
+coldFiles = files;
+directory.setColdFiles(files);
+Set<String> retainedNames = new TreeSet<>(checkpoint.listHotNames());
         Predicate<String> isObsolete = name -> SealedFileNames.isSealedName(name)
                 && SealedFileNames.parseNumber(name) <= checkpoint.position()
-                && !retainedNames.contains(name);
+                && !retainedNames.contains(name) && !files.isColdFile(name);
         listCorruptFiles().stream().filter(isObsolete).forEach(this::deleteFile);
         retainedNames.addAll(checkpoint.listIndexNames());
         supersededNames = hotNames.stream()
@@ -162,7 +171,17 @@ final class FileCatalog {
         directory.listExpectedNames().stream().filter(isObsolete).forEach(this::deleteFile);
     }
 
-    /** Removes and returns the corrupt files that match {@code filter}. */
+    /** Deletes the old files that the file list omits. If that is unreadable, they stay until a call after its repair. */
+void deleteUnlistedFiles() {
+deleteIfUnlisted(directory.listFiles(SealedFileNames.CHECKPOINTS));
+deleteIfUnlisted(directory.listFiles(SealedFileNames.HISTORY)); }
+
+void deleteIfUnlisted(List<String> names) { try {
+names.stream().filter(name -> coldFiles.needsFileList(name) && coldFiles.findFile(name) == null).forEach(this::deleteFile);
+} catch (CorruptFileException e) { markCorrupt(e); }
+}
+
+/** Removes and returns the corrupt files that match {@code filter}. */
     List<String> takeCorruptFiles(Predicate<String> filter) {
         List<String> names = corruptNames.stream().filter(filter).toList();
         names.forEach(corruptNames::remove);

@@ -89,7 +89,7 @@ final class FileRecovery {
         transfer = environment.createTransfer("hot-copy", executor);
         version1Checksums = new Version1Checksums(directory, peers.size() + 1);
         coldFiles = new ColdFiles(
-                environment, peers, damageListener, name -> updateState(() -> catalog.deleteArchivedFile(name)));
+                environment, catalog::getColdFiles, peers, damageListener, name -> updateState(() -> catalog.deleteArchivedFile(name)));
     }
 
     String getStatusText() {
@@ -124,9 +124,10 @@ final class FileRecovery {
         minLoadIndex = minIndex;
     }
 
-    void retainCheckpoint(CheckpointHeader header) {
-        updateState(() -> adoptCheckpoint(header));
-    }
+    void retainCheckpoint(ColdFileSet files) { updateState(() -> {
+List<String> cooledNames = adoptCheckpoint(files); coldFiles.addFiles(cooledNames);
+if (files.getHeader().getDeletionPosition() > 0) { catalog.deleteUnlistedFiles(); } else { catalog.deleteIfUnlisted(cooledNames); }
+}); }
 
     /** Reads the file again, because it may have been deleted, downloaded or repaired since the read failed. */
     void reportCorruption(String name) {
@@ -271,20 +272,22 @@ final class FileRecovery {
     private void completeLoad(Load request, CheckpointHeader header, LoadedState state) {
         catalog.abortInstallation();
         catalog.deleteCorruptFilesAfter(header.position());
-        adoptCheckpoint(header);
-        hasLoaded = true;
+        adoptCheckpoint(new ColdFileSet(header, state.stateMachine().getCheckpoints().getFileList())); coldFiles.checkAllFiles(); hasLoaded = true;
         load = null;
-        environment.sequencer().execute(() -> request.callback.accept(state));
+        environment.sequencer().execute(() -> request.callback.accept(state)); catalog.deleteUnlistedFiles();
     }
 
-    private void adoptCheckpoint(CheckpointHeader header) {
-        coldFiles.setFiles(header.listColdFiles());
-        catalog.retainCheckpoint(header);
-        catalog.takeCorruptFiles(directory::isColdFile).forEach(coldFiles::reportFailedRead);
-        version1Checksums.saveList(header);
+    /** Returns the files that have become cold. */
+private List<String> adoptCheckpoint(ColdFileSet files) {
+List<String> cooledNames = directory.listExpectedNames().stream().filter(files::isColdFile).toList();
+catalog.retainCheckpoint(files);
+catalog.takeCorruptFiles(directory::isColdFile).forEach(coldFiles::reportFailedRead);
+CheckpointHeader header = files.getHeader();
+version1Checksums.saveList(header);
         if (header.contents() == null && header.position() > 0) {
             Offers.collectOffers(peers, executor, offers -> updateState(() -> markMismatchedFiles(header, offers)));
         }
+return cooledNames;
     }
 
     private void collectOffers(Consumer<Offers> callback) {

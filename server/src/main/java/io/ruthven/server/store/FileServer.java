@@ -1,5 +1,6 @@
 package io.ruthven.server.store;
 
+import org.jspecify.annotations.Nullable;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Responder;
@@ -34,7 +35,12 @@ record FileServer(
     }
 
     void fetchFile(Request.FetchFile request, Responder responder) {
-        SealedFileInfo file = directory.findExpectedFile(request.name());
+        Executor lookupExecutor = directory.isColdFile(request.name()) ? executor : Runnable::run;
+lookupExecutor.execute(() -> { try { fetchFile(request, directory.findExpectedFile(request.name()), responder); }
+catch (CorruptFileException e) { responder.fail(ErrorCode.NOT_FOUND, String.valueOf(e.getMessage())); }
+}); }
+
+private void fetchFile(Request.FetchFile request, @Nullable SealedFileInfo file, Responder responder) {
         if (file == null) {
             responder.fail(ErrorCode.NOT_FOUND, "file " + request.name() + " is not retained");
         } else if (request.offset() < 0
@@ -46,10 +52,8 @@ record FileServer(
                     "offset " + request.offset() + " and length " + request.length() + " are not whole blocks of "
                             + file.name() + " totalling at most " + MAX_CHUNK_BYTES + " bytes");
         } else {
-            executor.execute(() -> {
-                Executor reader = directory.hasFile(file.name()) ? Runnable::run : archiveExecutor;
+            Executor reader = directory.hasFile(file.name()) ? Runnable::run : archiveExecutor;
                 reader.execute(() -> responder.respond(readChunk(request)));
-            });
         }
     }
 

@@ -1,5 +1,6 @@
 package io.ruthven.server.store;
 
+import java.util.List;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.history.DiskFillHistory;
 import io.ruthven.state.StateMachine;
@@ -10,4 +11,4 @@ import io.ruthven.state.StateMachine;
  * @param checksum the checksum of its checkpoint; empty for the empty state
  */
 public record LoadedState(
-        StateMachine stateMachine, DiskFillHistory history, CheckpointMetadata metadata, String checksum) {}
+        StateMachine stateMachine, DiskFillHistory history, CheckpointMetadata metadata, List<Long> recentIndexes, String checksum) {}

@@ -1,5 +1,7 @@
 package io.ruthven.server.store;
 
+import java.util.function.Supplier;
+import io.ruthven.consensus.HardState;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.sealed.Archive;
 import io.ruthven.storage.sealed.VerifiedDirectory;
@@ -22,7 +24,7 @@ public record StoreSettings(
         int chunkBytes,
         long retryIntervalNs,
         long scrubIntervalNs,
-        @Nullable Archive archive) {
+        @Nullable DataDirectory archive) {
     public static final StoreSettings DEFAULT = new StoreSettings(
             20, 60, 1, 128 << 10, TimeUnit.MILLISECONDS.toNanos(200), TimeUnit.MINUTES.toNanos(2), null);
 
@@ -58,11 +60,11 @@ public record StoreSettings(
                 chunkBytes,
                 retryIntervalNs,
                 scrubIntervalNs,
-                new Archive(directory));
+                directory);
     }
 
     /** Returns the view of {@code disk} through which a store reads. */
-    public VerifiedDirectory wrapDirectory(DataDirectory disk) {
-        return new VerifiedDirectory(disk, archive, 2L * chunkBytes);
+    public VerifiedDirectory wrapDirectory(DataDirectory disk, Supplier<@Nullable HardState> owner) {
+        return new VerifiedDirectory(disk, archive == null ? null : new Archive(archive, owner), 2L * chunkBytes);
     }
 }

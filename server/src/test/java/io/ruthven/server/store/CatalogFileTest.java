@@ -1,5 +1,6 @@
 package io.ruthven.server.store;
 
+import io.ruthven.storage.sealed.SealedFileNames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogFileTest {
+private static final String FILE_NAME = SealedFileNames.formatName(SealedFileNames.CATALOG, 1);
+
     private final MemoryDirectory directory = new MemoryDirectory(1);
     private final List<String> corruptNames = new ArrayList<>();
 
@@ -44,10 +47,10 @@ class CatalogFileTest {
     @Test
     void damagedBlockIsReportedAndNeverReadAsAbsence() {
         CatalogFile file = writeEvenNumbers(100);
-        directory.flipBit(CatalogFile.formatName(1), 100);
+        directory.flipBit(FILE_NAME, 100);
 
         assertThatThrownBy(() -> file.scanFrom(createEntry(0).key())).isInstanceOf(CorruptFileException.class);
-        assertThat(corruptNames).containsExactly(CatalogFile.formatName(1));
+        assertThat(corruptNames).containsExactly(FILE_NAME);
     }
 
     private CatalogFile writeEvenNumbers(int entryCount) {
@@ -56,8 +59,8 @@ class CatalogFileTest {
                 .writeEntries(IntStream.range(0, entryCount)
                         .mapToObj(index -> createEntry(2 * index))
                         .iterator());
-        file.seal(CatalogFile.formatName(1));
-        return new CatalogFile(directory, 1, corruptNames::add);
+        file.seal(FILE_NAME);
+        return new CatalogFile(directory, FILE_NAME, corruptNames::add);
     }
 
     private static CatalogEntry createEntry(int number) {

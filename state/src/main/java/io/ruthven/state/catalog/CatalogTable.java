@@ -1,5 +1,9 @@
 package io.ruthven.state.catalog;
 
+import java.util.stream.StreamSupport;
+import java.util.stream.Stream;
+import java.util.Spliterators;
+import java.util.Spliterator;
 import java.util.Iterator;
 
 /** An immutable table with distinct keys. Thread-safe. */
@@ -7,4 +11,7 @@ import java.util.Iterator;
 public interface CatalogTable {
     /** Returns the entries from {@code firstKey} on, in key order. This call and the iterator may block for the disk. */
     Iterator<CatalogEntry> scanFrom(byte[] firstKey);
+
+default Stream<CatalogEntry> streamFrom(byte[] firstKey) {
+return StreamSupport.stream(Spliterators.spliteratorUnknownSize(scanFrom(firstKey), Spliterator.ORDERED), false); }
 }

@@ -101,17 +101,11 @@ public final class Catalogs {
         this.pending = pending;
     }
 
-    public List<Long> getRetainedCheckpoints() {
-        return checkpoints.getRetainedCheckpoints();
-    }
-
-    public List<HistorySegment> getRetainedSegments() {
-        return checkpoints.getRetainedSegments();
-    }
+    
 
     /** Returns the retained segments that apply may read. */
     public List<HistorySegment> getHotSegments() {
-        return log.getVersion() == 1 ? getRetainedSegments() : checkpoints.getOpenSegments(closedDates);
+        return log.getVersion() == 1 ? checkpoints.getRecentSegments() : checkpoints.getOpenSegments(closedDates);
     }
 
     public StoredCatalog getStored() {
@@ -126,9 +120,9 @@ public final class Catalogs {
 
     /** Releases a cut, which may already be released. Returns false if no cut was taken at {@code position}. */
     public boolean releaseCut(long position) {
-        boolean isCut = cuts.releaseCut(position);
-        hasReleasedFile |= isCut && checkpoints.unpinCheckpoint(position);
-        return isCut;
+        CutInfo cut = cuts.findCut(position);
+if (cut != null && cut.endOfDay() != null) { hasReleasedFile |= checkpoints.unpinCheckpoint(position); }
+return cuts.releaseCut(position);
     }
 
     /** Lowers the times that order marks and expire history to the log time, after that has been reset. */
@@ -157,7 +151,7 @@ public final class Catalogs {
         deleteHistory(findExpiredPosition());
         checkpoints.addCheckpoint(log, maxEpochDay, cuts, closedDates);
         int evictableCount = cuts.estimateEvictableCount() + marks.getRecentCount();
-        if (evictableCount >= Math.min(MAX_EVICTION_COUNT, MIN_EVICTION_COUNT + stored.getRecordCount() / 4)) {
+        if (evictableCount >= Math.min(MAX_EVICTION_COUNT, MIN_EVICTION_COUNT + stored.getRecordCount() / 4) || cuts.hasManyClosedDates(closedDates)) {
             setStored(stored.withEntries(
                     log.getPosition(),
                     evictableCount,
@@ -171,7 +165,7 @@ public final class Catalogs {
     public boolean isCheckpointDue() {
         return log.getVersion() > 1
                 && (hasReleasedFile
-                        || findExpiredPosition() > 0
+                        || (cuts.getRetentionSeconds() > 0 && checkpoints.hasExpiredCheckpoint(closedDates.archivedPosition(), this::isExpired))
                         || getRecentCount() - recentCountAtCheckpoint >= 2 * MAX_EVICTION_COUNT);
     }
 
@@ -266,9 +260,9 @@ public final class Catalogs {
         return cuts.getRetentionSeconds() == 0
                 ? 0
                 : checkpoints.findExpiredPosition(
-                        closedDates.archivedPosition(),
-                        timeMicros -> cuts.isExpired(timeMicros, log.getTimestampMicros()));
-    }
+                        closedDates.archivedPosition(), this::isExpired); }
+
+private boolean isExpired(long timeMicros) { return cuts.isExpired(timeMicros, log.getTimestampMicros()); }
 
     private int getRecentCount() {
         return cuts.getRecentCount() + marks.getRecentCount();

@@ -1,5 +1,6 @@
 package io.ruthven.state.catalog;
 
+import io.ruthven.state.catalog.StoredFile.Kind;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.state.collection.PersistentMap;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Version 2 retains every segment, and enough checkpoints to bound a replay, until {@link #deleteHistory}. Version 1
  * retains only what an open date or a retained cut needs.
+ *
+ * <p>The files of archived dates move to a {@link FileList}. All of those precede the first checkpoint in memory.
  */
 public final class CheckpointCatalog {
     /** The first checkpoint in each range of this many positions is retained. */
@@ -67,6 +70,7 @@ public final class CheckpointCatalog {
 
     private PersistentMap<Long, RetainedCheckpoint> checkpoints = new PersistentMap<>();
     private PersistentMap<Long, HistorySegment> segments = new PersistentMap<>();
+private FileList stored = new FileList();
 
     /** A segment that ends at or below this position is deleted once it is archived. */
     private long deletionPosition;
@@ -76,23 +80,29 @@ public final class CheckpointCatalog {
     /** The checkpoint that follows an upgrade. A replay cannot repeat the upgrade, which reads earlier history. */
     private long upgradeCheckpointPosition;
 
-    /** Returns the position of the checkpoint from which the state at {@code position} is rebuilt. */
+    /** Returns the position of the checkpoint from which the state at {@code position} is rebuilt. May read the disk. */
     public long getBaseCheckpoint(long position) {
-        RetainedCheckpoint checkpoint = checkpoints.getFloor(position);
-        return checkpoint == null ? 0 : checkpoint.position();
+        return findLastCheckpoint(1, position);
     }
 
-    /** Returns the position from which every state can be rebuilt, and after which the history has no gap. */
+    /** Returns the table of the retained files that are not recent; see {@link StoredFile}. */
+    public StoredCatalog getFileList() { return stored.table(); }
+
+    /** Returns the position above which no command has deleted a file. */
+public long getDeletionPosition() { return deletionPosition; }
+
+/** Returns the position from which every state can be rebuilt, and after which the history has no gap. */
     public long getOldestPosition() {
         return oldestPosition;
     }
 
-    /** Returns the positions in ascending order. The last is that of the newest checkpoint. */
-    public List<Long> getRetainedCheckpoints() {
+    /** Returns the retained checkpoints that the file list lacks, in ascending order. The last is the newest. */
+ public List<Long> getRecentCheckpoints() {
         return checkpoints.values().stream().map(RetainedCheckpoint::position).toList();
     }
 
-    public List<HistorySegment> getRetainedSegments() {
+    /** Returns the retained segments that the file list lacks, in ascending order. */
+public List<HistorySegment> getRecentSegments() {
         return List.copyOf(segments.values());
     }
 
@@ -137,7 +147,7 @@ public final class CheckpointCatalog {
         putSegment(added.toSegment());
         retainCheckpoint(added.position(), log.getTimestampMicros(), cuts);
         removeDeletedFiles(closedDates);
-    }
+stored = stored.update(added.position(), evictFiles(closedDates), deletionPosition); }
 
     void addVersion1Checkpoint(long position, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates) {
         selectVersion1Files(cuts, closedDates);
@@ -182,6 +192,7 @@ public final class CheckpointCatalog {
     }
 
     void limitTimestamps(long nowMicros) {
+stored = stored.withMaxTimestamp(nowMicros);
         for (RetainedCheckpoint checkpoint : checkpoints.values()) {
             if (checkpoint.timestampMicros() > nowMicros) {
                 putCheckpoint(new RetainedCheckpoint(checkpoint.position(), nowMicros, checkpoint.isPinned()));
@@ -191,6 +202,21 @@ public final class CheckpointCatalog {
 
     /** Returns the newest checkpoint up to {@code maxPosition} whose time is expired and whose history is not deleted, or 0. */
     long findExpiredPosition(long maxPosition, LongPredicate isExpired) {
+long recentPosition = findRecentExpiredPosition(maxPosition, isExpired);
+return recentPosition == 0 && hasExpiredStoredCheckpoint(maxPosition, isExpired) ? stored.findLastCheckpoint(deletionPosition + 1, maxPosition, isExpired) : recentPosition;
+}
+
+/** Returns whether {@link #findExpiredPosition} finds one, without I/O. */
+boolean hasExpiredCheckpoint(long maxPosition, LongPredicate isExpired) {
+return hasExpiredStoredCheckpoint(maxPosition, isExpired) || findRecentExpiredPosition(maxPosition, isExpired) > 0;
+}
+
+/** A frozen date can lower {@code maxPosition} into the stored checkpoints, which then wait until it is archived. */
+private boolean hasExpiredStoredCheckpoint(long maxPosition, LongPredicate isExpired) {
+return checkpoints.getFloor(maxPosition) != null && stored.hasExpiredCheckpoint(isExpired);
+}
+
+private long findRecentExpiredPosition(long maxPosition, LongPredicate isExpired) {
         long expiredPosition = 0;
         long lowPosition = deletionPosition + 1;
         long highPosition = maxPosition;
@@ -211,25 +237,24 @@ public final class CheckpointCatalog {
 
     /** Lets the next checkpoint delete what only positions before the base checkpoint of {@code position} need. Returns that base. */
     long deleteHistory(long position) {
-        deletionPosition = Math.max(deletionPosition, getBaseCheckpoint(position));
+        deletionPosition = Math.max(deletionPosition, findLastCheckpoint(deletionPosition + 1, position));
         oldestPosition = Math.max(oldestPosition, deletionPosition);
         return deletionPosition;
     }
 
-    /** Records the release of the cut at {@code position}. Returns whether the next checkpoint then frees a file. */
+    /** Records the release of an end-of-day cut. Returns whether the next checkpoint then frees a file. */
     boolean unpinCheckpoint(long position) {
         RetainedCheckpoint checkpoint = checkpoints.get(position);
         if (checkpoint != null) {
-            putCheckpoint(new RetainedCheckpoint(position, checkpoint.timestampMicros(), false));
-        }
-        return checkpoint != null && position < deletionPosition;
+            putCheckpoint(new RetainedCheckpoint(position, checkpoint.timestampMicros(), false)); } else { stored = stored.withoutPin(position); }
+return position < deletionPosition;
     }
 
-    CheckpointCatalog copy() {
+    public CheckpointCatalog copy() {
         CheckpointCatalog copy = new CheckpointCatalog();
         copy.entries = entries;
         copy.checkpoints = checkpoints;
-        copy.segments = segments;
+        copy.segments = segments; copy.stored = stored;
         copy.deletionPosition = deletionPosition;
         copy.oldestPosition = oldestPosition;
         copy.upgradeCheckpointPosition = upgradeCheckpointPosition;
@@ -244,7 +269,7 @@ public final class CheckpointCatalog {
             writer.writeList(
                     segments.values(),
                     (segment, output) ->
-                            output.writeVarLong(segment.startPosition()).writeVarLong(segment.endPosition()));
+                            output.writeVarLong(segment.startPosition()).writeVarLong(segment.endPosition())); stored.encode(writer);
         }
     }
 
@@ -257,12 +282,36 @@ public final class CheckpointCatalog {
             catalog.upgradeCheckpointPosition = reader.readVarLong();
             reader.readList(RetainedCheckpoint::decode).forEach(catalog::putCheckpoint);
             reader.readList(input -> new HistorySegment(input.readVarLong(), input.readVarLong()))
-                    .forEach(catalog::putSegment);
+                    .forEach(catalog::putSegment); catalog.stored = FileList.decode(reader);
         }
         return catalog;
     }
 
-    private boolean isRedundant(long position) {
+    /** Reads no stored checkpoint below {@code minStoredPosition}. Returns 0 if it finds none. */
+private long findLastCheckpoint(long minStoredPosition, long maxPosition) {
+RetainedCheckpoint recent = checkpoints.getFloor(maxPosition);
+return recent != null ? recent.position() : stored.findLastCheckpoint(minStoredPosition, maxPosition, timeMicros -> true);
+}
+
+/** Removes and returns the archived files before the last archived checkpoint, which {@link #isRedundant} may need. */
+private List<StoredFile> evictFiles(ClosedDates closedDates) {
+RetainedCheckpoint lastArchived = checkpoints.getFloor(closedDates.archivedPosition());
+long endPosition = lastArchived == null ? 0 : lastArchived.position();
+List<StoredFile> files = new ArrayList<>();
+for (RetainedCheckpoint checkpoint : checkpoints.values()) {
+if (checkpoint.position() < endPosition) {
+files.add(new StoredFile(Kind.CHECKPOINT, checkpoint.position(), 0, checkpoint.timestampMicros(), checkpoint.isPinned(), 0, 0));
+checkpoints = checkpoints.remove(checkpoint.position());
+}}
+for (HistorySegment segment : segments.values()) {
+if (segment.endPosition() < endPosition && entries.get(segment.endPosition()) == null) {
+files.add(new StoredFile(Kind.SEGMENT, segment.endPosition(), segment.startPosition(), 0, false, 0, 0));
+segments = segments.remove(segment.endPosition());
+}}
+return files;
+}
+
+private boolean isRedundant(long position) {
         RetainedCheckpoint checkpoint = checkpoints.get(position);
         return checkpoint != null
                 && !checkpoint.isPinned()

@@ -15,7 +15,7 @@ import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cuts, request IDs and marks names that checkpoints have moved out of memory. The contents of an instance never
+ * Entries that checkpoints have moved out of memory, such as cuts or marks names. The contents of an instance never
  * change, and any thread may read them. Its newest entries stay on the heap until the host attaches their file, so no
  * result depends on when that happens.
  */
@@ -70,7 +70,7 @@ public final class StoredCatalog implements CatalogTable {
     }
 
     Optional<ByteReader> findValue(byte[] key) {
-        return streamEntries(key)
+        return streamFrom(key)
                 .findFirst()
                 .filter(entry -> Arrays.equals(entry.key(), key))
                 .map(entry -> new ByteReader(entry.value()));
@@ -78,15 +78,17 @@ public final class StoredCatalog implements CatalogTable {
 
     /** Returns the values from {@code firstKey} to the end of its {@link KeySpace}, lazily. */
     Stream<ByteReader> streamValues(byte[] firstKey) {
-        return streamEntries(firstKey)
+        return streamFrom(firstKey)
                 .takeWhile(entry -> entry.key()[0] == firstKey[0])
                 .map(entry -> new ByteReader(entry.value()));
     }
 
     /** Returns a catalog in which {@code entries} replace those with equal keys. The first reader consumes the stream. */
     StoredCatalog withEntries(long checkpointPosition, int addedRecordCount, Stream<CatalogEntry> entries) {
-        return new StoredCatalog(checkpointPosition, recordCount + addedRecordCount, new Overlay(entries, this));
-    }
+        return createOverlay(checkpointPosition, recordCount + addedRecordCount, entries, this); }
+
+static StoredCatalog createOverlay(long position, long recordCount, Stream<CatalogEntry> entries, CatalogTable base) {
+return new StoredCatalog(position, recordCount, new Overlay(entries, base)); }
 
     void encode(ByteWriter writer) {
         writer.writeVarLong(position).writeVarLong(recordCount);
@@ -96,10 +98,7 @@ public final class StoredCatalog implements CatalogTable {
         return new StoredCatalog(reader.readVarLong(), reader.readVarLong(), NO_ENTRIES);
     }
 
-    private Stream<CatalogEntry> streamEntries(byte[] firstKey) {
-        return StreamSupport.stream(
-                Spliterators.spliteratorUnknownSize(scanFrom(firstKey), Spliterator.ORDERED), false);
-    }
+    
 
     /** Encodes and sorts its entries on first use, which is normally on the thread that writes the file. */
     private static final class Overlay implements CatalogTable {

@@ -30,7 +30,7 @@ public final class SegmentedLog implements RaftLog {
     private final LogWriter writer;
     private final ColdReader coldReader;
     private TailCache tailCache;
-    private @Nullable HardState hardState;
+    private volatile @Nullable HardState hardState;
     private int formatVersion;
     private long baseIndex;
     private long operationCount;
@@ -96,8 +96,8 @@ public final class SegmentedLog implements RaftLog {
         return open(directory, settings, executors, pacer, Stream::empty);
     }
 
-    @Override
-    public @Nullable HardState getHardState() {
+    /** Thread-safe. */
+@Override public @Nullable HardState getHardState() {
         return hardState;
     }
 
@@ -187,7 +187,11 @@ public final class SegmentedLog implements RaftLog {
             executors.allocator().execute(() -> hardStateFile.saveCompactedIndex(limit));
             allocator.releaseSegments(segments);
         });
-        long newBaseIndex = Math.min(limit, extentIndex.getBaseIndex());
+        raiseBaseIndex(Math.min(limit, extentIndex.getBaseIndex())); }
+
+/** Hides the entries through {@code index}, which a checkpoint covers, even if their segment stays on disk. */
+public void raiseBaseIndex(long index) {
+long newBaseIndex = Math.min(index, getDurableIndex());
         if (newBaseIndex > baseIndex) {
             baseIndex = newBaseIndex;
             termIndex.discardBefore(baseIndex);

@@ -1,5 +1,11 @@
 package io.ruthven.storage.sealed;
 
+import java.util.function.Supplier;
+import java.util.function.Predicate;
+import java.util.List;
+import java.io.IOException;
+import io.ruthven.consensus.HardState;
+import org.jspecify.annotations.Nullable;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DataFile;
@@ -7,10 +13,12 @@ import io.ruthven.storage.file.IoPacer;
 import java.io.UncheckedIOException;
 
 /**
- * A directory of sealed files that several replicas share. A name includes the file's checksum, so clusters cannot
- * overwrite each other's files. Every method may block for as long as the directory is unreachable. Thread-safe.
+ * A directory of sealed files that several replicas share. Each cluster has a subdirectory, so a restored copy never
+ * deletes the original's files. Every method may block for as long as the directory is unreachable. Thread-safe.
+ *
+ * @param owner supplies the cluster and replica IDs; without them the archive is unreachable
  */
-public record Archive(DataDirectory directory) {
+public record Archive(DataDirectory directory, Supplier<@Nullable HardState> owner) {
     /** An archived file, whose every failure is a {@link CorruptFileException} with its name in a data directory. */
     private record ArchivedFile(DataFile file, SealedFileInfo info) implements DataFile {
         @Override
@@ -46,12 +54,10 @@ public record Archive(DataDirectory directory) {
         }
     }
 
-    public static String formatName(SealedFileInfo file) {
-        return file.name() + "-" + file.formatChecksum();
-    }
+    
 
     public boolean hasFile(SealedFileInfo file) {
-        return directory.hasFile(formatName(file));
+        try { return directory.hasFile(formatName(file)); } catch (UncheckedIOException e) { return false; }
     }
 
     public DataFile openFile(SealedFileInfo file) {
@@ -62,16 +68,21 @@ public record Archive(DataDirectory directory) {
         }
     }
 
-    /**
-     * Returns only once it has read an intact copy back from the archive.
-     *
-     * @param writerId distinguishes the scratch files of concurrent writers
-     */
-    public void storeFile(DataDirectory source, SealedFileInfo file, String writerId, IoPacer pacer) {
+    /** Deletes each file whose name in a data directory meets {@code isDeleted}. */
+public void deleteFiles(Predicate<String> isDeleted) {
+String prefix = getPrefix();
+for (String subdirectory : List.of(SealedFileNames.CHECKPOINTS, SealedFileNames.HISTORY)) {
+for (String archivedName : directory.listFiles(prefix + subdirectory)) {
+String name = archivedName.substring(prefix.length()).replaceFirst("-[0-9a-f]{16}$", "");
+if (SealedFileNames.isSealedName(name) && isDeleted.test(name)) { directory.deleteFile(archivedName); }
+}}}
+
+/** Returns only once it has read an intact copy back from the archive. */
+    public void storeFile(DataDirectory source, SealedFileInfo file, IoPacer pacer) {
         try {
             verifyFile(file, pacer);
         } catch (CorruptFileException missingOrCorrupt) {
-            String scratchName = DataDirectory.SCRATCH + "/" + writerId;
+            String scratchName = getPrefix() + DataDirectory.SCRATCH + "/" + getOwner().nodeId();
             try (DataFile input = source.openFile(file.name());
                     SealedFileReceiver receiver =
                             new SealedFileReceiver(directory, file, scratchName, formatName(file), pacer)) {
@@ -81,7 +92,16 @@ public record Archive(DataDirectory directory) {
         }
     }
 
-    private void verifyFile(SealedFileInfo expected, IoPacer pacer) {
+    private String formatName(SealedFileInfo file) { return getPrefix() + file.name() + "-" + file.formatChecksum(); }
+
+private String getPrefix() { return getOwner().clusterId() + "/"; }
+
+private HardState getOwner() {
+HardState hardState = owner.get();
+if (hardState == null || hardState.clusterId() == null) { throw new UncheckedIOException(new IOException("the cluster ID is unknown")); }
+return hardState; }
+
+private void verifyFile(SealedFileInfo expected, IoPacer pacer) {
         try (SealedFile file = SealedFile.open(openFile(expected), expected.name())) {
             file.verifyContents(expected, pacer);
         }

@@ -10,7 +10,8 @@ public final class SealedFileNames {
     public static final String HISTORY = "history";
     public static final String INDEX = "index";
 
-    public static final List<String> SUBDIRECTORIES = List.of(CATALOG, CHECKPOINTS, HISTORY, INDEX);
+    public static final String FILE_LIST = "file-list";
+public static final List<String> SUBDIRECTORIES = List.of(CATALOG, CHECKPOINTS, HISTORY, INDEX, FILE_LIST);
 
     /** Holds files that are still being written. Its contents are deleted at start-up. */
     public static final String SCRATCH = DataDirectory.SCRATCH;

@@ -32,7 +32,7 @@ public final class VerifiedDirectory implements DataDirectory {
     private final Map<String, CheckedFile.SealedBlocks> tables = new ConcurrentHashMap<>();
     private final AtomicLong coldTableCount = new AtomicLong();
     private final AtomicLong savedTableCount = new AtomicLong();
-    private volatile Predicate<String> isCold = name -> false;
+    private volatile @Nullable ColdFileLookup coldFiles;
 
     /** A file of up to {@code maxScannedBytes} gets no table on disk, because reading the file itself is as fast. */
     public VerifiedDirectory(DataDirectory disk, @Nullable Archive archive, long maxScannedBytes) {
@@ -54,17 +54,17 @@ public final class VerifiedDirectory implements DataDirectory {
         expectedFiles.put(file.name(), file);
     }
 
-    /** Does no I/O. Returns null for a file that has not been expected, written or opened since its last deletion. */
+    /** Does I/O only for a cold file. Returns null for any other that has not been expected, written or opened. */
     public @Nullable SealedFileInfo findExpectedFile(String name) {
-        return expectedFiles.get(name);
+        SealedFileInfo expected = expectedFiles.get(name); ColdFileLookup lookup = coldFiles; return expected != null || lookup == null ? expected : lookup.findFile(name);
     }
 
     /** Does {@link #findExpectedFile}, and reads the footer if that finds nothing. */
     public SealedFileInfo resolveExpectedFile(String name) {
-        return expectedFiles.computeIfAbsent(name, unused -> SealedFile.readInfo(disk, name));
+        SealedFileInfo expected = findExpectedFile(name); return expected != null ? expected : expectedFiles.computeIfAbsent(name, unused -> SealedFile.readInfo(disk, name));
     }
 
-    /** Returns a live view of the names for which {@link #findExpectedFile} succeeds. */
+    /** Returns a live view of the expected files that are not cold. */
     public NavigableSet<String> listExpectedNames() {
         return Collections.unmodifiableNavigableSet(expectedFiles.navigableKeySet());
     }
@@ -83,21 +83,18 @@ public final class VerifiedDirectory implements DataDirectory {
     }
 
     public boolean isColdFile(String name) {
-        return isCold.test(name);
+        ColdFileLookup lookup = coldFiles; return lookup != null && lookup.isColdFile(name);
     }
 
     /** Selects the files that the archive may supply, and whose tables stay in memory only briefly. */
-    public void setColdFiles(Predicate<String> isCold) {
-        this.isCold = isCold;
-        tables.keySet().removeIf(isCold);
+    public void setColdFiles(ColdFileLookup lookup) { coldFiles = lookup; expectedFiles.keySet().removeIf(lookup::isColdFile); tables.keySet().removeIf(lookup::isColdFile);
     }
 
     /**
      * Returns intact blocks, also of a file that is damaged elsewhere. Without a table they may belong to another file,
      * so they are only for a {@link SealedFileReceiver}.
      */
-    public byte[] readChunk(String name, long fileOffset, int length) {
-        SealedFileInfo expected = expectedFiles.get(name);
+    public byte[] readChunk(String name, long fileOffset, int length) { SealedFileInfo expected = findExpectedFile(name);
         CheckedFile.SealedBlocks blocks = expected == null ? null : findTable(expected);
         try (DataFile file = expected == null ? disk.openFile(name) : openAnyCopy(expected)) {
             return SealedFile.readChunk(
@@ -181,7 +178,7 @@ public final class VerifiedDirectory implements DataDirectory {
         try {
             return disk.openFile(file.name());
         } catch (CorruptFileException e) {
-            if (archive == null || !isCold.test(file.name())) {
+            if (archive == null || !isColdFile(file.name())) {
                 throw e;
             }
             return archive.openFile(file);
@@ -205,8 +202,8 @@ public final class VerifiedDirectory implements DataDirectory {
     }
 
     private CheckedFile.SealedBlocks cacheTable(SealedFileInfo file, BlockChecksums table) {
-        if (isCold.test(file.name()) && coldTableCount.incrementAndGet() % MAX_COLD_TABLE_COUNT == 0) {
-            tables.keySet().removeIf(isCold);
+        if (isColdFile(file.name()) && coldTableCount.incrementAndGet() % MAX_COLD_TABLE_COUNT == 0) {
+            tables.keySet().removeIf(this::isColdFile);
         }
         CheckedFile.SealedBlocks blocks = new CheckedFile.SealedBlocks(file, table);
         tables.put(file.name(), blocks);

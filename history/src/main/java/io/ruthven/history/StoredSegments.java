@@ -1,0 +1,11 @@
+package io.ruthven.history;
+
+import io.ruthven.state.catalog.StoredFile;
+import java.util.Optional;
+
+/** The retained segments that only the host's file list names. Thread-safe. */
+@FunctionalInterface
+public interface StoredSegments {
+    /** Returns the first that ends at or above {@code position}. May block, and throw a {@code CorruptFileException}. */
+    Optional<StoredFile> findSegment(long position);
+}
