@@ -239,9 +239,11 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     }
 
     /** Makes cursors read the segments of {@code stored}, also after {@link #releaseSegment}. */
-public void setStoredSegments(StoredSegments stored) { segments.setStoredSegments(stored); }
+    public void setStoredSegments(StoredSegments stored) {
+        segments.setStoredSegments(stored);
+    }
 
-/** Names the segments without an open date. Only cursors read them, so their files may be absent or slow. */
+    /** Names the segments without an open date. Only cursors read them, so their files may be absent or slow. */
     public void setColdSegments(Set<Long> endPositions) {
         segments.setColdSegments(endPositions);
         environment.readExecutor().execute(readerPool::closeIdleReaders);

@@ -25,7 +25,8 @@ final class RecordCursor implements HistoryCursor {
     private @Nullable HistoryCursor currentRange = () -> null;
     private long nextRangeBlock;
     private long segmentEndBlock;
-    private long segmentFirstPosition; private Segment segment;
+    private long segmentFirstPosition;
+    private Segment segment;
     private long segmentEndPosition;
 
     RecordCursor(RecordLog log, SegmentFiles segments, IoPacer pacer, long firstPosition, long lastPosition) {
@@ -34,7 +35,8 @@ final class RecordCursor implements HistoryCursor {
         this.pacer = pacer;
         this.firstPosition = Math.max(1, firstPosition);
         this.lastPosition = lastPosition;
-        this.segment = segments.getOpenSegment(); this.logEndBlock = log.getEndBlock();
+        this.segment = segments.getOpenSegment();
+        this.logEndBlock = log.getEndBlock();
         this.segmentEndPosition = this.firstPosition - 1;
     }
 
@@ -96,7 +98,8 @@ final class RecordCursor implements HistoryCursor {
         long high = segmentEndBlock - 1;
         // A change stream reads near the end of the log, so the search starts there, in blocks that are still in
         // memory.
-        long blockCount = high - low + 1; long maxStep = segmentEndBlock == logEndBlock ? 0 : blockCount;
+        long blockCount = high - low + 1;
+        long maxStep = segmentEndBlock == logEndBlock ? 0 : blockCount;
         while (low < high) {
             long middle = Math.max((low + high + 1) >> 1, high - maxStep);
             maxStep = Math.min(blockCount, 4 * maxStep + 1);
@@ -111,11 +114,17 @@ final class RecordCursor implements HistoryCursor {
     }
 
     /** A checkpoint can move {@code source} to the stored segments while it is being read. */
-private int readBlocks(Segment source, long firstBlock, int maxBlockCount, byte[] target, long reachedPosition) {
-int blockCount = firstBlock < 0 ? 0 : log.readBlocks(firstBlock, maxBlockCount, target, pacer);
-if (blockCount > 0) { return blockCount; }
-pacer.runStep(() -> { if (!segments.readStoredBlocks(source, firstBlock, maxBlockCount, target)) { throw describeDeletion(reachedPosition); } });
-return maxBlockCount;
+    private int readBlocks(Segment source, long firstBlock, int maxBlockCount, byte[] target, long reachedPosition) {
+        int blockCount = firstBlock < 0 ? 0 : log.readBlocks(firstBlock, maxBlockCount, target, pacer);
+        if (blockCount > 0) {
+            return blockCount;
+        }
+        pacer.runStep(() -> {
+            if (!segments.readStoredBlocks(source, firstBlock, maxBlockCount, target)) {
+                throw describeDeletion(reachedPosition);
+            }
+        });
+        return maxBlockCount;
     }
 
     private byte[] takeBuffer(int minLength) {
@@ -131,7 +140,8 @@ return maxBlockCount;
     /** Reads consecutive blocks of one segment. Different threads may use different ranges. */
     private final class RangeCursor implements HistoryCursor {
         private final BlockParser parser = new BlockParser();
-        private final Segment source = segment; private final long endBlock;
+        private final Segment source = segment;
+        private final long endBlock;
         private long nextBlock;
         private byte[] buffer = {};
         private int bufferedBlockCount;

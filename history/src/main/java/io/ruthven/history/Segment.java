@@ -1,7 +1,7 @@
 package io.ruthven.history;
 
-import io.ruthven.storage.file.DataFile;
 import io.ruthven.state.catalog.StoredFile;
+import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.sealed.SealedFileNames;
 
 /**
@@ -31,10 +31,11 @@ record Segment(long startPosition, long endPosition, long firstBlock, long endBl
     }
 
     /** Numbers the blocks of a segment that is not in memory below 0, where no segment in memory has any. */
-static Segment describeStoredFile(StoredFile file) {
-return new Segment(file.startPosition(), file.position(), -file.size() / DataFile.BLOCK_BYTES, -1); }
+    static Segment describeStoredFile(StoredFile file) {
+        return new Segment(file.startPosition(), file.position(), -file.size() / DataFile.BLOCK_BYTES, -1);
+    }
 
-String getFileName(FileType type) {
+    String getFileName(FileType type) {
         return type.formatName(endPosition);
     }
 

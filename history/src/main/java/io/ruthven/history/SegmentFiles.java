@@ -1,7 +1,5 @@
 package io.ruthven.history;
 
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import io.ruthven.history.ReaderPool.FileKey;
 import io.ruthven.history.Segment.FileType;
 import io.ruthven.history.index.StoredRun;
@@ -11,11 +9,13 @@ import io.ruthven.storage.sealed.BlockReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The retained segments, of which the last is open, and reads from their files. Only the owner changes the list. */
 final class SegmentFiles {
@@ -25,7 +25,8 @@ final class SegmentFiles {
     private final Map<FileType, Long> durablePositions = new ConcurrentHashMap<>();
     private volatile List<Segment> segments = List.of(new Segment(0, Segment.OPEN, 0, Segment.OPEN));
 
-    private volatile Set<Long> coldEndPositions = Set.of(); private volatile StoredSegments stored = position -> Optional.empty();
+    private volatile Set<Long> coldEndPositions = Set.of();
+    private volatile StoredSegments stored = position -> Optional.empty();
 
     SegmentFiles(DataDirectory directory, ReaderPool readerPool, Consumer<String> onCorruptFile) {
         this.directory = directory;
@@ -53,9 +54,11 @@ final class SegmentFiles {
         segments = updated;
     }
 
-    void setStoredSegments(StoredSegments storedSegments) { stored = storedSegments; }
+    void setStoredSegments(StoredSegments storedSegments) {
+        stored = storedSegments;
+    }
 
-void setColdSegments(Set<Long> endPositions) {
+    void setColdSegments(Set<Long> endPositions) {
         coldEndPositions = endPositions;
     }
 
@@ -65,26 +68,45 @@ void setColdSegments(Set<Long> endPositions) {
     }
 
     /** Returns the segment that holds {@code position}, or the next retained one. May block. */
-Segment findByPosition(long position) {
-Segment recent = findFirst(segment -> segment.endPosition() >= position);
-return recent.startPosition() < position ? recent : stored.findSegment(position).filter(file -> file.position() < recent.endPosition()).map(Segment::describeStoredFile).orElse(recent); }
+    Segment findByPosition(long position) {
+        Segment recent = findFirst(segment -> segment.endPosition() >= position);
+        return recent.startPosition() < position
+                ? recent
+                : stored.findSegment(position)
+                        .filter(file -> file.position() < recent.endPosition())
+                        .map(Segment::describeStoredFile)
+                        .orElse(recent);
+    }
 
-/** Reads blocks of a segment that is not, or no longer, in memory. Returns false unless it is a stored one. */
-boolean readStoredBlocks(Segment segment, long firstBlock, int blockCount, byte[] target) {
-Segment current = findStoredSegment(segment.startPosition());
-if (current == null) { return false; }
-FileKey file = new FileKey(segment.startPosition(), FileType.HISTORY);
-BlockReader pooled = readerPool.takeReader(file);
-try {
-return useReader(file, pooled != null ? pooled : openReader(current, FileType.HISTORY), segment, createRead(firstBlock, blockCount, target));
-} catch (CorruptFileException e) {
-if (pooled != null || findStoredSegment(segment.startPosition()) == null) { return readStoredBlocks(segment, firstBlock, blockCount, target); }
-onCorruptFile.accept(e.getFileName());
-throw e;
-}}
+    /** Reads blocks of a segment that is not, or no longer, in memory. Returns false unless it is a stored one. */
+    boolean readStoredBlocks(Segment segment, long firstBlock, int blockCount, byte[] target) {
+        Segment current = findStoredSegment(segment.startPosition());
+        if (current == null) {
+            return false;
+        }
+        FileKey file = new FileKey(segment.startPosition(), FileType.HISTORY);
+        BlockReader pooled = readerPool.takeReader(file);
+        try {
+            return useReader(
+                    file,
+                    pooled != null ? pooled : openReader(current, FileType.HISTORY),
+                    segment,
+                    createRead(firstBlock, blockCount, target));
+        } catch (CorruptFileException e) {
+            if (pooled != null || findStoredSegment(segment.startPosition()) == null) {
+                return readStoredBlocks(segment, firstBlock, blockCount, target);
+            }
+            onCorruptFile.accept(e.getFileName());
+            throw e;
+        }
+    }
 
-private @Nullable Segment findStoredSegment(long startPosition) {
-return stored.findSegment(startPosition + 1).filter(file -> file.startPosition() == startPosition).map(Segment::describeStoredFile).orElse(null); }
+    private @Nullable Segment findStoredSegment(long startPosition) {
+        return stored.findSegment(startPosition + 1)
+                .filter(file -> file.startPosition() == startPosition)
+                .map(Segment::describeStoredFile)
+                .orElse(null);
+    }
 
     /** Reads written blocks of one segment for a lookup. Returns false if that segment is cold or no longer retained. */
     boolean readBlocks(long firstBlock, int blockCount, byte[] target) {
@@ -111,10 +133,16 @@ return stored.findSegment(startPosition + 1).filter(file -> file.startPosition()
     }
 
     private boolean readBlocks(long firstBlock, int blockCount, byte[] target, Predicate<Segment> filter) {
-        return readFile(FileType.HISTORY, firstBlock, filter, false, createRead(firstBlock, blockCount, target)); }
+        return readFile(FileType.HISTORY, firstBlock, filter, false, createRead(firstBlock, blockCount, target));
+    }
 
-private static BiFunction<BlockReader, Segment, Boolean> createRead(long firstBlock, int blockCount, byte[] target) {
-return (reader, segment) -> { reader.readBlocks(firstBlock - segment.firstBlock(), blockCount, target, 0); return true; }; }
+    private static BiFunction<BlockReader, Segment, Boolean> createRead(
+            long firstBlock, int blockCount, byte[] target) {
+        return (reader, segment) -> {
+            reader.readBlocks(firstBlock - segment.firstBlock(), blockCount, target, 0);
+            return true;
+        };
+    }
 
     /** Applies {@code read} to a file of the segment that holds {@code block}, if it is retained and passes {@code filter}. */
     private <T> T readFile(

@@ -1,6 +1,5 @@
 package io.ruthven.state;
 
-import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Booking;
@@ -20,6 +19,7 @@ import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.state.booking.Ledger;
 import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.catalog.MarksCatalog;
@@ -252,7 +252,9 @@ public final class StateMachine {
     }
 
     /** Returns a copy, made in constant time, that any thread may read. */
-public CheckpointCatalog getCheckpoints() { return catalogs.getCheckpoints().copy(); }
+    public CheckpointCatalog getCheckpoints() {
+        return catalogs.getCheckpoints().copy();
+    }
 
     /** Directly after {@link #restore}, equals {@link StateSnapshot#getHotSegments}. */
     public List<HistorySegment> getHotSegments() {

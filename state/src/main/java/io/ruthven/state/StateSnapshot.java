@@ -1,6 +1,5 @@
 package io.ruthven.state;
 
-import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.GatherBuffer;
@@ -8,6 +7,7 @@ import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.state.catalog.StoredCatalog;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistorySegment;
@@ -41,7 +41,9 @@ public final class StateSnapshot implements AutoCloseable {
     }
 
     /** Returns the files that must be kept while this checkpoint is in use. The host writes a file list at this position. */
-public CheckpointCatalog getCheckpoints() { return catalogs.getCheckpoints(); }
+    public CheckpointCatalog getCheckpoints() {
+        return catalogs.getCheckpoints();
+    }
 
     /** Returns the retained segments that apply may read, in ascending order. */
     public List<HistorySegment> getHotSegments() {

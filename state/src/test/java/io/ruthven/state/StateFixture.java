@@ -1,9 +1,5 @@
 package io.ruthven.state;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
-import io.ruthven.state.history.HistorySegment;
-import io.ruthven.state.catalog.StoredFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.ByteReader;
@@ -28,12 +24,14 @@ import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Int128;
 import io.ruthven.state.booking.HistoryRecorder;
 import io.ruthven.state.catalog.StoredCatalog;
+import io.ruthven.state.catalog.StoredFile;
 import io.ruthven.state.cut.CutRenderer;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.cut.RenderedCut;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.HistorySegment;
 import io.ruthven.state.history.InMemoryFillHistory;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
@@ -45,11 +43,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** A synchronous state machine with the reference data of {@link Commands}, which keeps its cuts and checkpoints. */
 final class StateFixture implements StateListener {
@@ -135,22 +135,35 @@ final class StateFixture implements StateListener {
     /** Takes a checkpoint and continues from its bytes. */
     void restartMachine(int shardCount) {
         byte[] checkpoint = checkpoints.get(requireApplied(new Checkpoint()));
-        StoredCatalog catalog = machine.getStoredCatalog(); StoredCatalog fileList = machine.getCheckpoints().getFileList();
+        StoredCatalog catalog = machine.getStoredCatalog();
+        StoredCatalog fileList = machine.getCheckpoints().getFileList();
         machine = restoreMachine(checkpoint, history, shardCount);
-        machine.getStoredCatalog().attachFile(catalog); machine.getCheckpoints().getFileList().attachFile(fileList);
+        machine.getStoredCatalog().attachFile(catalog);
+        machine.getCheckpoints().getFileList().attachFile(fileList);
         machine.setListener(this);
     }
 
     List<Long> listRetainedCheckpoints() {
-return Stream.concat(streamStoredFiles(StoredFile.Kind.CHECKPOINT).map(StoredFile::position), machine.getCheckpoints().getRecentCheckpoints().stream()).toList(); }
+        return Stream.concat(
+                        streamStoredFiles(StoredFile.Kind.CHECKPOINT).map(StoredFile::position),
+                        machine.getCheckpoints().getRecentCheckpoints().stream())
+                .toList();
+    }
 
-List<HistorySegment> listRetainedSegments() {
-return Stream.concat(streamStoredFiles(StoredFile.Kind.SEGMENT).map(file -> new HistorySegment(file.startPosition(), file.position())), machine.getCheckpoints().getRecentSegments().stream()).sorted(Comparator.comparingLong(HistorySegment::endPosition)).toList(); }
+    List<HistorySegment> listRetainedSegments() {
+        return Stream.concat(
+                        streamStoredFiles(StoredFile.Kind.SEGMENT)
+                                .map(file -> new HistorySegment(file.startPosition(), file.position())),
+                        machine.getCheckpoints().getRecentSegments().stream())
+                .sorted(Comparator.comparingLong(HistorySegment::endPosition))
+                .toList();
+    }
 
-private Stream<StoredFile> streamStoredFiles(StoredFile.Kind kind) {
-return StoredFile.streamAll(machine.getCheckpoints().getFileList()).filter(file -> file.kind() == kind); }
+    private Stream<StoredFile> streamStoredFiles(StoredFile.Kind kind) {
+        return StoredFile.streamAll(machine.getCheckpoints().getFileList()).filter(file -> file.kind() == kind);
+    }
 
-Cut rebuildCut(long position) {
+    Cut rebuildCut(long position) {
         long base = machine.getCheckpoints().getBaseCheckpoint(position);
         StateMachine replay = base == 0
                 ? new StateMachine(

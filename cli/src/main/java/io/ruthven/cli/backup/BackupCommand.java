@@ -50,7 +50,8 @@ public final class BackupCommand extends BaseCommand {
             SealedFileNames.CATALOG,
             SealedFileNames.CHECKPOINTS,
             SealedFileNames.HISTORY,
-            SealedFileNames.INDEX, SealedFileNames.FILE_LIST,
+            SealedFileNames.INDEX,
+            SealedFileNames.FILE_LIST,
             SealedFileNames.SCRATCH,
             "lock",
             "lost+found");
@@ -187,8 +188,9 @@ public final class BackupCommand extends BaseCommand {
                 throw new CommandFailedException(log.getCorruption() + ", so --data-directory " + disk
                         + " can lack acknowledged fills; use another replica's disk, or pass --allow-damaged-log");
             }
-            Archive archive =
-                    archiveDirectory == null ? null : new Archive(DiskDirectory.openReadOnly(archiveDirectory), log::getHardState);
+            Archive archive = archiveDirectory == null
+                    ? null
+                    : new Archive(DiskDirectory.openReadOnly(archiveDirectory), log::getHardState);
             long position;
             try (Platform platform = new NioPlatform(null, fatalError::completeExceptionally)) {
                 position = OfflineBackup.startBackup(

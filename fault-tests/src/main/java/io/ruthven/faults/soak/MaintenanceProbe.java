@@ -72,8 +72,8 @@ final class MaintenanceProbe {
     }
 
     /** Takes a backup that is incremental to the previous one, and deletes that. */
-double measureBackupMs() {
-Path backup = directory.resolve("backup-" + UUID.randomUUID());
+    double measureBackupMs() {
+        Path backup = directory.resolve("backup-" + UUID.randomUUID());
         List<String> arguments = new ArrayList<>(
                 List.of("backup", "--config=" + cluster.getConfigFile(), "--output-directory=" + backup));
 

@@ -50,13 +50,18 @@ public final class Soak implements Callable<Integer> {
             description = "Dates between two samples, each with a backup, a restart and a replaced disk.")
     private int sampleInterval = 200;
 
-    @Option(names = "--retained-dates", description = "At this interval, delete older history and unsampled cuts, to fit a small disk. 0 keeps everything.")
-private int retainedDateCount;
+    @Option(
+            names = "--retained-dates",
+            description =
+                    "At this interval, delete older history and unsampled cuts, to fit a small disk. 0 keeps everything.")
+    private int retainedDateCount;
 
-@Option(names = "--extract-only-samples", description = "On other dates, log the commands of an end of day but write no extract or archive.")
-private boolean extractsOnlySamples;
+    @Option(
+            names = "--extract-only-samples",
+            description = "On other dates, log the commands of an end of day but write no extract or archive.")
+    private boolean extractsOnlySamples;
 
-@Option(names = "--heap", description = "The fixed heap of each replica.")
+    @Option(names = "--heap", description = "The fixed heap of each replica.")
     private String heapSize = "512m";
 
     @Option(names = "--seed", description = "Selects the fills.")
@@ -101,19 +106,23 @@ private boolean extractsOnlySamples;
         List<JsonObject> samples = new ArrayList<>();
         long startNs = System.nanoTime();
         for (int dateNumber = 1; dateNumber <= dateCount; dateNumber++) {
-            boolean isSampled = dateNumber == FIRST_SAMPLED_DATE || dateNumber == dateCount || dateNumber % sampleInterval == 0;
-if (isSampled) {
-// The sample's backup then copies one date, as a daily one does.
-probe.measureBackupMs();
-}
+            boolean isSampled =
+                    dateNumber == FIRST_SAMPLED_DATE || dateNumber == dateCount || dateNumber % sampleInterval == 0;
+            if (isSampled) {
+                // The sample's backup then copies one date, as a daily one does.
+                probe.measureBackupMs();
+            }
             long dateStartNs = System.nanoTime();
             driver.runTradeDate(isSampled, isSampled || !extractsOnlySamples);
             if (isSampled) {
                 double dateMs = MaintenanceProbe.getElapsedMs(dateStartNs);
                 JsonObject sample = probe.takeSample(dateNumber).put("date_ms", dateMs);
                 sample.writeJson(System.err);
-                samples.add(sample); }
-if (retainedDateCount > 0 && dateNumber > retainedDateCount && dateNumber % retainedDateCount == 0) { driver.deleteOldDates(retainedDateCount); }
+                samples.add(sample);
+            }
+            if (retainedDateCount > 0 && dateNumber > retainedDateCount && dateNumber % retainedDateCount == 0) {
+                driver.deleteOldDates(retainedDateCount);
+            }
         }
         return new JsonObject()
                 .put("samples", samples)

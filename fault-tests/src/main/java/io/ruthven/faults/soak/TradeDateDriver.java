@@ -1,18 +1,9 @@
 package io.ruthven.faults.soak;
 
-import java.util.UUID;
-import io.ruthven.protocol.command.Checkpoint;
-import io.ruthven.client.RetirementClient;
-import io.ruthven.protocol.command.CloseDates;
-import io.ruthven.protocol.command.CreateCut;
-import io.ruthven.protocol.command.PinEndOfDay;
-import io.ruthven.protocol.command.DeleteHistory;
-import io.ruthven.protocol.command.ReleaseCut;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import io.ruthven.cli.bench.TemporaryDirectory;
+import io.ruthven.client.RetirementClient;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.eod.EndOfDayJob;
 import io.ruthven.eod.EndOfDayRequest;
@@ -20,8 +11,14 @@ import io.ruthven.eod.Extract;
 import io.ruthven.eod.JobContext;
 import io.ruthven.eod.Manifest;
 import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.PinEndOfDay;
+import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
 import java.io.IOException;
@@ -30,15 +27,17 @@ import java.nio.file.Path;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -50,7 +49,8 @@ final class TradeDateDriver {
     /** The night session and the late fills are each this fraction of a day. */
     private static final int OFF_HOURS_DIVISOR = 20;
 
-    private static final int MAX_UNANSWERED_COUNT = 50_000; private static final String NO_ARCHIVE_CHECKSUM = "0".repeat(64);
+    private static final int MAX_UNANSWERED_COUNT = 50_000;
+    private static final String NO_ARCHIVE_CHECKSUM = "0".repeat(64);
 
     private final RuthvenClient client;
     private final SoakBook book;
@@ -59,8 +59,8 @@ final class TradeDateDriver {
     private final Queue<CompletableFuture<Result>> unanswered = new ArrayDeque<>();
     private final NavigableMap<LocalDate, Set<String>> unarchivedIds = new TreeMap<>();
     private final NavigableMap<Long, String> sampledIntradayChecksums = new TreeMap<>();
-private final Map<Long, String> sampledEndOfDayChecksums = new TreeMap<>();
-private final NavigableSet<Long> unsampledEndOfDayPositions = new TreeSet<>();
+    private final Map<Long, String> sampledEndOfDayChecksums = new TreeMap<>();
+    private final NavigableSet<Long> unsampledEndOfDayPositions = new TreeSet<>();
     private LocalDate previousDate;
     private LocalDate date;
     private long archivedCount;
@@ -76,8 +76,8 @@ private final NavigableSet<Long> unsampledEndOfDayPositions = new TreeSet<>();
     }
 
     /** Runs the next trade date. If {@code isSampled}, {@link #verifySampledCuts} fetches its cuts again. */
-void runTradeDate(boolean isSampled, boolean writesExtract) throws IOException {
-        
+    void runTradeDate(boolean isSampled, boolean writesExtract) throws IOException {
+
         LocalDate nextDate = date.plusDays(date.getDayOfWeek() == DayOfWeek.FRIDAY ? 3 : 1);
         sendFills(previousDate, fillsPerDate / OFF_HOURS_DIVISOR).forEach(book::countFill);
         book.replaceOptions(date, this::sendCommand);
@@ -88,34 +88,46 @@ void runTradeDate(boolean isSampled, boolean writesExtract) throws IOException {
             try (Cut cut =
                     client.getCutClient().createCut(date + "-" + index, "").join()) {
                 book.verifyTotals(cut);
-                if (isSampled) { sampledIntradayChecksums.put(cut.getPosition(), cut.getChecksum()); }
+                if (isSampled) {
+                    sampledIntradayChecksums.put(cut.getPosition(), cut.getChecksum());
+                }
             }
         }
         List<Fill> nightSession = sendFills(nextDate, fillsPerDate / OFF_HOURS_DIVISOR);
         waitForResults();
 
-        if (writesExtract) { runEndOfDay(isSampled); } else { sendEndOfDayCommands(); }
-nightSession.forEach(book::countFill);
-previousDate = date;
-date = nextDate;
-}
+        if (writesExtract) {
+            runEndOfDay(isSampled);
+        } else {
+            sendEndOfDayCommands();
+        }
+        nightSession.forEach(book::countFill);
+        previousDate = date;
+        date = nextDate;
+    }
 
-/** Logs what {@link EndOfDayJob} would, but writes no file. */
-private void sendEndOfDayCommands() {
-long position = client.submit(new PinEndOfDay(date, "eod-" + UUID.randomUUID(), "", CreateCut.FORMAT_VERSION, false, false)).join().position();
-unsampledEndOfDayPositions.add(position);
-sendCommand(new CloseDates(date, position, NO_ARCHIVE_CHECKSUM, false));
-waitForResults();
-unarchivedIds.headMap(date).clear();
-new RetirementClient(client).retireExpiredInstruments(date);
-sendCommand(new Checkpoint());
-}
+    /** Logs what {@link EndOfDayJob} would, but writes no file. */
+    private void sendEndOfDayCommands() {
+        long position = client.submit(
+                        new PinEndOfDay(date, "eod-" + UUID.randomUUID(), "", CreateCut.FORMAT_VERSION, false, false))
+                .join()
+                .position();
+        unsampledEndOfDayPositions.add(position);
+        sendCommand(new CloseDates(date, position, NO_ARCHIVE_CHECKSUM, false));
+        waitForResults();
+        unarchivedIds.headMap(date).clear();
+        new RetirementClient(client).retireExpiredInstruments(date);
+        sendCommand(new Checkpoint());
+    }
 
-private void runEndOfDay(boolean isSampled) throws IOException {
-JobContext context = JobContext.of(client, unit -> count -> {}, System.err::println);
+    private void runEndOfDay(boolean isSampled) throws IOException {
+        JobContext context = JobContext.of(client, unit -> count -> {}, System.err::println);
         Manifest manifest = new EndOfDayJob(context, new EndOfDayRequest(date, extractDirectory, "", Set.of())).run();
-        if (isSampled) { sampledEndOfDayChecksums.put(manifest.getPosition(), manifest.getChecksum()); }
-else { unsampledEndOfDayPositions.add(manifest.getPosition()); }
+        if (isSampled) {
+            sampledEndOfDayChecksums.put(manifest.getPosition(), manifest.getChecksum());
+        } else {
+            unsampledEndOfDayPositions.add(manifest.getPosition());
+        }
         book.verifyTotals(Extract.readTradeDateView(extractDirectory));
         for (LocalDate closedDate : List.copyOf(unarchivedIds.headMap(date).keySet())) {
             verifyArchive(closedDate, Objects.requireNonNull(unarchivedIds.remove(closedDate)));
@@ -124,21 +136,21 @@ else { unsampledEndOfDayPositions.add(manifest.getPosition()); }
     }
 
     /** Deletes the history and cuts before the last {@code retainedDateCount} dates, except the sampled end-of-day cuts. */
-void deleteOldDates(int retainedDateCount) {
-long lastPosition = 0;
-while (unsampledEndOfDayPositions.size() > retainedDateCount) {
-lastPosition = Objects.requireNonNull(unsampledEndOfDayPositions.pollFirst());
-sendCommand(new ReleaseCut(lastPosition));
-}
-sendCommand(new DeleteHistory(lastPosition));
-waitForResults();
-sampledIntradayChecksums.headMap(lastPosition).clear();
-}
+    void deleteOldDates(int retainedDateCount) {
+        long lastPosition = 0;
+        while (unsampledEndOfDayPositions.size() > retainedDateCount) {
+            lastPosition = Objects.requireNonNull(unsampledEndOfDayPositions.pollFirst());
+            sendCommand(new ReleaseCut(lastPosition));
+        }
+        sendCommand(new DeleteHistory(lastPosition));
+        waitForResults();
+        sampledIntradayChecksums.headMap(lastPosition).clear();
+    }
 
-/** Returns the number of cuts that it fetched. The root checksum covers every byte. */
-int verifySampledCuts() {
-Map<Long, String> sampledChecksums = new TreeMap<>(sampledEndOfDayChecksums);
-sampledChecksums.putAll(sampledIntradayChecksums);
+    /** Returns the number of cuts that it fetched. The root checksum covers every byte. */
+    int verifySampledCuts() {
+        Map<Long, String> sampledChecksums = new TreeMap<>(sampledEndOfDayChecksums);
+        sampledChecksums.putAll(sampledIntradayChecksums);
         sampledChecksums.forEach((position, expected) -> {
             try (Cut cut = client.getCutClient().getCut(position).join()) {
                 if (!cut.getChecksum().equals(expected)) {
@@ -186,7 +198,9 @@ sampledChecksums.putAll(sampledIntradayChecksums);
                     .add(booking.id().text());
         }
         unanswered.add(client.submit(command));
-        if (unanswered.size() == MAX_UNANSWERED_COUNT) { waitForResults(); }
+        if (unanswered.size() == MAX_UNANSWERED_COUNT) {
+            waitForResults();
+        }
     }
 
     private void waitForResults() {

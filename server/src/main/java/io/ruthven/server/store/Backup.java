@@ -1,6 +1,5 @@
 package io.ruthven.server.store;
 
-import java.util.stream.Collectors;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.HardState;
 import io.ruthven.state.history.InMemoryFillHistory;
@@ -25,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,8 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
 
     /** Deletes what an earlier backup or an interrupted run has left. */
     public void deleteUnlistedFiles() {
-        deleteFilesExcept(directory, listFiles().stream().map(SealedFileInfo::name).collect(Collectors.toSet()));
+        deleteFilesExcept(
+                directory, listFiles().stream().map(SealedFileInfo::name).collect(Collectors.toSet()));
     }
 
     /** Reads every byte back. */

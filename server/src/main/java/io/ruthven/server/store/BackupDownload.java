@@ -1,6 +1,5 @@
 package io.ruthven.server.store;
 
-import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.EventLoop;
@@ -10,6 +9,7 @@ import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.sealed.SealedFile;
 import io.ruthven.storage.sealed.SealedFileInfo;
+import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.time.Duration;
 import java.util.Iterator;
@@ -82,16 +82,26 @@ public final class BackupDownload {
         try {
             CheckpointHeader header = new CheckpointFiles(directory, 1).readHeader(position);
             header.expectFiles(directory);
-downloadMissingFiles(header.listHotNames().iterator(), offers, () -> downloadColdFiles(header, offers));
-} catch (CorruptFileException e) { discardFile(e); } }
+            downloadMissingFiles(header.listHotNames().iterator(), offers, () -> downloadColdFiles(header, offers));
+        } catch (CorruptFileException e) {
+            discardFile(e);
+        }
+    }
 
-private void downloadColdFiles(CheckpointHeader header, Offers offers) {
-try {
-List<String> names = ColdFileSet.expectAllFiles(header, transfer.directory()).listRequiredNames();
-downloadMissingFiles(names.iterator(), offers, () -> result.complete(header.position()));
-} catch (CorruptFileException e) { discardFile(e); } }
+    private void downloadColdFiles(CheckpointHeader header, Offers offers) {
+        try {
+            List<String> names =
+                    ColdFileSet.expectAllFiles(header, transfer.directory()).listRequiredNames();
+            downloadMissingFiles(names.iterator(), offers, () -> result.complete(header.position()));
+        } catch (CorruptFileException e) {
+            discardFile(e);
+        }
+    }
 
-private void discardFile(CorruptFileException cause) { transfer.directory().deleteFile(cause.getFileName()); retryLater(); }
+    private void discardFile(CorruptFileException cause) {
+        transfer.directory().deleteFile(cause.getFileName());
+        retryLater();
+    }
 
     private void downloadMissingFiles(Iterator<String> names, Offers offers, Runnable onSuccess) {
         while (names.hasNext()) {
@@ -108,7 +118,9 @@ private void discardFile(CorruptFileException cause) { transfer.directory().dele
                 transfer.downloadFile(file, offers.listSources(), succeeded -> {
                     if (succeeded) {
                         // A new checkpoint alone is no progress, or a file that no replica has would never time out.
-                        if (name.startsWith(SealedFileNames.HISTORY) || (name.startsWith(SealedFileNames.CHECKPOINTS) && names.hasNext())) { extendDeadline();
+                        if (name.startsWith(SealedFileNames.HISTORY)
+                                || (name.startsWith(SealedFileNames.CHECKPOINTS) && names.hasNext())) {
+                            extendDeadline();
                         }
                         downloadMissingFiles(names, offers, onSuccess);
                     } else {

@@ -10,7 +10,6 @@ import io.ruthven.storage.sealed.BlockReader;
 import io.ruthven.storage.sealed.Blocks;
 import io.ruthven.storage.sealed.SealedFile;
 import io.ruthven.storage.sealed.SealedFileInfo;
-import io.ruthven.storage.sealed.SealedFileNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -65,8 +64,6 @@ final class CatalogFile implements CatalogTable {
             blockCount = file.getBlockCount();
         }
     }
-
-    
 
     @Override
     public Iterator<CatalogEntry> scanFrom(byte[] firstKey) {

@@ -1,11 +1,10 @@
 package io.ruthven.server.store;
 
-import java.util.Optional;
-import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.state.StateSnapshot;
+import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.state.history.HistorySegment;
 import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.sealed.SealedFileInfo;
@@ -13,6 +12,7 @@ import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,7 +42,11 @@ record CheckpointHeader(
      * @param deletionPosition no command has deleted a file above this position
      * @param recentIndexes the log indexes of the last checkpoints, this one included, in ascending order
      */
-    record Contents(List<SealedFileInfo> hotFiles, List<SealedFileInfo> coldFiles, long deletionPosition, List<Long> recentIndexes) {}
+    record Contents(
+            List<SealedFileInfo> hotFiles,
+            List<SealedFileInfo> coldFiles,
+            long deletionPosition,
+            List<Long> recentIndexes) {}
 
     CheckpointHeader(
             CheckpointMetadata metadata, long position, List<Long> checkpoints, List<HistorySegment> segments) {
@@ -51,7 +55,12 @@ record CheckpointHeader(
 
     /** Describes {@code snapshot}, whose history and catalog {@code directory} must already expect. */
     static CheckpointHeader describeSnapshot(
-            CheckpointMetadata metadata, StateSnapshot snapshot, int version, List<Long> recentIndexes, VerifiedDirectory directory) { CheckpointCatalog files = snapshot.getCheckpoints();
+            CheckpointMetadata metadata,
+            StateSnapshot snapshot,
+            int version,
+            List<Long> recentIndexes,
+            VerifiedDirectory directory) {
+        CheckpointCatalog files = snapshot.getCheckpoints();
         CheckpointHeader header = new CheckpointHeader(
                 metadata, snapshot.getPosition(), files.getRecentCheckpoints(), files.getRecentSegments());
         if (version == 1) {
@@ -61,16 +70,22 @@ record CheckpointHeader(
         snapshot.getHotSegments().forEach(segment -> hotNames.add(formatName(segment)));
         long catalogPosition = snapshot.getStoredCatalog().getPosition();
         if (catalogPosition > 0) {
-            hotNames.add(SealedFileNames.formatName(SealedFileNames.CATALOG, catalogPosition)); }
-long fileListPosition = files.getFileList().getPosition();
-if (fileListPosition > 0) { hotNames.add(SealedFileNames.formatName(SealedFileNames.FILE_LIST, fileListPosition)); }
+            hotNames.add(SealedFileNames.formatName(SealedFileNames.CATALOG, catalogPosition));
+        }
+        long fileListPosition = files.getFileList().getPosition();
+        if (fileListPosition > 0) {
+            hotNames.add(SealedFileNames.formatName(SealedFileNames.FILE_LIST, fileListPosition));
+        }
         String ownName = header.getFileName();
         Contents contents = new Contents(
                 hotNames.stream().map(directory::resolveExpectedFile).toList(),
                 header.listHotNames().stream()
                         .filter(name -> !hotNames.contains(name) && !name.equals(ownName))
                         .map(directory::resolveExpectedFile)
-                        .toList(), files.getDeletionPosition(), recentIndexes); return new CheckpointHeader(metadata, header.position, header.checkpoints, header.segments, contents);
+                        .toList(),
+                files.getDeletionPosition(),
+                recentIndexes);
+        return new CheckpointHeader(metadata, header.position, header.checkpoints, header.segments, contents);
     }
 
     static String formatName(HistorySegment segment) {
@@ -92,17 +107,23 @@ if (fileListPosition > 0) { hotNames.add(SealedFileNames.formatName(SealedFileNa
                         .toList();
     }
 
-    Optional<String> findFileListName() { return listHotNames().stream().filter(name -> name.startsWith(SealedFileNames.FILE_LIST)).findAny(); }
-
-long getDeletionPosition() { return contents == null ? 0 : contents.deletionPosition; }
-
-List<Long> listRecentIndexes() { return contents == null ? List.of() : contents.recentIndexes; }
-
-List<SealedFileInfo> listRecentColdFiles() {
-        return contents == null ? List.of() : contents.coldFiles;
+    Optional<String> findFileListName() {
+        return listHotNames().stream()
+                .filter(name -> name.startsWith(SealedFileNames.FILE_LIST))
+                .findAny();
     }
 
-    
+    long getDeletionPosition() {
+        return contents == null ? 0 : contents.deletionPosition;
+    }
+
+    List<Long> listRecentIndexes() {
+        return contents == null ? List.of() : contents.recentIndexes;
+    }
+
+    List<SealedFileInfo> listRecentColdFiles() {
+        return contents == null ? List.of() : contents.coldFiles;
+    }
 
     /** Returns the index files of the hot history, which loading rebuilds if they are missing. */
     List<String> listIndexNames() {
@@ -142,7 +163,9 @@ List<SealedFileInfo> listRecentColdFiles() {
                         output.writeVarLong(segment.startPosition()).writeVarLong(segment.endPosition()));
         if (contents != null) {
             writer.writeList(contents.hotFiles, CheckpointHeader::encodeFile)
-                    .writeList(contents.coldFiles, CheckpointHeader::encodeFile).writeVarLong(contents.deletionPosition).writeList(contents.recentIndexes, (index, output) -> output.writeVarLong(index));
+                    .writeList(contents.coldFiles, CheckpointHeader::encodeFile)
+                    .writeVarLong(contents.deletionPosition)
+                    .writeList(contents.recentIndexes, (index, output) -> output.writeVarLong(index));
         }
     }
 
@@ -158,7 +181,9 @@ List<SealedFileInfo> listRecentColdFiles() {
                         header.segments,
                         new Contents(
                                 reader.readList(CheckpointHeader::decodeFile),
-                                reader.readList(CheckpointHeader::decodeFile), reader.readVarLong(), reader.readList(ByteReader::readVarLong)));
+                                reader.readList(CheckpointHeader::decodeFile),
+                                reader.readVarLong(),
+                                reader.readList(ByteReader::readVarLong)));
     }
 
     static CheckpointHeader decodeVersion1(ByteReader reader) {

@@ -1,24 +1,22 @@
 package io.ruthven.server.store;
 
-import java.util.List;
-import io.ruthven.storage.sealed.VerifiedDirectory;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.state.catalog.StoredFile;
+import io.ruthven.history.StoredSegments;
 import io.ruthven.state.catalog.CatalogTable;
+import io.ruthven.state.catalog.StoredFile;
+import io.ruthven.state.catalog.StoredFile.Kind;
+import io.ruthven.storage.sealed.ColdFileLookup;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
-import io.ruthven.storage.file.DataDirectory;
-import io.ruthven.storage.sealed.ColdFileLookup;
-import io.ruthven.history.StoredSegments;
-import io.ruthven.state.catalog.StoredFile.Kind;
+import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The cold files of one checkpoint: the recent ones in its header, and the rest in its file list. Thread-safe. */
 final class ColdFileSet implements ColdFileLookup, StoredSegments {
@@ -38,14 +36,26 @@ final class ColdFileSet implements ColdFileLookup, StoredSegments {
     }
 
     /** Makes {@code directory} expect every file of {@code header}. Blocks to open the file list, if there is one. */
-static ColdFileSet expectAllFiles(CheckpointHeader header, VerifiedDirectory directory) { header.expectFiles(directory); ColdFileSet files = new ColdFileSet(header, header.findFileListName().<CatalogTable>map(name -> new CatalogFile(directory, name, unused -> {})).orElse(NO_FILES)); files.streamFiles().forEach(directory::expectFile); return files;
+    static ColdFileSet expectAllFiles(CheckpointHeader header, VerifiedDirectory directory) {
+        header.expectFiles(directory);
+        ColdFileSet files = new ColdFileSet(
+                header,
+                header.findFileListName()
+                        .<CatalogTable>map(name -> new CatalogFile(directory, name, unused -> {}))
+                        .orElse(NO_FILES));
+        files.streamFiles().forEach(directory::expectFile);
+        return files;
     }
 
     static String formatName(StoredFile file) {
-        return SealedFileNames.formatName(file.kind() == Kind.CHECKPOINT ? SealedFileNames.CHECKPOINTS : SealedFileNames.HISTORY, file.position());
+        return SealedFileNames.formatName(
+                file.kind() == Kind.CHECKPOINT ? SealedFileNames.CHECKPOINTS : SealedFileNames.HISTORY,
+                file.position());
     }
 
-    CheckpointHeader getHeader() { return header; }
+    CheckpointHeader getHeader() {
+        return header;
+    }
 
     /** Returns whether only the file list can tell if the file is retained. */
     boolean needsFileList(String name) {
@@ -58,37 +68,61 @@ static ColdFileSet expectAllFiles(CheckpointHeader header, VerifiedDirectory dir
     }
 
     @Override
-    public boolean isColdFile(String name) { return recentFiles.containsKey(name) || needsFileList(name); }
-
-    @Override
-    public @Nullable SealedFileInfo findFile(String name) {
-        return needsFileList(name) ? streamListedFiles(name).findFirst().filter(file -> file.name().equals(name)).orElse(null) : recentFiles.get(name);
+    public boolean isColdFile(String name) {
+        return recentFiles.containsKey(name) || needsFileList(name);
     }
 
     @Override
-    public Optional<StoredFile> findSegment(long position) { return StoredFile.findCeiling(fileList, Kind.SEGMENT, position); }
+    public @Nullable SealedFileInfo findFile(String name) {
+        return needsFileList(name)
+                ? streamListedFiles(name)
+                        .findFirst()
+                        .filter(file -> file.name().equals(name))
+                        .orElse(null)
+                : recentFiles.get(name);
+    }
+
+    @Override
+    public Optional<StoredFile> findSegment(long position) {
+        return StoredFile.findCeiling(fileList, Kind.SEGMENT, position);
+    }
 
     /** Returns whether a logged command has deleted the file, so that no later checkpoint needs it either. */
     boolean isDeleted(String name) {
-        return SealedFileNames.parseNumber(name) <= header.getDeletionPosition() && !hotNames.contains(name) && findFile(name) == null;
+        return SealedFileNames.parseNumber(name) <= header.getDeletionPosition()
+                && !hotNames.contains(name)
+                && findFile(name) == null;
     }
 
     /** Returns the first name above {@code name}. */
     Optional<String> findNextName(String name) {
-        Optional<String> listed = streamListedFiles(name).map(SealedFileInfo::name).filter(next -> next.compareTo(name) > 0).findFirst();
-        return Stream.concat(listed.stream(), Stream.ofNullable(recentFiles.higherKey(name))).min(Comparator.naturalOrder());
+        Optional<String> listed = streamListedFiles(name)
+                .map(SealedFileInfo::name)
+                .filter(next -> next.compareTo(name) > 0)
+                .findFirst();
+        return Stream.concat(listed.stream(), Stream.ofNullable(recentFiles.higherKey(name)))
+                .min(Comparator.naturalOrder());
     }
 
     /** Returns the cold and then the hot files, none of which can be recomputed. */
-List<String> listRequiredNames() { return Stream.concat(streamFiles().map(SealedFileInfo::name), header.listHotNames().stream()).toList(); }
+    List<String> listRequiredNames() {
+        return Stream.concat(streamFiles().map(SealedFileInfo::name), header.listHotNames().stream())
+                .toList();
+    }
 
-/** Reads the disk, lazily. */
-    Stream<SealedFileInfo> streamFiles() { return Stream.concat(streamListedFiles(""), recentFiles.values().stream()); }
+    /** Reads the disk, lazily. */
+    Stream<SealedFileInfo> streamFiles() {
+        return Stream.concat(streamListedFiles(""), recentFiles.values().stream());
+    }
 
     private Stream<SealedFileInfo> streamListedFiles(String firstName) {
         boolean isCheckpoint = firstName.startsWith(SealedFileNames.CHECKPOINTS);
-        Kind kind = isCheckpoint || firstName.compareTo(SealedFileNames.CHECKPOINTS) < 0 ? Kind.CHECKPOINT : Kind.SEGMENT;
-        long position = isCheckpoint || firstName.startsWith(SealedFileNames.HISTORY) ? SealedFileNames.parseNumber(firstName) : firstName.compareTo(SealedFileNames.HISTORY) < 0 ? 0 : Long.MAX_VALUE;
-        return StoredFile.streamFrom(fileList, kind, position).map(file -> new SealedFileInfo(formatName(file), file.size(), file.checksum()));
+        Kind kind =
+                isCheckpoint || firstName.compareTo(SealedFileNames.CHECKPOINTS) < 0 ? Kind.CHECKPOINT : Kind.SEGMENT;
+        long position = isCheckpoint || firstName.startsWith(SealedFileNames.HISTORY)
+                ? SealedFileNames.parseNumber(firstName)
+                : firstName.compareTo(SealedFileNames.HISTORY) < 0 ? 0 : Long.MAX_VALUE;
+        return StoredFile.streamFrom(fileList, kind, position)
+                .map(file -> new SealedFileInfo(formatName(file), file.size(), file.checksum()));
     }
 }

@@ -1,23 +1,21 @@
 package io.ruthven.server.store;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.sealed.Archive;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +34,8 @@ final class ColdFiles {
     private final Consumer<String> damageListener;
     private final Executor executor;
     private final FileTransfer transfer;
-    private final Supplier<ColdFileSet> files; private final AtomicInteger pendingCheckCount = new AtomicInteger();
+    private final Supplier<ColdFileSet> files;
+    private final AtomicInteger pendingCheckCount = new AtomicInteger();
 
     /** The files of which this replica has, or may have, no copy. */
     private final Set<String> missingNames = new ConcurrentSkipListSet<>();
@@ -51,7 +50,6 @@ final class ColdFiles {
 
     private final NavigableSet<String> queuedNames = new ConcurrentSkipListSet<>();
     private final AtomicLong repairCount = new AtomicLong();
-    
 
     // These belong to the executor's thread.
     private final Set<String> failedNames = new TreeSet<>();
@@ -60,7 +58,9 @@ final class ColdFiles {
 
     /** {@code archivedListener} receives the name of a file whose local copy may be deleted. */
     ColdFiles(
-            StoreEnvironment environment, Supplier<ColdFileSet> files, List<FileSource> peers,
+            StoreEnvironment environment,
+            Supplier<ColdFileSet> files,
+            List<FileSource> peers,
             Consumer<String> damageListener,
             Consumer<String> archivedListener) {
         this.damageListener = damageListener;
@@ -74,7 +74,8 @@ final class ColdFiles {
     }
 
     /** A check of all files counts as one until it ends. */
-int getMissingCount() { return Math.min(1, pendingCheckCount.get()) + missingNames.size();
+    int getMissingCount() {
+        return Math.min(1, pendingCheckCount.get()) + missingNames.size();
     }
 
     long getRepairCount() {
@@ -85,18 +86,21 @@ int getMissingCount() { return Math.min(1, pendingCheckCount.get()) + missingNam
         return corruptNames.size();
     }
 
-/** Takes over the files that a new checkpoint has made cold. */
-void addFiles(List<String> names) {
-missingNames.addAll(names);
-queuedNames.addAll(names);
-executor.execute(() -> { deleteFromArchive(); startWork(); });
-}
+    /** Takes over the files that a new checkpoint has made cold. */
+    void addFiles(List<String> names) {
+        missingNames.addAll(names);
+        queuedNames.addAll(names);
+        executor.execute(() -> {
+            deleteFromArchive();
+            startWork();
+        });
+    }
 
-/** Queues every file that is missing or belongs in the archive, after a load. */
-void checkAllFiles() {
-pendingCheckCount.incrementAndGet();
-executor.execute(this::runCheck);
-}
+    /** Queues every file that is missing or belongs in the archive, after a load. */
+    void checkAllFiles() {
+        pendingCheckCount.incrementAndGet();
+        executor.execute(this::runCheck);
+    }
 
     /** Fetches or repairs the file before any other. */
     void reportFailedRead(String name) {
@@ -107,35 +111,44 @@ executor.execute(this::runCheck);
     }
 
     private void runCheck() {
-Archive archive = directory.getArchive();
-try {
-files.get().streamFiles().forEach(file -> {
-boolean isMissing = isMissing(file);
-if (isMissing) { missingNames.add(file.name()); }
-if (isMissing || (archive != null && directory.hasFile(file.name()))) { queuedNames.add(file.name()); }
-});
-pendingCheckCount.decrementAndGet();
-deleteFromArchive();
-} catch (CorruptFileException e) {
-environment.scheduleTask(environment.settings().retryIntervalNs(), executor, this::runCheck);
-}
-startWork();
-}
+        Archive archive = directory.getArchive();
+        try {
+            files.get().streamFiles().forEach(file -> {
+                boolean isMissing = isMissing(file);
+                if (isMissing) {
+                    missingNames.add(file.name());
+                }
+                if (isMissing || (archive != null && directory.hasFile(file.name()))) {
+                    queuedNames.add(file.name());
+                }
+            });
+            pendingCheckCount.decrementAndGet();
+            deleteFromArchive();
+        } catch (CorruptFileException e) {
+            environment.scheduleTask(environment.settings().retryIntervalNs(), executor, this::runCheck);
+        }
+        startWork();
+    }
 
-private boolean isMissing(SealedFileInfo file) {
-Archive archive = directory.getArchive();
-return !directory.hasFile(file.name()) && (archive == null || !archive.hasFile(file)); }
+    private boolean isMissing(SealedFileInfo file) {
+        Archive archive = directory.getArchive();
+        return !directory.hasFile(file.name()) && (archive == null || !archive.hasFile(file));
+    }
 
-/** Every replica does this, because one that lags may have stored a file again after another deleted it. */
-private void deleteFromArchive() {
-Archive archive = directory.getArchive();
-ColdFileSet current = files.get();
-if (archive != null && current.getHeader().getDeletionPosition() > 0) {
-try { archive.deleteFiles(current::isDeleted); }
-catch (CorruptFileException | UncheckedIOException e) { LOG.warn("Deleted history stays in the archive until the next checkpoint: {}", e.getMessage()); }
-}}
+    /** Every replica does this, because one that lags may have stored a file again after another deleted it. */
+    private void deleteFromArchive() {
+        Archive archive = directory.getArchive();
+        ColdFileSet current = files.get();
+        if (archive != null && current.getHeader().getDeletionPosition() > 0) {
+            try {
+                archive.deleteFiles(current::isDeleted);
+            } catch (CorruptFileException | UncheckedIOException e) {
+                LOG.warn("Deleted history stays in the archive until the next checkpoint: {}", e.getMessage());
+            }
+        }
+    }
 
-private void startWork() {
+    private void startWork() {
         if (!isWorking) {
             isWorking = true;
             processNextFile();
@@ -151,39 +164,46 @@ private void startWork() {
             isWorking = false;
             return;
         }
-        lookUpFile(name, file -> processFile(name, file)); }
+        lookUpFile(name, file -> processFile(name, file));
+    }
 
-/** Calls {@code action}, unless the file list is unreadable, in which case it continues with the next file. */
-private void lookUpFile(String name, Consumer<@Nullable SealedFileInfo> action) {
-SealedFileInfo file;
-try { file = files.get().findFile(name); }
-catch (CorruptFileException e) { retryLater(name, String.valueOf(e.getMessage())); executor.execute(this::processNextFile); return; }
-action.accept(file);
-}
+    /** Calls {@code action}, unless the file list is unreadable, in which case it continues with the next file. */
+    private void lookUpFile(String name, Consumer<@Nullable SealedFileInfo> action) {
+        SealedFileInfo file;
+        try {
+            file = files.get().findFile(name);
+        } catch (CorruptFileException e) {
+            retryLater(name, String.valueOf(e.getMessage()));
+            executor.execute(this::processNextFile);
+            return;
+        }
+        action.accept(file);
+    }
 
-private void processFile(String name, @Nullable SealedFileInfo file) {
-boolean isMissing = file != null && isMissing(file);
+    private void processFile(String name, @Nullable SealedFileInfo file) {
+        boolean isMissing = file != null && isMissing(file);
         boolean isSuspect = suspectNames.remove(name) && file != null;
         if (isMissing) {
             // The archive may be unreachable, in which case its copy needs no repair.
             missingNames.add(name);
             corruptNames.remove(name);
         } else if (isSuspect && !directory.isIntact(name, transfer.pacer())) {
-// The read also fails if the file has been deleted meanwhile, or if the file list is damaged.
-lookUpFile(name, current -> {
-boolean isPresent = current != null && !isMissing(current);
-if (isPresent && corruptNames.add(name)) {
-LOG.error("Cold file {} is unreadable or fails a checksum", name);
-damageListener.accept(name); }
-fetchFile(name, current, !isPresent);
-});
-return;
-}
-fetchFile(name, file, isMissing);
-}
+            // The read also fails if the file has been deleted meanwhile, or if the file list is damaged.
+            lookUpFile(name, current -> {
+                boolean isPresent = current != null && !isMissing(current);
+                if (isPresent && corruptNames.add(name)) {
+                    LOG.error("Cold file {} is unreadable or fails a checksum", name);
+                    damageListener.accept(name);
+                }
+                fetchFile(name, current, !isPresent);
+            });
+            return;
+        }
+        fetchFile(name, file, isMissing);
+    }
 
-private void fetchFile(String name, @Nullable SealedFileInfo file, boolean isMissing) {
-if (file != null && (isMissing || corruptNames.contains(name))) {
+    private void fetchFile(String name, @Nullable SealedFileInfo file, boolean isMissing) {
+        if (file != null && (isMissing || corruptNames.contains(name))) {
             Offers.collectOffers(
                     peers,
                     executor,

@@ -1,6 +1,5 @@
 package io.ruthven.server.store;
 
-import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -8,6 +7,7 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.Platform;
 import io.ruthven.state.ReplayPipeline;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.HistoryDeletedException;

@@ -1,11 +1,11 @@
 package io.ruthven.server.store;
 
-import java.util.Comparator;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.VerifiedDirectory;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -36,8 +36,7 @@ final class FileCatalog {
     private volatile FileListing listing = new FileListing(false, CheckpointHeader.EMPTY, new TreeMap<>());
     private final AtomicLong repairCount = new AtomicLong();
     private List<String> hotNames = List.of();
-private volatile ColdFileSet coldFiles = ColdFileSet.EMPTY;
-
+    private volatile ColdFileSet coldFiles = ColdFileSet.EMPTY;
 
     /** The files of the previous checkpoint that stay only for downloads in progress. */
     private List<String> supersededNames = List.of();
@@ -56,9 +55,11 @@ private volatile ColdFileSet coldFiles = ColdFileSet.EMPTY;
     }
 
     /** Thread-safe. */
-ColdFileSet getColdFiles() { return coldFiles; }
+    ColdFileSet getColdFiles() {
+        return coldFiles;
+    }
 
-/** Returns the hot files that await repair. Thread-safe. */
+    /** Returns the hot files that await repair. Thread-safe. */
     List<String> listCorruptFiles() {
         return List.copyOf(corruptNames);
     }
@@ -79,10 +80,13 @@ ColdFileSet getColdFiles() { return coldFiles; }
     long findNewestCheckpoint() {
         long maxPosition = getMaxInstalledPosition();
         return directory.listFiles(SealedFileNames.CHECKPOINTS).stream()
-                .filter(name -> !coldFiles.needsFileList(name)).sorted(Comparator.reverseOrder()).filter(this::isUsable)
+                .filter(name -> !coldFiles.needsFileList(name))
+                .sorted(Comparator.reverseOrder())
+                .filter(this::isUsable)
                 .mapToLong(SealedFileNames::parseNumber)
                 .filter(position -> position <= maxPosition)
-                .findFirst().orElse(0);
+                .findFirst()
+                .orElse(0);
     }
 
     /**
@@ -150,13 +154,14 @@ ColdFileSet getColdFiles() { return coldFiles; }
      * checkpoint's own file and catalog stay until the next call, for downloads that are in progress.
      */
     void retainCheckpoint(ColdFileSet files) {
-CheckpointHeader checkpoint = files.getHeader();
-coldFiles = files;
-directory.setColdFiles(files);
-Set<String> retainedNames = new TreeSet<>(checkpoint.listHotNames());
+        CheckpointHeader checkpoint = files.getHeader();
+        coldFiles = files;
+        directory.setColdFiles(files);
+        Set<String> retainedNames = new TreeSet<>(checkpoint.listHotNames());
         Predicate<String> isObsolete = name -> SealedFileNames.isSealedName(name)
                 && SealedFileNames.parseNumber(name) <= checkpoint.position()
-                && !retainedNames.contains(name) && !files.isColdFile(name);
+                && !retainedNames.contains(name)
+                && !files.isColdFile(name);
         listCorruptFiles().stream().filter(isObsolete).forEach(this::deleteFile);
         retainedNames.addAll(checkpoint.listIndexNames());
         supersededNames = hotNames.stream()
@@ -172,16 +177,22 @@ Set<String> retainedNames = new TreeSet<>(checkpoint.listHotNames());
     }
 
     /** Deletes the old files that the file list omits. If that is unreadable, they stay until a call after its repair. */
-void deleteUnlistedFiles() {
-deleteIfUnlisted(directory.listFiles(SealedFileNames.CHECKPOINTS));
-deleteIfUnlisted(directory.listFiles(SealedFileNames.HISTORY)); }
+    void deleteUnlistedFiles() {
+        deleteIfUnlisted(directory.listFiles(SealedFileNames.CHECKPOINTS));
+        deleteIfUnlisted(directory.listFiles(SealedFileNames.HISTORY));
+    }
 
-void deleteIfUnlisted(List<String> names) { try {
-names.stream().filter(name -> coldFiles.needsFileList(name) && coldFiles.findFile(name) == null).forEach(this::deleteFile);
-} catch (CorruptFileException e) { markCorrupt(e); }
-}
+    void deleteIfUnlisted(List<String> names) {
+        try {
+            names.stream()
+                    .filter(name -> coldFiles.needsFileList(name) && coldFiles.findFile(name) == null)
+                    .forEach(this::deleteFile);
+        } catch (CorruptFileException e) {
+            markCorrupt(e);
+        }
+    }
 
-/** Removes and returns the corrupt files that match {@code filter}. */
+    /** Removes and returns the corrupt files that match {@code filter}. */
     List<String> takeCorruptFiles(Predicate<String> filter) {
         List<String> names = corruptNames.stream().filter(filter).toList();
         names.forEach(corruptNames::remove);

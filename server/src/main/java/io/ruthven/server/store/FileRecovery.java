@@ -89,7 +89,11 @@ final class FileRecovery {
         transfer = environment.createTransfer("hot-copy", executor);
         version1Checksums = new Version1Checksums(directory, peers.size() + 1);
         coldFiles = new ColdFiles(
-                environment, catalog::getColdFiles, peers, damageListener, name -> updateState(() -> catalog.deleteArchivedFile(name)));
+                environment,
+                catalog::getColdFiles,
+                peers,
+                damageListener,
+                name -> updateState(() -> catalog.deleteArchivedFile(name)));
     }
 
     String getStatusText() {
@@ -124,10 +128,17 @@ final class FileRecovery {
         minLoadIndex = minIndex;
     }
 
-    void retainCheckpoint(ColdFileSet files) { updateState(() -> {
-List<String> cooledNames = adoptCheckpoint(files); coldFiles.addFiles(cooledNames);
-if (files.getHeader().getDeletionPosition() > 0) { catalog.deleteUnlistedFiles(); } else { catalog.deleteIfUnlisted(cooledNames); }
-}); }
+    void retainCheckpoint(ColdFileSet files) {
+        updateState(() -> {
+            List<String> cooledNames = adoptCheckpoint(files);
+            coldFiles.addFiles(cooledNames);
+            if (files.getHeader().getDeletionPosition() > 0) {
+                catalog.deleteUnlistedFiles();
+            } else {
+                catalog.deleteIfUnlisted(cooledNames);
+            }
+        });
+    }
 
     /** Reads the file again, because it may have been deleted, downloaded or repaired since the read failed. */
     void reportCorruption(String name) {
@@ -272,22 +283,27 @@ if (files.getHeader().getDeletionPosition() > 0) { catalog.deleteUnlistedFiles()
     private void completeLoad(Load request, CheckpointHeader header, LoadedState state) {
         catalog.abortInstallation();
         catalog.deleteCorruptFilesAfter(header.position());
-        adoptCheckpoint(new ColdFileSet(header, state.stateMachine().getCheckpoints().getFileList())); coldFiles.checkAllFiles(); hasLoaded = true;
+        adoptCheckpoint(
+                new ColdFileSet(header, state.stateMachine().getCheckpoints().getFileList()));
+        coldFiles.checkAllFiles();
+        hasLoaded = true;
         load = null;
-        environment.sequencer().execute(() -> request.callback.accept(state)); catalog.deleteUnlistedFiles();
+        environment.sequencer().execute(() -> request.callback.accept(state));
+        catalog.deleteUnlistedFiles();
     }
 
     /** Returns the files that have become cold. */
-private List<String> adoptCheckpoint(ColdFileSet files) {
-List<String> cooledNames = directory.listExpectedNames().stream().filter(files::isColdFile).toList();
-catalog.retainCheckpoint(files);
-catalog.takeCorruptFiles(directory::isColdFile).forEach(coldFiles::reportFailedRead);
-CheckpointHeader header = files.getHeader();
-version1Checksums.saveList(header);
+    private List<String> adoptCheckpoint(ColdFileSet files) {
+        List<String> cooledNames =
+                directory.listExpectedNames().stream().filter(files::isColdFile).toList();
+        catalog.retainCheckpoint(files);
+        catalog.takeCorruptFiles(directory::isColdFile).forEach(coldFiles::reportFailedRead);
+        CheckpointHeader header = files.getHeader();
+        version1Checksums.saveList(header);
         if (header.contents() == null && header.position() > 0) {
             Offers.collectOffers(peers, executor, offers -> updateState(() -> markMismatchedFiles(header, offers)));
         }
-return cooledNames;
+        return cooledNames;
     }
 
     private void collectOffers(Consumer<Offers> callback) {

@@ -1,6 +1,5 @@
 package io.ruthven.server.store;
 
-import org.jspecify.annotations.Nullable;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Responder;
@@ -12,6 +11,7 @@ import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the intact blocks of sealed files, and of no other file, to peers and backups. It needs no loaded state, so
@@ -36,11 +36,16 @@ record FileServer(
 
     void fetchFile(Request.FetchFile request, Responder responder) {
         Executor lookupExecutor = directory.isColdFile(request.name()) ? executor : Runnable::run;
-lookupExecutor.execute(() -> { try { fetchFile(request, directory.findExpectedFile(request.name()), responder); }
-catch (CorruptFileException e) { responder.fail(ErrorCode.NOT_FOUND, String.valueOf(e.getMessage())); }
-}); }
+        lookupExecutor.execute(() -> {
+            try {
+                fetchFile(request, directory.findExpectedFile(request.name()), responder);
+            } catch (CorruptFileException e) {
+                responder.fail(ErrorCode.NOT_FOUND, String.valueOf(e.getMessage()));
+            }
+        });
+    }
 
-private void fetchFile(Request.FetchFile request, @Nullable SealedFileInfo file, Responder responder) {
+    private void fetchFile(Request.FetchFile request, @Nullable SealedFileInfo file, Responder responder) {
         if (file == null) {
             responder.fail(ErrorCode.NOT_FOUND, "file " + request.name() + " is not retained");
         } else if (request.offset() < 0
@@ -53,7 +58,7 @@ private void fetchFile(Request.FetchFile request, @Nullable SealedFileInfo file,
                             + file.name() + " totalling at most " + MAX_CHUNK_BYTES + " bytes");
         } else {
             Executor reader = directory.hasFile(file.name()) ? Runnable::run : archiveExecutor;
-                reader.execute(() -> responder.respond(readChunk(request)));
+            reader.execute(() -> responder.respond(readChunk(request)));
         }
     }
 

@@ -1,9 +1,9 @@
 package io.ruthven.server.store;
 
-import java.util.List;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.history.DiskFillHistory;
 import io.ruthven.state.StateMachine;
+import java.util.List;
 
 /**
  * A state machine that is ready to apply the entry after {@code metadata.index()}.
@@ -11,4 +11,8 @@ import io.ruthven.state.StateMachine;
  * @param checksum the checksum of its checkpoint; empty for the empty state
  */
 public record LoadedState(
-        StateMachine stateMachine, DiskFillHistory history, CheckpointMetadata metadata, List<Long> recentIndexes, String checksum) {}
+        StateMachine stateMachine,
+        DiskFillHistory history,
+        CheckpointMetadata metadata,
+        List<Long> recentIndexes,
+        String checksum) {}

@@ -1,18 +1,18 @@
 package io.ruthven.server.store;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
-import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.runtime.Clock;
+import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.log.SegmentedLog;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.VerifiedDirectory;
+import java.util.Comparator;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Rereads the log and every retained file, so that corruption is repaired before a second copy is lost. A pass over
@@ -65,27 +65,34 @@ final class Scrubber {
         if (!log.scrubEntries(pacer)) {
             environment.sequencer().execute(host::requestCheckpoint);
         }
-        try { verifyFiles(); } catch (CorruptFileException e) {
-// The file list is damaged, and the next slice resumes after its repair.
-corruptionListener.accept(e.getFileName()); }
-cursor.saveCursor(directory.getDisk());
-scheduleSlice();
-}
+        try {
+            verifyFiles();
+        } catch (CorruptFileException e) {
+            // The file list is damaged, and the next slice resumes after its repair.
+            corruptionListener.accept(e.getFileName());
+        }
+        cursor.saveCursor(directory.getDisk());
+        scheduleSlice();
+    }
 
-private void verifyFiles() {
-long oldPosition = cursor.newestPosition();
+    private void verifyFiles() {
+        long oldPosition = cursor.newestPosition();
         long newestPosition = catalog.getListing().checkpoint().position();
         // On a disk without a cursor every file is unread, and belongs to the pass, which can be resumed.
         Predicate<String> isNew = name -> oldPosition > 0 && SealedFileNames.parseNumber(name) > oldPosition;
         for (String subdirectory : SealedFileNames.SUBDIRECTORIES) {
-Stream.iterate(findNextName(SealedFileNames.formatName(subdirectory, oldPosition)), name -> name.startsWith(subdirectory) && isNew.test(name), this::findNextName).toList().forEach(this::verifyFile); }
+            Stream.iterate(
+                            findNextName(SealedFileNames.formatName(subdirectory, oldPosition)),
+                            name -> name.startsWith(subdirectory) && isNew.test(name),
+                            this::findNextName)
+                    .toList()
+                    .forEach(this::verifyFile);
+        }
         long deadlineNs = clock.getMonotonicNs()
                 + SLICE_INTERVAL_COUNT * environment.settings().scrubIntervalNs();
         String name = findNextName(cursor.lastName());
         long unsavedBytes = 0;
-        for (;
-                !name.isEmpty() && clock.getMonotonicNs() - deadlineNs < 0;
-                name = findNextName(name)) {
+        for (; !name.isEmpty() && clock.getMonotonicNs() - deadlineNs < 0; name = findNextName(name)) {
             unsavedBytes += isNew.test(name) ? 0 : verifyFile(name);
             cursor = new ScrubCursor(newestPosition, name, cursor.passEndMicros());
             if (unsavedBytes >= environment.settings().getScrubSaveBytes()) {
@@ -94,11 +101,18 @@ Stream.iterate(findNextName(SealedFileNames.formatName(subdirectory, oldPosition
             }
         }
         if (name.isEmpty()) {
-            cursor = new ScrubCursor(newestPosition, "", clock.getEpochMicros()); } }
+            cursor = new ScrubCursor(newestPosition, "", clock.getEpochMicros());
+        }
+    }
 
-/** Returns the first retained file above {@code name}, or an empty string. */
-private String findNextName(String name) {
-return Stream.concat(Stream.ofNullable(directory.listExpectedNames().higher(name)), catalog.getColdFiles().findNextName(name).stream()).min(Comparator.naturalOrder()).orElse(""); }
+    /** Returns the first retained file above {@code name}, or an empty string. */
+    private String findNextName(String name) {
+        return Stream.concat(
+                        Stream.ofNullable(directory.listExpectedNames().higher(name)),
+                        catalog.getColdFiles().findNextName(name).stream())
+                .min(Comparator.naturalOrder())
+                .orElse("");
+    }
 
     /** Returns the size of the file, or 0 if it was deleted during the pass. */
     private long verifyFile(String name) {

@@ -67,7 +67,9 @@ final class StateLoader {
         PositionStore positions = new PositionStore(environment.positionSettings(), environment.shardWorkers());
         StateMachine stateMachine =
                 checkpointFiles.readState(header.position(), history, positions, onHistoryConfigured);
-        new CatalogFiles(environment, historyEnvironment.onCorruptFile()).attachFiles(stateMachine); history.setStoredSegments(new ColdFileSet(header, stateMachine.getCheckpoints().getFileList()));
+        new CatalogFiles(environment, historyEnvironment.onCorruptFile()).attachFiles(stateMachine);
+        history.setStoredSegments(
+                new ColdFileSet(header, stateMachine.getCheckpoints().getFileList()));
         String checksum = header.position() == 0
                 ? ""
                 : SealedFile.readInfo(checkpointFiles.directory(), header.getFileName())

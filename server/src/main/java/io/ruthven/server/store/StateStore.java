@@ -1,6 +1,5 @@
 package io.ruthven.server.store;
 
-import java.util.stream.Stream;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.history.DiskFillHistory;
 import io.ruthven.protocol.command.RestoreMarks;
@@ -35,9 +34,9 @@ public final class StateStore {
     private static final long DISK_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A follower that is further behind downloads a checkpoint, instead of writing each one that the log asks for. */
-private static final int MAX_REPLAYED_CHECKPOINT_COUNT = 8;
+    private static final int MAX_REPLAYED_CHECKPOINT_COUNT = 8;
 
-private final StoreEnvironment environment;
+    private final StoreEnvironment environment;
     private final SegmentedLog log;
     private final StoreHost host;
     private final CheckpointFiles checkpointFiles;
@@ -50,8 +49,8 @@ private final StoreEnvironment environment;
     private final AtomicInteger checkpointCount = new AtomicInteger();
     private @Nullable LoadedState current;
     private List<HistorySegment> retainedSegments = List.of();
-/** The log indexes of the last checkpoints. Each header has them, so they are the same on every replica. */
-private List<Long> recentIndexes = List.of();
+    /** The log indexes of the last checkpoints. Each header has them, so they are the same on every replica. */
+    private List<Long> recentIndexes = List.of();
 
     /** Completes once every checkpoint of the current state is on disk, or that state is discarded. */
     private CompletableFuture<Void> checkpointsWritten = CompletableFuture.completedFuture(null);
@@ -107,8 +106,12 @@ private List<Long> recentIndexes = List.of();
         checkpointsWritten.complete(null);
         recovery.requestLoad(Math.max(minIndex, log.getBaseIndex()), log.getBaseIndex(), checkpointWriter, state -> {
             current = state;
-            retainedSegments = state.stateMachine().getCheckpoints().getRecentSegments(); recentIndexes = state.recentIndexes(); callback.accept(state);
-if (state.equals(current)) { limitReplay(state.recentIndexes()); }
+            retainedSegments = state.stateMachine().getCheckpoints().getRecentSegments();
+            recentIndexes = state.recentIndexes();
+            callback.accept(state);
+            if (state.equals(current)) {
+                limitReplay(state.recentIndexes());
+            }
         });
     }
 
@@ -132,7 +135,8 @@ if (state.equals(current)) { limitReplay(state.recentIndexes()); }
         var unusedRelease = written.thenRun(() -> previous.complete(null));
         checkpointsWritten = written;
         int checkpointNumber = checkpointCount.incrementAndGet();
-        int version = state.stateMachine().getVersion(); List<Long> indexes = version > 1 ? addRecentIndex(metadata.index()) : List.of();
+        int version = state.stateMachine().getVersion();
+        List<Long> indexes = version > 1 ? addRecentIndex(metadata.index()) : List.of();
         CompletableFuture<Void> catalogWritten = ready.thenCompose(ignored -> new CatalogFiles(
                         environment, recovery::reportCorruption)
                 .writeNewCatalog(snapshot, checkpointWriter, createCheckpointPacer(checkpointNumber), written::isDone));
@@ -148,7 +152,9 @@ if (state.equals(current)) { limitReplay(state.recentIndexes()); }
             snapshot.close();
             environment.sequencer().execute(() -> {
                 if (state.equals(current)) {
-                    releaseSupersededFiles(state.history(), new ColdFileSet(header, snapshot.getCheckpoints().getFileList()));
+                    releaseSupersededFiles(
+                            state.history(),
+                            new ColdFileSet(header, snapshot.getCheckpoints().getFileList()));
                     callback.accept(file.formatChecksum());
                     written.complete(null);
                 }
@@ -216,15 +222,22 @@ if (state.equals(current)) { limitReplay(state.recentIndexes()); }
     }
 
     private List<Long> addRecentIndex(long index) {
-recentIndexes = Stream.concat(recentIndexes.stream().skip(recentIndexes.size() > MAX_REPLAYED_CHECKPOINT_COUNT ? 1 : 0), Stream.of(index)).toList();
-return recentIndexes; }
+        recentIndexes = Stream.concat(
+                        recentIndexes.stream().skip(recentIndexes.size() > MAX_REPLAYED_CHECKPOINT_COUNT ? 1 : 0),
+                        Stream.of(index))
+                .toList();
+        return recentIndexes;
+    }
 
-private void limitReplay(List<Long> checkpointIndexes) {
-if (checkpointIndexes.size() > MAX_REPLAYED_CHECKPOINT_COUNT) { log.raiseBaseIndex(checkpointIndexes.get(0)); } }
+    private void limitReplay(List<Long> checkpointIndexes) {
+        if (checkpointIndexes.size() > MAX_REPLAYED_CHECKPOINT_COUNT) {
+            log.raiseBaseIndex(checkpointIndexes.get(0));
+        }
+    }
 
-private void releaseSupersededFiles(DiskFillHistory history, ColdFileSet coldFiles) {
-CheckpointHeader header = coldFiles.getHeader();
-history.setStoredSegments(coldFiles);
+    private void releaseSupersededFiles(DiskFillHistory history, ColdFileSet coldFiles) {
+        CheckpointHeader header = coldFiles.getHeader();
+        history.setStoredSegments(coldFiles);
         Set<Long> releasedPositions = new TreeSet<>(List.of(header.position()));
         retainedSegments.forEach(segment -> releasedPositions.add(segment.endPosition()));
         retainedSegments = header.segments();
@@ -232,7 +245,8 @@ history.setStoredSegments(coldFiles);
         releasedPositions.forEach(history::releaseSegment);
         history.setColdSegments(header.getColdBlockCounts().keySet());
         log.compact(header.metadata().index());
-        limitReplay(header.listRecentIndexes()); recovery.retainCheckpoint(coldFiles);
+        limitReplay(header.listRecentIndexes());
+        recovery.retainCheckpoint(coldFiles);
     }
 
     /** Stops the replica if its files were deleted, because it would go on to acknowledge writes that no start finds. */

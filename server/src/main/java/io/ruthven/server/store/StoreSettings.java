@@ -1,11 +1,11 @@
 package io.ruthven.server.store;
 
-import java.util.function.Supplier;
 import io.ruthven.consensus.HardState;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.sealed.Archive;
 import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,13 +54,7 @@ public record StoreSettings(
 
     public StoreSettings withArchive(DataDirectory directory) {
         return new StoreSettings(
-                writePercent,
-                transferPercent,
-                scrubPercent,
-                chunkBytes,
-                retryIntervalNs,
-                scrubIntervalNs,
-                directory);
+                writePercent, transferPercent, scrubPercent, chunkBytes, retryIntervalNs, scrubIntervalNs, directory);
     }
 
     /** Returns the view of {@code disk} through which a store reads. */

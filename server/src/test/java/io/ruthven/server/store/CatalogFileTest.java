@@ -1,6 +1,5 @@
 package io.ruthven.server.store;
 
-import io.ruthven.storage.sealed.SealedFileNames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.ruthven.state.catalog.CatalogEntry;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.file.MemoryDirectory;
+import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.SealedFileWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogFileTest {
-private static final String FILE_NAME = SealedFileNames.formatName(SealedFileNames.CATALOG, 1);
+    private static final String FILE_NAME = SealedFileNames.formatName(SealedFileNames.CATALOG, 1);
 
     private final MemoryDirectory directory = new MemoryDirectory(1);
     private final List<String> corruptNames = new ArrayList<>();

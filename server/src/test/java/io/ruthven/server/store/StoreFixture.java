@@ -1,6 +1,5 @@
 package io.ruthven.server.store;
 
-import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.EntryType;
 import io.ruthven.consensus.HardState;
@@ -78,7 +77,8 @@ final class StoreFixture implements StoreHost, StateListener {
 
     int damageCount;
     int checkpointRequestCount;
-    StoreSettings settings = StoreSettings.TINY; UUID clusterId = new UUID(1, 2);
+    StoreSettings settings = StoreSettings.TINY;
+    UUID clusterId = new UUID(1, 2);
 
     StoreFixture(long seed, StoreFixture... peers) {
         this.directory = new MemoryDirectory(seed);
@@ -102,7 +102,8 @@ final class StoreFixture implements StoreHost, StateListener {
         environment = new StoreEnvironment(
                 platform,
                 platform,
-                settings.wrapDirectory(directory, () -> new HardState(1 + peers.size(), List.of(), clusterId, 1, null, false)),
+                settings.wrapDirectory(
+                        directory, () -> new HardState(1 + peers.size(), List.of(), clusterId, 1, null, false)),
                 settings,
                 HistorySettings.TINY,
                 PositionSettings.createSmall(1 + peers.size()),

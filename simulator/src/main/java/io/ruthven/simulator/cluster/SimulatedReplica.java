@@ -172,6 +172,12 @@ public final class SimulatedReplica {
         recordCorruption(fileName, bitIndex / Byte.SIZE / DataFile.BLOCK_BYTES);
     }
 
+    public boolean isBlockCorrupt(String fileName, int blockIndex) {
+        return corruptBlocks.stream()
+                .anyMatch(block ->
+                        block.offset() == (long) blockIndex * DataFile.BLOCK_BYTES && block.isPresent(disk, fileName));
+    }
+
     /** Does {@link MemoryDirectory#replaceBlock}. */
     public void replaceBlock(String fileName, int blockIndex, byte @Nullable [] contents) {
         trace.printEvent(() -> "replacing block " + blockIndex + " of " + fileName + " on " + getHost());

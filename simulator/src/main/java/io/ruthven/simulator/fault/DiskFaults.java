@@ -126,7 +126,8 @@ final class DiskFaults {
         String name = cluster.getScheduler().drawElement(names);
         int blockIndex = (int) cluster.getRandom().nextLong(disk.openFile(name).getSize() / DataFile.BLOCK_BYTES);
         byte[] contents = replacement.apply(name, blockIndex);
-        if (Arrays.equals(contents, readBlock(disk, name, blockIndex))) {
+        // Replacing a corrupt block can restore it, and the simulation would wait for the repair of intact contents.
+        if (Arrays.equals(contents, readBlock(disk, name, blockIndex)) || replica.isBlockCorrupt(name, blockIndex)) {
             return false;
         }
         replica.replaceBlock(name, blockIndex, contents);

@@ -101,8 +101,6 @@ public final class Catalogs {
         this.pending = pending;
     }
 
-    
-
     /** Returns the retained segments that apply may read. */
     public List<HistorySegment> getHotSegments() {
         return log.getVersion() == 1 ? checkpoints.getRecentSegments() : checkpoints.getOpenSegments(closedDates);
@@ -121,8 +119,10 @@ public final class Catalogs {
     /** Releases a cut, which may already be released. Returns false if no cut was taken at {@code position}. */
     public boolean releaseCut(long position) {
         CutInfo cut = cuts.findCut(position);
-if (cut != null && cut.endOfDay() != null) { hasReleasedFile |= checkpoints.unpinCheckpoint(position); }
-return cuts.releaseCut(position);
+        if (cut != null && cut.endOfDay() != null) {
+            hasReleasedFile |= checkpoints.unpinCheckpoint(position);
+        }
+        return cuts.releaseCut(position);
     }
 
     /** Lowers the times that order marks and expire history to the log time, after that has been reset. */
@@ -151,7 +151,8 @@ return cuts.releaseCut(position);
         deleteHistory(findExpiredPosition());
         checkpoints.addCheckpoint(log, maxEpochDay, cuts, closedDates);
         int evictableCount = cuts.estimateEvictableCount() + marks.getRecentCount();
-        if (evictableCount >= Math.min(MAX_EVICTION_COUNT, MIN_EVICTION_COUNT + stored.getRecordCount() / 4) || cuts.hasManyClosedDates(closedDates)) {
+        if (evictableCount >= Math.min(MAX_EVICTION_COUNT, MIN_EVICTION_COUNT + stored.getRecordCount() / 4)
+                || cuts.hasManyClosedDates(closedDates)) {
             setStored(stored.withEntries(
                     log.getPosition(),
                     evictableCount,
@@ -165,7 +166,8 @@ return cuts.releaseCut(position);
     public boolean isCheckpointDue() {
         return log.getVersion() > 1
                 && (hasReleasedFile
-                        || (cuts.getRetentionSeconds() > 0 && checkpoints.hasExpiredCheckpoint(closedDates.archivedPosition(), this::isExpired))
+                        || (cuts.getRetentionSeconds() > 0
+                                && checkpoints.hasExpiredCheckpoint(closedDates.archivedPosition(), this::isExpired))
                         || getRecentCount() - recentCountAtCheckpoint >= 2 * MAX_EVICTION_COUNT);
     }
 
@@ -259,10 +261,12 @@ return cuts.releaseCut(position);
     private long findExpiredPosition() {
         return cuts.getRetentionSeconds() == 0
                 ? 0
-                : checkpoints.findExpiredPosition(
-                        closedDates.archivedPosition(), this::isExpired); }
+                : checkpoints.findExpiredPosition(closedDates.archivedPosition(), this::isExpired);
+    }
 
-private boolean isExpired(long timeMicros) { return cuts.isExpired(timeMicros, log.getTimestampMicros()); }
+    private boolean isExpired(long timeMicros) {
+        return cuts.isExpired(timeMicros, log.getTimestampMicros());
+    }
 
     private int getRecentCount() {
         return cuts.getRecentCount() + marks.getRecentCount();

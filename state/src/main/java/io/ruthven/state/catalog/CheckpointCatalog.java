@@ -1,8 +1,8 @@
 package io.ruthven.state.catalog;
 
-import io.ruthven.state.catalog.StoredFile.Kind;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.state.catalog.StoredFile.Kind;
 import io.ruthven.state.collection.PersistentMap;
 import io.ruthven.state.history.HistorySegment;
 import java.util.ArrayList;
@@ -70,7 +70,7 @@ public final class CheckpointCatalog {
 
     private PersistentMap<Long, RetainedCheckpoint> checkpoints = new PersistentMap<>();
     private PersistentMap<Long, HistorySegment> segments = new PersistentMap<>();
-private FileList stored = new FileList();
+    private FileList stored = new FileList();
 
     /** A segment that ends at or below this position is deleted once it is archived. */
     private long deletionPosition;
@@ -86,23 +86,27 @@ private FileList stored = new FileList();
     }
 
     /** Returns the table of the retained files that are not recent; see {@link StoredFile}. */
-    public StoredCatalog getFileList() { return stored.table(); }
+    public StoredCatalog getFileList() {
+        return stored.table();
+    }
 
     /** Returns the position above which no command has deleted a file. */
-public long getDeletionPosition() { return deletionPosition; }
+    public long getDeletionPosition() {
+        return deletionPosition;
+    }
 
-/** Returns the position from which every state can be rebuilt, and after which the history has no gap. */
+    /** Returns the position from which every state can be rebuilt, and after which the history has no gap. */
     public long getOldestPosition() {
         return oldestPosition;
     }
 
     /** Returns the retained checkpoints that the file list lacks, in ascending order. The last is the newest. */
- public List<Long> getRecentCheckpoints() {
+    public List<Long> getRecentCheckpoints() {
         return checkpoints.values().stream().map(RetainedCheckpoint::position).toList();
     }
 
     /** Returns the retained segments that the file list lacks, in ascending order. */
-public List<HistorySegment> getRecentSegments() {
+    public List<HistorySegment> getRecentSegments() {
         return List.copyOf(segments.values());
     }
 
@@ -147,7 +151,8 @@ public List<HistorySegment> getRecentSegments() {
         putSegment(added.toSegment());
         retainCheckpoint(added.position(), log.getTimestampMicros(), cuts);
         removeDeletedFiles(closedDates);
-stored = stored.update(added.position(), evictFiles(closedDates), deletionPosition); }
+        stored = stored.update(added.position(), evictFiles(closedDates), deletionPosition);
+    }
 
     void addVersion1Checkpoint(long position, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates) {
         selectVersion1Files(cuts, closedDates);
@@ -192,7 +197,7 @@ stored = stored.update(added.position(), evictFiles(closedDates), deletionPositi
     }
 
     void limitTimestamps(long nowMicros) {
-stored = stored.withMaxTimestamp(nowMicros);
+        stored = stored.withMaxTimestamp(nowMicros);
         for (RetainedCheckpoint checkpoint : checkpoints.values()) {
             if (checkpoint.timestampMicros() > nowMicros) {
                 putCheckpoint(new RetainedCheckpoint(checkpoint.position(), nowMicros, checkpoint.isPinned()));
@@ -202,21 +207,24 @@ stored = stored.withMaxTimestamp(nowMicros);
 
     /** Returns the newest checkpoint up to {@code maxPosition} whose time is expired and whose history is not deleted, or 0. */
     long findExpiredPosition(long maxPosition, LongPredicate isExpired) {
-long recentPosition = findRecentExpiredPosition(maxPosition, isExpired);
-return recentPosition == 0 && hasExpiredStoredCheckpoint(maxPosition, isExpired) ? stored.findLastCheckpoint(deletionPosition + 1, maxPosition, isExpired) : recentPosition;
-}
+        long recentPosition = findRecentExpiredPosition(maxPosition, isExpired);
+        return recentPosition == 0 && hasExpiredStoredCheckpoint(maxPosition, isExpired)
+                ? stored.findLastCheckpoint(deletionPosition + 1, maxPosition, isExpired)
+                : recentPosition;
+    }
 
-/** Returns whether {@link #findExpiredPosition} finds one, without I/O. */
-boolean hasExpiredCheckpoint(long maxPosition, LongPredicate isExpired) {
-return hasExpiredStoredCheckpoint(maxPosition, isExpired) || findRecentExpiredPosition(maxPosition, isExpired) > 0;
-}
+    /** Returns whether {@link #findExpiredPosition} finds one, without I/O. */
+    boolean hasExpiredCheckpoint(long maxPosition, LongPredicate isExpired) {
+        return hasExpiredStoredCheckpoint(maxPosition, isExpired)
+                || findRecentExpiredPosition(maxPosition, isExpired) > 0;
+    }
 
-/** A frozen date can lower {@code maxPosition} into the stored checkpoints, which then wait until it is archived. */
-private boolean hasExpiredStoredCheckpoint(long maxPosition, LongPredicate isExpired) {
-return checkpoints.getFloor(maxPosition) != null && stored.hasExpiredCheckpoint(isExpired);
-}
+    /** A frozen date can lower {@code maxPosition} into the stored checkpoints, which then wait until it is archived. */
+    private boolean hasExpiredStoredCheckpoint(long maxPosition, LongPredicate isExpired) {
+        return checkpoints.getFloor(maxPosition) != null && stored.hasExpiredCheckpoint(isExpired);
+    }
 
-private long findRecentExpiredPosition(long maxPosition, LongPredicate isExpired) {
+    private long findRecentExpiredPosition(long maxPosition, LongPredicate isExpired) {
         long expiredPosition = 0;
         long lowPosition = deletionPosition + 1;
         long highPosition = maxPosition;
@@ -246,15 +254,19 @@ private long findRecentExpiredPosition(long maxPosition, LongPredicate isExpired
     boolean unpinCheckpoint(long position) {
         RetainedCheckpoint checkpoint = checkpoints.get(position);
         if (checkpoint != null) {
-            putCheckpoint(new RetainedCheckpoint(position, checkpoint.timestampMicros(), false)); } else { stored = stored.withoutPin(position); }
-return position < deletionPosition;
+            putCheckpoint(new RetainedCheckpoint(position, checkpoint.timestampMicros(), false));
+        } else {
+            stored = stored.withoutPin(position);
+        }
+        return position < deletionPosition;
     }
 
     public CheckpointCatalog copy() {
         CheckpointCatalog copy = new CheckpointCatalog();
         copy.entries = entries;
         copy.checkpoints = checkpoints;
-        copy.segments = segments; copy.stored = stored;
+        copy.segments = segments;
+        copy.stored = stored;
         copy.deletionPosition = deletionPosition;
         copy.oldestPosition = oldestPosition;
         copy.upgradeCheckpointPosition = upgradeCheckpointPosition;
@@ -269,7 +281,8 @@ return position < deletionPosition;
             writer.writeList(
                     segments.values(),
                     (segment, output) ->
-                            output.writeVarLong(segment.startPosition()).writeVarLong(segment.endPosition())); stored.encode(writer);
+                            output.writeVarLong(segment.startPosition()).writeVarLong(segment.endPosition()));
+            stored.encode(writer);
         }
     }
 
@@ -282,36 +295,48 @@ return position < deletionPosition;
             catalog.upgradeCheckpointPosition = reader.readVarLong();
             reader.readList(RetainedCheckpoint::decode).forEach(catalog::putCheckpoint);
             reader.readList(input -> new HistorySegment(input.readVarLong(), input.readVarLong()))
-                    .forEach(catalog::putSegment); catalog.stored = FileList.decode(reader);
+                    .forEach(catalog::putSegment);
+            catalog.stored = FileList.decode(reader);
         }
         return catalog;
     }
 
     /** Reads no stored checkpoint below {@code minStoredPosition}. Returns 0 if it finds none. */
-private long findLastCheckpoint(long minStoredPosition, long maxPosition) {
-RetainedCheckpoint recent = checkpoints.getFloor(maxPosition);
-return recent != null ? recent.position() : stored.findLastCheckpoint(minStoredPosition, maxPosition, timeMicros -> true);
-}
+    private long findLastCheckpoint(long minStoredPosition, long maxPosition) {
+        RetainedCheckpoint recent = checkpoints.getFloor(maxPosition);
+        return recent != null
+                ? recent.position()
+                : stored.findLastCheckpoint(minStoredPosition, maxPosition, timeMicros -> true);
+    }
 
-/** Removes and returns the archived files before the last archived checkpoint, which {@link #isRedundant} may need. */
-private List<StoredFile> evictFiles(ClosedDates closedDates) {
-RetainedCheckpoint lastArchived = checkpoints.getFloor(closedDates.archivedPosition());
-long endPosition = lastArchived == null ? 0 : lastArchived.position();
-List<StoredFile> files = new ArrayList<>();
-for (RetainedCheckpoint checkpoint : checkpoints.values()) {
-if (checkpoint.position() < endPosition) {
-files.add(new StoredFile(Kind.CHECKPOINT, checkpoint.position(), 0, checkpoint.timestampMicros(), checkpoint.isPinned(), 0, 0));
-checkpoints = checkpoints.remove(checkpoint.position());
-}}
-for (HistorySegment segment : segments.values()) {
-if (segment.endPosition() < endPosition && entries.get(segment.endPosition()) == null) {
-files.add(new StoredFile(Kind.SEGMENT, segment.endPosition(), segment.startPosition(), 0, false, 0, 0));
-segments = segments.remove(segment.endPosition());
-}}
-return files;
-}
+    /** Removes and returns the archived files before the last archived checkpoint, which {@link #isRedundant} may need. */
+    private List<StoredFile> evictFiles(ClosedDates closedDates) {
+        RetainedCheckpoint lastArchived = checkpoints.getFloor(closedDates.archivedPosition());
+        long endPosition = lastArchived == null ? 0 : lastArchived.position();
+        List<StoredFile> files = new ArrayList<>();
+        for (RetainedCheckpoint checkpoint : checkpoints.values()) {
+            if (checkpoint.position() < endPosition) {
+                files.add(new StoredFile(
+                        Kind.CHECKPOINT,
+                        checkpoint.position(),
+                        0,
+                        checkpoint.timestampMicros(),
+                        checkpoint.isPinned(),
+                        0,
+                        0));
+                checkpoints = checkpoints.remove(checkpoint.position());
+            }
+        }
+        for (HistorySegment segment : segments.values()) {
+            if (segment.endPosition() < endPosition && entries.get(segment.endPosition()) == null) {
+                files.add(new StoredFile(Kind.SEGMENT, segment.endPosition(), segment.startPosition(), 0, false, 0, 0));
+                segments = segments.remove(segment.endPosition());
+            }
+        }
+        return files;
+    }
 
-private boolean isRedundant(long position) {
+    private boolean isRedundant(long position) {
         RetainedCheckpoint checkpoint = checkpoints.get(position);
         return checkpoint != null
                 && !checkpoint.isPinned()

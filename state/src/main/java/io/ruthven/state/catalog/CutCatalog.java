@@ -241,11 +241,15 @@ public final class CutCatalog {
     }
 
     /** Returns whether an eviction would remove as many closed dates as it keeps. Each summary lists their cuts. */
-boolean hasManyClosedDates(ClosedDates closedDates) {
-return latestRevisions.size() > 2 * RECENT_CLOSED_DATE_COUNT && latestRevisions.values().stream().filter(selectRecentCuts(closedDates).negate()).count() >= RECENT_CLOSED_DATE_COUNT;
-}
+    boolean hasManyClosedDates(ClosedDates closedDates) {
+        return latestRevisions.size() > 2 * RECENT_CLOSED_DATE_COUNT
+                && latestRevisions.values().stream()
+                                .filter(selectRecentCuts(closedDates).negate())
+                                .count()
+                        >= RECENT_CLOSED_DATE_COUNT;
+    }
 
-/** Removes the cuts that need not stay in memory, and returns their entries for the next {@link #setStored}. */
+    /** Removes the cuts that need not stay in memory, and returns their entries for the next {@link #setStored}. */
     Stream<CatalogEntry> evictEntries(ClosedDates closedDates) {
         CutCatalog previous = copy();
         // Another thread consumes the stream later, so it may read only the copy.

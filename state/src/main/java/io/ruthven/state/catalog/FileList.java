@@ -2,8 +2,8 @@ package io.ruthven.state.catalog;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.state.collection.PersistentMap;
 import io.ruthven.state.catalog.StoredFile.Kind;
+import io.ruthven.state.collection.PersistentMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
@@ -16,7 +16,12 @@ import java.util.function.LongPredicate;
  * @param nextExpiryMicros the time of the first checkpoint above {@code deletionPosition}, or {@link #NO_TIME}, so that
  *     polling for an expiry needs no read
  */
-record FileList(StoredCatalog table, long deletionPosition, long nextExpiryMicros, PersistentMap<Long, Long> unpinnedPositions, long maxTimestampMicros) {
+record FileList(
+        StoredCatalog table,
+        long deletionPosition,
+        long nextExpiryMicros,
+        PersistentMap<Long, Long> unpinnedPositions,
+        long maxTimestampMicros) {
     private static final long NO_TIME = Long.MAX_VALUE;
 
     FileList() {
@@ -32,11 +37,17 @@ record FileList(StoredCatalog table, long deletionPosition, long nextExpiryMicro
     }
 
     FileList withoutPin(long position) {
-        return new FileList(table, deletionPosition, nextExpiryMicros, unpinnedPositions.put(position, position), maxTimestampMicros);
+        return new FileList(
+                table,
+                deletionPosition,
+                nextExpiryMicros,
+                unpinnedPositions.put(position, position),
+                maxTimestampMicros);
     }
 
     FileList withMaxTimestamp(long nowMicros) {
-        return new FileList(table, deletionPosition, nextExpiryMicros, unpinnedPositions, Math.min(maxTimestampMicros, nowMicros));
+        return new FileList(
+                table, deletionPosition, nextExpiryMicros, unpinnedPositions, Math.min(maxTimestampMicros, nowMicros));
     }
 
     /** Does no I/O. */
@@ -51,7 +62,9 @@ record FileList(StoredCatalog table, long deletionPosition, long nextExpiryMicro
         long highPosition = maxPosition;
         while (lowPosition <= highPosition) {
             long middlePosition = (lowPosition + highPosition) >>> 1;
-            StoredFile next = StoredFile.findCeiling(table, Kind.CHECKPOINT, middlePosition).map(this::applyChanges).orElse(null);
+            StoredFile next = StoredFile.findCeiling(table, Kind.CHECKPOINT, middlePosition)
+                    .map(this::applyChanges)
+                    .orElse(null);
             if (next != null && next.position() <= highPosition && condition.test(next.timestampMicros())) {
                 lastPosition = next.position();
                 lowPosition = lastPosition + 1;
@@ -64,7 +77,8 @@ record FileList(StoredCatalog table, long deletionPosition, long nextExpiryMicro
 
     /** Returns the list of the checkpoint at {@code position}. It has a new table only if the files have changed. */
     FileList update(long position, List<StoredFile> addedFiles, long newDeletionPosition) {
-        boolean hasChanges = newDeletionPosition > deletionPosition || unpinnedPositions.size() > 0 || maxTimestampMicros != NO_TIME;
+        boolean hasChanges =
+                newDeletionPosition > deletionPosition || unpinnedPositions.size() > 0 || maxTimestampMicros != NO_TIME;
         if (addedFiles.isEmpty() && (!hasChanges || table.getPosition() == 0)) {
             return new FileList(table, newDeletionPosition, nextExpiryMicros);
         }
@@ -74,7 +88,8 @@ record FileList(StoredCatalog table, long deletionPosition, long nextExpiryMicro
                 .filter(file -> isRetained(file, newDeletionPosition))
                 .map(StoredFile::toCatalogEntry)
                 .iterator();
-        StoredCatalog updated = StoredCatalog.createOverlay(position, 0, addedFiles.stream().map(StoredFile::toCatalogEntry), survivors);
+        StoredCatalog updated = StoredCatalog.createOverlay(
+                position, 0, addedFiles.stream().map(StoredFile::toCatalogEntry), survivors);
         long expiryMicros = findNextExpiry(newDeletionPosition)
                 .or(() -> addedFiles.stream()
                         .filter(file -> file.kind() == Kind.CHECKPOINT && file.position() > newDeletionPosition)
@@ -96,12 +111,15 @@ record FileList(StoredCatalog table, long deletionPosition, long nextExpiryMicro
     private Optional<Long> findNextExpiry(long newDeletionPosition) {
         Optional<Long> timestamp = newDeletionPosition == deletionPosition
                 ? Optional.of(nextExpiryMicros).filter(micros -> micros != NO_TIME)
-                : StoredFile.findCeiling(table, Kind.CHECKPOINT, newDeletionPosition + 1).map(StoredFile::timestampMicros);
+                : StoredFile.findCeiling(table, Kind.CHECKPOINT, newDeletionPosition + 1)
+                        .map(StoredFile::timestampMicros);
         return timestamp.map(micros -> Math.min(micros, maxTimestampMicros));
     }
 
     private StoredFile applyChanges(StoredFile file) {
-        return file.withRetention(Math.min(file.timestampMicros(), maxTimestampMicros), file.isPinned() && unpinnedPositions.get(file.position()) == null);
+        return file.withRetention(
+                Math.min(file.timestampMicros(), maxTimestampMicros),
+                file.isPinned() && unpinnedPositions.get(file.position()) == null);
     }
 
     private static boolean isRetained(StoredFile file, long deletionPosition) {

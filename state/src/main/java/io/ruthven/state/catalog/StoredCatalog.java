@@ -7,11 +7,8 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Spliterator;
-import java.util.Spliterators;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,10 +82,13 @@ public final class StoredCatalog implements CatalogTable {
 
     /** Returns a catalog in which {@code entries} replace those with equal keys. The first reader consumes the stream. */
     StoredCatalog withEntries(long checkpointPosition, int addedRecordCount, Stream<CatalogEntry> entries) {
-        return createOverlay(checkpointPosition, recordCount + addedRecordCount, entries, this); }
+        return createOverlay(checkpointPosition, recordCount + addedRecordCount, entries, this);
+    }
 
-static StoredCatalog createOverlay(long position, long recordCount, Stream<CatalogEntry> entries, CatalogTable base) {
-return new StoredCatalog(position, recordCount, new Overlay(entries, base)); }
+    static StoredCatalog createOverlay(
+            long position, long recordCount, Stream<CatalogEntry> entries, CatalogTable base) {
+        return new StoredCatalog(position, recordCount, new Overlay(entries, base));
+    }
 
     void encode(ByteWriter writer) {
         writer.writeVarLong(position).writeVarLong(recordCount);
@@ -97,8 +97,6 @@ return new StoredCatalog(position, recordCount, new Overlay(entries, base)); }
     static StoredCatalog decode(ByteReader reader) {
         return new StoredCatalog(reader.readVarLong(), reader.readVarLong(), NO_ENTRIES);
     }
-
-    
 
     /** Encodes and sorts its entries on first use, which is normally on the thread that writes the file. */
     private static final class Overlay implements CatalogTable {

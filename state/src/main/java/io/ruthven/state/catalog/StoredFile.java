@@ -14,9 +14,19 @@ import java.util.stream.Stream;
  * @param isPinned whether the end-of-day cut at a checkpoint is retained
  * @param size in bytes; 0 until the host, which alone knows it and {@code checksum}, writes the list
  */
-public record StoredFile(Kind kind, long position, long startPosition, long timestampMicros, boolean isPinned, long size, long checksum) {
+public record StoredFile(
+        Kind kind,
+        long position,
+        long startPosition,
+        long timestampMicros,
+        boolean isPinned,
+        long size,
+        long checksum) {
     /** A list is sorted by kind and then by position. */
-    public enum Kind { CHECKPOINT, SEGMENT }
+    public enum Kind {
+        CHECKPOINT,
+        SEGMENT
+    }
 
     /** Returns the files of {@code table} from the given one to the end of the list. Reads the disk, lazily. */
     public static Stream<StoredFile> streamFrom(CatalogTable table, Kind kind, long position) {
@@ -41,17 +51,32 @@ public record StoredFile(Kind kind, long position, long startPosition, long time
     }
 
     public CatalogEntry toCatalogEntry() {
-        ByteWriter value = new ByteWriter().writeVarLong(startPosition).writeLong(timestampMicros).writeBoolean(isPinned);
-        return new CatalogEntry(createKey(kind, position), value.writeVarLong(size).writeLong(checksum).toByteArray());
+        ByteWriter value = new ByteWriter()
+                .writeVarLong(startPosition)
+                .writeLong(timestampMicros)
+                .writeBoolean(isPinned);
+        return new CatalogEntry(
+                createKey(kind, position),
+                value.writeVarLong(size).writeLong(checksum).toByteArray());
     }
 
     static StoredFile decode(CatalogEntry entry) {
         ByteBuffer key = ByteBuffer.wrap(entry.key());
         ByteReader value = new ByteReader(entry.value());
-        return new StoredFile(key.get() == 0 ? Kind.CHECKPOINT : Kind.SEGMENT, key.getLong(), value.readVarLong(), value.readLong(), value.readBoolean(), value.readVarLong(), value.readLong());
+        return new StoredFile(
+                key.get() == 0 ? Kind.CHECKPOINT : Kind.SEGMENT,
+                key.getLong(),
+                value.readVarLong(),
+                value.readLong(),
+                value.readBoolean(),
+                value.readVarLong(),
+                value.readLong());
     }
 
     private static byte[] createKey(Kind kind, long position) {
-        return ByteBuffer.allocate(1 + Long.BYTES).put((byte) (kind == Kind.CHECKPOINT ? 0 : 1)).putLong(position).array();
+        return ByteBuffer.allocate(1 + Long.BYTES)
+                .put((byte) (kind == Kind.CHECKPOINT ? 0 : 1))
+                .putLong(position)
+                .array();
     }
 }

@@ -97,7 +97,8 @@ public final class SegmentedLog implements RaftLog {
     }
 
     /** Thread-safe. */
-@Override public @Nullable HardState getHardState() {
+    @Override
+    public @Nullable HardState getHardState() {
         return hardState;
     }
 
@@ -187,11 +188,12 @@ public final class SegmentedLog implements RaftLog {
             executors.allocator().execute(() -> hardStateFile.saveCompactedIndex(limit));
             allocator.releaseSegments(segments);
         });
-        raiseBaseIndex(Math.min(limit, extentIndex.getBaseIndex())); }
+        raiseBaseIndex(Math.min(limit, extentIndex.getBaseIndex()));
+    }
 
-/** Hides the entries through {@code index}, which a checkpoint covers, even if their segment stays on disk. */
-public void raiseBaseIndex(long index) {
-long newBaseIndex = Math.min(index, getDurableIndex());
+    /** Hides the entries through {@code index}, which a checkpoint covers, even if their segment stays on disk. */
+    public void raiseBaseIndex(long index) {
+        long newBaseIndex = Math.min(index, getDurableIndex());
         if (newBaseIndex > baseIndex) {
             baseIndex = newBaseIndex;
             termIndex.discardBefore(baseIndex);

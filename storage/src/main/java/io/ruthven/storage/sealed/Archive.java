@@ -1,16 +1,16 @@
 package io.ruthven.storage.sealed;
 
-import java.util.function.Supplier;
-import java.util.function.Predicate;
-import java.util.List;
-import java.io.IOException;
 import io.ruthven.consensus.HardState;
-import org.jspecify.annotations.Nullable;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.IoPacer;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A directory of sealed files that several replicas share. Each cluster has a subdirectory, so a restored copy never
@@ -54,10 +54,12 @@ public record Archive(DataDirectory directory, Supplier<@Nullable HardState> own
         }
     }
 
-    
-
     public boolean hasFile(SealedFileInfo file) {
-        try { return directory.hasFile(formatName(file)); } catch (UncheckedIOException e) { return false; }
+        try {
+            return directory.hasFile(formatName(file));
+        } catch (UncheckedIOException e) {
+            return false;
+        }
     }
 
     public DataFile openFile(SealedFileInfo file) {
@@ -69,20 +71,25 @@ public record Archive(DataDirectory directory, Supplier<@Nullable HardState> own
     }
 
     /** Deletes each file whose name in a data directory meets {@code isDeleted}. */
-public void deleteFiles(Predicate<String> isDeleted) {
-String prefix = getPrefix();
-for (String subdirectory : List.of(SealedFileNames.CHECKPOINTS, SealedFileNames.HISTORY)) {
-for (String archivedName : directory.listFiles(prefix + subdirectory)) {
-String name = archivedName.substring(prefix.length()).replaceFirst("-[0-9a-f]{16}$", "");
-if (SealedFileNames.isSealedName(name) && isDeleted.test(name)) { directory.deleteFile(archivedName); }
-}}}
+    public void deleteFiles(Predicate<String> isDeleted) {
+        String prefix = getPrefix();
+        for (String subdirectory : List.of(SealedFileNames.CHECKPOINTS, SealedFileNames.HISTORY)) {
+            for (String archivedName : directory.listFiles(prefix + subdirectory)) {
+                String name = archivedName.substring(prefix.length()).replaceFirst("-[0-9a-f]{16}$", "");
+                if (SealedFileNames.isSealedName(name) && isDeleted.test(name)) {
+                    directory.deleteFile(archivedName);
+                }
+            }
+        }
+    }
 
-/** Returns only once it has read an intact copy back from the archive. */
+    /** Returns only once it has read an intact copy back from the archive. */
     public void storeFile(DataDirectory source, SealedFileInfo file, IoPacer pacer) {
         try {
             verifyFile(file, pacer);
         } catch (CorruptFileException missingOrCorrupt) {
-            String scratchName = getPrefix() + DataDirectory.SCRATCH + "/" + getOwner().nodeId();
+            String scratchName =
+                    getPrefix() + DataDirectory.SCRATCH + "/" + getOwner().nodeId();
             try (DataFile input = source.openFile(file.name());
                     SealedFileReceiver receiver =
                             new SealedFileReceiver(directory, file, scratchName, formatName(file), pacer)) {
@@ -92,16 +99,23 @@ if (SealedFileNames.isSealedName(name) && isDeleted.test(name)) { directory.dele
         }
     }
 
-    private String formatName(SealedFileInfo file) { return getPrefix() + file.name() + "-" + file.formatChecksum(); }
+    private String formatName(SealedFileInfo file) {
+        return getPrefix() + file.name() + "-" + file.formatChecksum();
+    }
 
-private String getPrefix() { return getOwner().clusterId() + "/"; }
+    private String getPrefix() {
+        return getOwner().clusterId() + "/";
+    }
 
-private HardState getOwner() {
-HardState hardState = owner.get();
-if (hardState == null || hardState.clusterId() == null) { throw new UncheckedIOException(new IOException("the cluster ID is unknown")); }
-return hardState; }
+    private HardState getOwner() {
+        HardState hardState = owner.get();
+        if (hardState == null || hardState.clusterId() == null) {
+            throw new UncheckedIOException(new IOException("the cluster ID is unknown"));
+        }
+        return hardState;
+    }
 
-private void verifyFile(SealedFileInfo expected, IoPacer pacer) {
+    private void verifyFile(SealedFileInfo expected, IoPacer pacer) {
         try (SealedFile file = SealedFile.open(openFile(expected), expected.name())) {
             file.verifyContents(expected, pacer);
         }

@@ -8,5 +8,6 @@ public interface ColdFileLookup {
     boolean isColdFile(String name);
 
     /** Returns null unless the file is cold and retained. May block, and throw a {@code CorruptFileException}. */
-    @Nullable SealedFileInfo findFile(String name);
+    @Nullable
+    SealedFileInfo findFile(String name);
 }

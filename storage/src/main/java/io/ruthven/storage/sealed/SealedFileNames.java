@@ -11,7 +11,7 @@ public final class SealedFileNames {
     public static final String INDEX = "index";
 
     public static final String FILE_LIST = "file-list";
-public static final List<String> SUBDIRECTORIES = List.of(CATALOG, CHECKPOINTS, HISTORY, INDEX, FILE_LIST);
+    public static final List<String> SUBDIRECTORIES = List.of(CATALOG, CHECKPOINTS, HISTORY, INDEX, FILE_LIST);
 
     /** Holds files that are still being written. Its contents are deleted at start-up. */
     public static final String SCRATCH = DataDirectory.SCRATCH;

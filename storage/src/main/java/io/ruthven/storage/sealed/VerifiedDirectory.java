@@ -13,7 +13,6 @@ import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,12 +55,17 @@ public final class VerifiedDirectory implements DataDirectory {
 
     /** Does I/O only for a cold file. Returns null for any other that has not been expected, written or opened. */
     public @Nullable SealedFileInfo findExpectedFile(String name) {
-        SealedFileInfo expected = expectedFiles.get(name); ColdFileLookup lookup = coldFiles; return expected != null || lookup == null ? expected : lookup.findFile(name);
+        SealedFileInfo expected = expectedFiles.get(name);
+        ColdFileLookup lookup = coldFiles;
+        return expected != null || lookup == null ? expected : lookup.findFile(name);
     }
 
     /** Does {@link #findExpectedFile}, and reads the footer if that finds nothing. */
     public SealedFileInfo resolveExpectedFile(String name) {
-        SealedFileInfo expected = findExpectedFile(name); return expected != null ? expected : expectedFiles.computeIfAbsent(name, unused -> SealedFile.readInfo(disk, name));
+        SealedFileInfo expected = findExpectedFile(name);
+        return expected != null
+                ? expected
+                : expectedFiles.computeIfAbsent(name, unused -> SealedFile.readInfo(disk, name));
     }
 
     /** Returns a live view of the expected files that are not cold. */
@@ -83,18 +87,23 @@ public final class VerifiedDirectory implements DataDirectory {
     }
 
     public boolean isColdFile(String name) {
-        ColdFileLookup lookup = coldFiles; return lookup != null && lookup.isColdFile(name);
+        ColdFileLookup lookup = coldFiles;
+        return lookup != null && lookup.isColdFile(name);
     }
 
     /** Selects the files that the archive may supply, and whose tables stay in memory only briefly. */
-    public void setColdFiles(ColdFileLookup lookup) { coldFiles = lookup; expectedFiles.keySet().removeIf(lookup::isColdFile); tables.keySet().removeIf(lookup::isColdFile);
+    public void setColdFiles(ColdFileLookup lookup) {
+        coldFiles = lookup;
+        expectedFiles.keySet().removeIf(lookup::isColdFile);
+        tables.keySet().removeIf(lookup::isColdFile);
     }
 
     /**
      * Returns intact blocks, also of a file that is damaged elsewhere. Without a table they may belong to another file,
      * so they are only for a {@link SealedFileReceiver}.
      */
-    public byte[] readChunk(String name, long fileOffset, int length) { SealedFileInfo expected = findExpectedFile(name);
+    public byte[] readChunk(String name, long fileOffset, int length) {
+        SealedFileInfo expected = findExpectedFile(name);
         CheckedFile.SealedBlocks blocks = expected == null ? null : findTable(expected);
         try (DataFile file = expected == null ? disk.openFile(name) : openAnyCopy(expected)) {
             return SealedFile.readChunk(
