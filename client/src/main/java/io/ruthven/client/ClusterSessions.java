@@ -39,19 +39,30 @@ final class ClusterSessions {
     private volatile String failureText = "";
 
     ClusterSessions(
-            Platform platform, EventLoop loop, ClusterConfig config, ClientSettings settings, Runnable onChanged) {
-        HistoryToken token = settings.historyToken();
+            Platform platform,
+            EventLoop loop,
+            ClusterConfig config,
+            ClientSettings settings,
+            HistoryTracker history,
+            Runnable onChanged) {
+
         this.loop = loop;
         this.dialer = new Dialer(platform, config);
         this.isPinned = settings.isPinned();
         this.onChanged = onChanged;
         this.router = new SubmissionRouter(this, platform.getClock());
-        this.history = token == null
-                ? new HistoryTracker(config.getClusterId(), Watermark.NONE)
-                : new HistoryTracker(token.clusterId(), token.toWatermark());
+        this.history = history;
         for (int replicaId : settings.selectReplicaIds(config)) {
             sessions.add(new ReplicaSession(this, platform, replicaId));
         }
+    }
+
+    /** Returns the history that a new client requires. */
+    static HistoryTracker createHistory(ClusterConfig config, ClientSettings settings) {
+        HistoryToken token = settings.historyToken();
+        return token == null
+                ? new HistoryTracker(config.getClusterId(), Watermark.NONE)
+                : new HistoryTracker(token.clusterId(), token.toWatermark());
     }
 
     List<ReplicaSession> getSessions() {

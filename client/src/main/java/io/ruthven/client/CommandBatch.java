@@ -10,11 +10,9 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.Request;
-import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.SubmitHeader;
 import io.ruthven.runtime.nio.NioPlatform;
 import java.util.Arrays;
-import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The commands of one submission frame, with their listeners and the outcome so far. Instances are reused. */
@@ -39,7 +37,10 @@ final class CommandBatch {
     /** The highest term in which a connection other than the latest carried this batch, or -1. */
     private long abandonedTerm = -1;
 
-    private byte @Nullable [] results;
+    /** Empty until the batch is answered. */
+    private final ByteWriter results = new ByteWriter();
+
+    private final ByteReader resultReader = new ByteReader(results.getArray());
 
     int getCommandCount() {
         return commandCount;
@@ -62,7 +63,7 @@ final class CommandBatch {
     }
 
     boolean isAnswered() {
-        return results != null;
+        return results.getLength() > 0;
     }
 
     void addCommand(byte[] command, int offset, int length, long token, ResultListener listener) {
@@ -95,39 +96,37 @@ final class CommandBatch {
         sealedNs = nowNs;
     }
 
-    /** Sends the commands as the trailing field of {@code header}. */
-    void sendCommands(SubmissionRouter.Route route, Request.Submit header, Consumer<Response> consumer) {
+    void sendCommands(SubmissionRouter.Route route, SubmitHeader header, RequestConnection.ResultsConsumer consumer) {
         RequestConnection connection = route.connection();
         isTracked &= route.session().tracksClients();
         if (sentConnection != null && sentConnection != connection) {
             abandonedTerm = Math.max(abandonedTerm, sentTerm);
         }
         sendCount++;
-        sentTerm = header.term();
+        sentTerm = header.getTerm();
         sentConnection = connection;
-        connection.send(header, commands.getArray(), commands.getLength(), consumer);
+        connection.sendSubmission(header, commands, consumer);
     }
 
     /** Stores the replica's results, or throws {@link MalformedDataException} unless there is one per command. */
-    void setResults(byte[] encoded) {
-        ByteReader reader = new ByteReader(encoded);
+    void setResults(ByteReader reader) {
+        int offset = reader.getOffset();
         for (int index = 0; index < commandCount; index++) {
             Result.decode(reader);
         }
         reader.requireEnd();
-        results = encoded;
+        results.writeRaw(reader.getArray(), offset, reader.getOffset() - offset);
     }
 
     void setAllResults(Result result) {
-        ByteWriter writer = new ByteWriter();
+
         for (int index = 0; index < commandCount; index++) {
-            result.encode(writer);
+            result.encode(results);
         }
-        results = writer.toByteArray();
     }
 
     void notifyListeners() {
-        ByteReader reader = new ByteReader(Objects.requireNonNull(results));
+        ByteReader reader = resultReader.wrap(results.getArray(), 0, results.getLength());
         ByteReader resent = sendCount > 1 ? new ByteReader(commands.getArray(), 0, commands.getLength()) : null;
         for (int index = 0; index < commandCount; index++) {
             Result result = Result.decode(reader);
@@ -153,7 +152,7 @@ final class CommandBatch {
         isTracked = true;
         sentConnection = null;
         abandonedTerm = -1;
-        results = null;
+        results.clear();
     }
 
     private void addListener(long token, ResultListener listener) {

@@ -1,14 +1,17 @@
 package io.ruthven.client;
 
 import io.ruthven.client.SubmissionRouter.Route;
+import io.ruthven.client.transport.RequestConnection;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.SubmitHeader;
+import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
@@ -25,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class CommandSender {
     private static final long MIN_RETRY_DELAY_NS = 1_000_000;
     private static final long MAX_RETRY_DELAY_NS = 64_000_000;
-    private static final byte[] NO_COMMANDS = {};
 
     /** Bounds how much one merge postpones the timeout of a command. */
     private static final long MAX_MERGE_INTERVAL_NS = 25_000_000;
@@ -60,6 +62,10 @@ final class CommandSender {
     private final ArrayDeque<CommandBatch> inFlight = new ArrayDeque<>();
 
     private final ArrayDeque<CommandBatch> unsent = new ArrayDeque<>();
+    private final ArrayDeque<SentFrame> spareFrames = new ArrayDeque<>();
+    private final SubmitHeader header = new SubmitHeader();
+    private final Runnable scheduledSendTask = this::runScheduledSend;
+
     private @Nullable Route target;
     private boolean isDraining;
     private long attempt;
@@ -151,18 +157,20 @@ final class CommandSender {
             }
             inFlight.add(batch);
             if (!batch.isAnswered()) {
-                ClientSequence sequence = new ClientSequence(
-                        clientId, batch.getFirstSequence(), inFlight.getFirst().getFirstSequence());
-                Request.Submit header = new Request.Submit(
-                        target.term(), attempt, sessions.getHistory().getWatermark(), sequence, NO_COMMANDS);
-                batch.sendCommands(target, header, response -> {
-                    // The batch of an earlier attempt may have been reused for other commands.
-                    if (header.attempt() == attempt && !batch.isAnswered()) {
-                        onResponse(batch, response);
-                    }
-                });
+                sendBatch(batch, target);
             }
         }
+    }
+
+    private void sendBatch(CommandBatch batch, Route route) {
+        header.setAttempt(route.term(), attempt)
+                .setWatermark(sessions.getHistory().getWatermark())
+                .setSequence(new ClientSequence(
+                        clientId, batch.getFirstSequence(), inFlight.getFirst().getFirstSequence()));
+        SentFrame frame = spareFrames.isEmpty() ? new SentFrame() : spareFrames.pop();
+        frame.batch = batch;
+        frame.sentAttempt = attempt;
+        batch.sendCommands(route, header, frame);
     }
 
     private long computePacingDelayNs(long nowNs) {
@@ -183,11 +191,13 @@ final class CommandSender {
         if (!isSendScheduled || nowNs + delayNs - scheduledSendNs < -MAX_PACING_INTERVAL_NS) {
             isSendScheduled = true;
             scheduledSendNs = nowNs + delayNs;
-            loop.schedule(delayNs, () -> {
-                isSendScheduled = false;
-                sendBatches();
-            });
+            loop.schedule(delayNs, scheduledSendTask);
         }
+    }
+
+    private void runScheduledSend() {
+        isSendScheduled = false;
+        sendBatches();
     }
 
     /** A failover leaves many small batches unanswered, and a frame costs the leader more than a fill. */
@@ -200,10 +210,8 @@ final class CommandSender {
         }
     }
 
-    private void onResponse(CommandBatch batch, Response response) {
-        if (response instanceof Response.Results results) {
-            acceptResults(batch, results);
-        } else if (response instanceof Failure failure && failure.code().isRetryable()) {
+    private void onFailure(CommandBatch batch, Response response) {
+        if (response instanceof Failure failure && failure.code().isRetryable()) {
             timeoutReason = toReason(failure.code());
             scheduleRetry();
         } else if (response instanceof Failure failure) {
@@ -216,14 +224,16 @@ final class CommandSender {
         }
     }
 
-    private void acceptResults(CommandBatch batch, Response.Results results) {
+    private void onResults(CommandBatch batch, ByteReader fields) {
         try {
-            batch.setResults(results.results());
+            Watermark watermark = Watermark.decode(fields);
+            batch.setResults(fields);
+            sessions.getHistory().advanceWatermark(watermark);
         } catch (MalformedDataException e) {
             Objects.requireNonNull(target).connection().close("malformed results: " + e.getMessage());
             return;
         }
-        sessions.getHistory().advanceWatermark(results.watermark());
+
         router.onResultsReceived();
         lastProgressNs = clock.getMonotonicNs();
         timeoutReason = Reason.TIMEOUT;
@@ -292,5 +302,37 @@ final class CommandSender {
             case HISTORY_CONFLICT -> Reason.HISTORY_CONFLICT;
             default -> Reason.MALFORMED;
         };
+    }
+
+    /** Receives the one response to a submitted frame, and is then reused. */
+    private final class SentFrame implements RequestConnection.ResultsConsumer {
+        @Nullable
+        CommandBatch batch;
+
+        long sentAttempt;
+
+        @Override
+        public void acceptResults(ByteReader fields) {
+            CommandBatch unanswered = releaseBatch();
+            if (unanswered != null) {
+                onResults(unanswered, fields);
+            }
+        }
+
+        @Override
+        public void accept(Response response) {
+            CommandBatch unanswered = releaseBatch();
+            if (unanswered != null) {
+                onFailure(unanswered, response);
+            }
+        }
+
+        /** Returns the batch if it awaits this response. That of an earlier attempt may have been reused for other commands. */
+        private @Nullable CommandBatch releaseBatch() {
+            CommandBatch sent = Objects.requireNonNull(batch);
+            batch = null;
+            spareFrames.push(this);
+            return sentAttempt == attempt && !sent.isAnswered() ? sent : null;
+        }
     }
 }

@@ -55,6 +55,10 @@ final class PendingCalls {
         return wasOpen;
     }
 
+    synchronized boolean isClosed() {
+        return isClosed;
+    }
+
     void failAll() {
         List<CompletableFuture<?>> abandoned;
         synchronized (this) {

@@ -1,10 +1,13 @@
 package io.ruthven.client;
 
+import static io.ruthven.client.ClusterSessions.createHistory;
+
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.history.HistoryClient;
 import io.ruthven.client.transport.BulkConnector;
+import io.ruthven.client.transport.HistoryTracker;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BookedAction;
@@ -62,20 +65,26 @@ public final class RuthvenClient implements AutoCloseable {
     // Guarded by this.
     private @Nullable CutClient cutClient;
     private @Nullable HistoryClient historyClient;
+    private volatile @Nullable RuthvenClient replayClient;
 
     /** Creates a client on an existing loop, which any number of clients may share. */
     public RuthvenClient(Platform platform, EventLoop loop, ClusterConfig config, ClientSettings settings) {
-        this(platform, false, loop, config, settings);
+        this(platform, false, loop, config, settings, createHistory(config, settings));
     }
 
     private RuthvenClient(
-            Platform platform, boolean ownsPlatform, EventLoop loop, ClusterConfig config, ClientSettings settings) {
+            Platform platform,
+            boolean ownsPlatform,
+            EventLoop loop,
+            ClusterConfig config,
+            ClientSettings settings,
+            HistoryTracker history) {
         this.platform = platform;
         this.ownsPlatform = ownsPlatform;
         this.loop = loop;
         this.config = config;
         this.settings = settings;
-        sessions = new ClusterSessions(platform, loop, config, settings, this::onSessionsChanged);
+        sessions = new ClusterSessions(platform, loop, config, settings, history, this::onSessionsChanged);
         calls = new PendingCalls(loop);
         bulkConnector = new BulkConnector(platform, config, sessions.getHistory());
         commands = new CommandSender(platform, loop, sessions, settings);
@@ -102,8 +111,13 @@ public final class RuthvenClient implements AutoCloseable {
             NioPlatform.reportUncaught(error);
         });
         try {
-            created.complete(
-                    new RuthvenClient(platform, true, platform.startEventLoop("ruthven-client", 0), config, settings));
+            created.complete(new RuthvenClient(
+                    platform,
+                    true,
+                    platform.startEventLoop("ruthven-client", 0),
+                    config,
+                    settings,
+                    createHistory(config, settings)));
             return created.join();
         } catch (RuntimeException e) {
             platform.close();
@@ -161,6 +175,30 @@ public final class RuthvenClient implements AutoCloseable {
             throw new IllegalStateException("flush cannot block the client's event loop");
         }
         commands.getQueue().awaitResults();
+        RuthvenClient replay = replayClient;
+        if (replay != null) {
+            replay.flush();
+        }
+    }
+
+    /**
+     * Returns a client for resending old fills. It has its own connections, thread, capacity and submission order, so it
+     * does not delay this client's commands. {@link #flush}, {@link #getHistoryToken} and {@link #close} cover it too.
+     */
+    public synchronized RuthvenClient getReplayClient() {
+        if (calls.isClosed()) {
+            throw new IllegalStateException("the client is closed");
+        }
+        if (replayClient == null || replayClient.calls.isClosed()) {
+            replayClient = new RuthvenClient(
+                    platform,
+                    false,
+                    replayClient == null ? platform.startBulkEventLoop("ruthven-replay") : replayClient.loop,
+                    config,
+                    settings,
+                    sessions.getHistory());
+        }
+        return replayClient;
     }
 
     /** Returns the client for cuts, which connects on the first call and closes with this client. */
@@ -371,11 +409,25 @@ public final class RuthvenClient implements AutoCloseable {
             return;
         }
         commands.getQueue().close();
-        loop.execute(this::shutDown);
-        if (ownsPlatform && Thread.currentThread() != loopThread) {
+        var unused = closeReplayClient().thenRunAsync(this::shutDown, loop);
+        if (ownsPlatform && !isOwnThread()) {
             shutdown.completeOnTimeout(false, settings.timeout().toNanos(), TimeUnit.NANOSECONDS)
                     .join();
         }
+    }
+
+    /** Completes once the replay client, whose thread may stop with this client, has reported its pending commands. */
+    private synchronized CompletableFuture<Boolean> closeReplayClient() {
+        if (replayClient == null) {
+            return CompletableFuture.completedFuture(true);
+        }
+        replayClient.close();
+        return replayClient.shutdown;
+    }
+
+    private boolean isOwnThread() {
+        RuthvenClient replay = replayClient;
+        return Thread.currentThread() == loopThread || (replay != null && replay.isOwnThread());
     }
 
     private <T> CompletableFuture<Versioned<List<T>>> readTable(Query.Table table, Function<ByteReader, T> decoder) {
@@ -410,6 +462,10 @@ public final class RuthvenClient implements AutoCloseable {
         loopThread = Thread.currentThread();
         calls.tryClose();
         commands.getQueue().close();
+        RuthvenClient replay = replayClient;
+        if (replay != null) {
+            replay.abortAfterFatalError();
+        }
         shutDown();
     }
 

@@ -5,11 +5,13 @@ import static io.ruthven.server.InProcessCluster.GATEWAY_SOURCE;
 import static io.ruthven.server.InProcessCluster.READER;
 import static io.ruthven.server.InProcessCluster.TRADE_DATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.server.sequencer.ReplicaListener;
@@ -18,6 +20,7 @@ import io.ruthven.server.settings.ThreadSettings;
 import io.ruthven.state.StateMachine;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +70,26 @@ class ConcurrentRetryTest {
                 .containsExactly(BigDecimal.valueOf(ROUND_COUNT * FILLS_PER_ROUND));
     }
 
+    @Test
+    void replayClientSharesTheFlushTheTokenAndTheLifetimeOfItsOwner() {
+        RuthvenClient gateway = gateways.get(0);
+        RuthvenClient replay = gateway.getReplayClient();
+        List<Call> calls = new ArrayList<>();
+        submitFills(gateway, 0, FILLS_PER_ROUND, calls);
+        submitFills(replay, 0, 10 * FILLS_PER_ROUND, calls);
+        gateway.flush();
+
+        assertThat(calls).allMatch(call -> call.result.isDone());
+        calls.forEach(this::checkResult);
+        assertThat(gateway.getHistoryToken().position()).isGreaterThanOrEqualTo(Collections.max(positions.values()));
+
+        submitFills(replay, 0, 10 * FILLS_PER_ROUND, calls);
+        gateway.close();
+        assertThat(calls.get(calls.size() - 1).result.join())
+                .matches(result -> result.isSuccess() || result.reason() == Reason.CLIENT_CLOSED);
+        assertThatIllegalStateException().isThrownBy(() -> submitFills(replay, 0, 1, calls));
+    }
+
     /** A replica with an empty disk rebuilds its index files from the downloaded history. */
     private void restartLeader(boolean erasesDisk) {
         int leaderId = cluster.getLeaderId();
@@ -93,7 +116,7 @@ class ConcurrentRetryTest {
         }
     }
 
-    /** Session loops move between threads, and the index changes from block to run pointers. */
+    /** Several session loops poll, and the index changes from block to run pointers. */
     private static ReplicaSettings createSettings(int shardCount) {
         ReplicaSettings small = ReplicaSettings.createSmall(InProcessCluster.RAFT_SETTINGS, shardCount, 5000);
         return new ReplicaSettings(

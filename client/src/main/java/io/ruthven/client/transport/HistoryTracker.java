@@ -15,25 +15,28 @@ import org.jspecify.annotations.Nullable;
 /** The history that one client has seen on any of its connections: a cluster ID and a watermark. Thread-safe. */
 public final class HistoryTracker {
     private volatile @Nullable UUID clusterId;
-    private volatile Watermark watermark;
+    private long position;
+    private long term;
 
     public HistoryTracker(@Nullable UUID clusterId, Watermark watermark) {
         this.clusterId = clusterId;
-        this.watermark = watermark;
+        position = watermark.position();
+        term = watermark.term();
     }
 
     public @Nullable UUID getClusterId() {
         return clusterId;
     }
 
-    public Watermark getWatermark() {
-        return watermark;
+    public synchronized Watermark getWatermark() {
+        return new Watermark(position, term);
     }
 
     /** Requires that {@code observed} answers a request which presented this client's watermark. */
     public synchronized void advanceWatermark(Watermark observed) {
-        if (observed.position() > watermark.position()) {
-            watermark = observed;
+        if (observed.position() > position) {
+            position = observed.position();
+            term = observed.term();
         }
     }
 
@@ -54,7 +57,7 @@ public final class HistoryTracker {
      */
     public void verifyConnection(
             RequestConnection connection, Runnable onVerified, Consumer<? super Failure> onFailure) {
-        connection.send(new Request.Read(new ReadBarrier(watermark, false), new Query.Empty()), response -> {
+        connection.send(new Request.Read(new ReadBarrier(getWatermark(), false), new Query.Empty()), response -> {
             Failure failure = acceptResponse(connection, response);
             if (failure == null) {
                 onVerified.run();

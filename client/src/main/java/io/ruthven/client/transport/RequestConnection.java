@@ -1,7 +1,9 @@
 package io.ruthven.client.transport;
 
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.handshake.HandshakeMessage;
 import io.ruthven.protocol.handshake.HandshakeMessage.Refusal;
 import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
 import io.ruthven.protocol.handshake.Purpose;
@@ -11,13 +13,12 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.SubmitHeader;
 import io.ruthven.runtime.Connection;
 import io.ruthven.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -38,7 +39,11 @@ public final class RequestConnection {
         default void onClosed(Failure failure) {}
     }
 
-    private record QueuedFrame(Frame frame, byte[] trailer) {}
+    /** Receives the results of a submission without allocation. Any other response goes to {@link #accept}. */
+    public interface ResultsConsumer extends Consumer<Response> {
+        /** {@code fields} has the watermark and the results, and is valid during the call. */
+        void acceptResults(ByteReader fields);
+    }
 
     private static final byte[] NO_BYTES = {};
 
@@ -47,8 +52,9 @@ public final class RequestConnection {
     private final Observer observer;
     private final Dialer.Attempt attempt;
     private final ByteWriter writer = new ByteWriter();
-    private final Map<Long, Consumer<Response>> pendingRequests = new LinkedHashMap<>();
-    private final List<QueuedFrame> framesBeforeWelcome = new ArrayList<>();
+    private final ByteReader reader = new ByteReader(NO_BYTES);
+    private final PendingRequests<Consumer<Response>> pendingRequests = new PendingRequests<>();
+    private final List<Frame> framesBeforeWelcome = new ArrayList<>();
     private long lastRequestId;
     private long receivedFrameCount;
     private volatile @Nullable Connection connection;
@@ -75,23 +81,32 @@ public final class RequestConnection {
 
     /** Sends {@code request}. {@code consumer} runs later: once, or once for each fragment of an answer. */
     public void send(Request request, Consumer<Response> consumer) {
-        send(request, NO_BYTES, 0, consumer);
-    }
 
-    /** Sends {@code request} with the first {@code length} bytes of {@code trailer} appended to its trailing field. */
-    public void send(Request request, byte[] trailer, int length, Consumer<Response> consumer) {
         Failure failure = closeCause;
         if (failure != null) {
             loop.execute(() -> consumer.accept(failure));
             return;
         }
-        pendingRequests.put(++lastRequestId, consumer);
+        pendingRequests.addRequest(++lastRequestId, consumer);
         Frame frame = new Frame(lastRequestId, request);
         if (connection != null) {
-            sendFrame(connection, frame, trailer, length);
+            sendFrame(connection, frame);
         } else {
-            framesBeforeWelcome.add(new QueuedFrame(frame, Arrays.copyOf(trailer, length)));
+            framesBeforeWelcome.add(frame);
         }
+    }
+
+    /** Does {@link #send} for a submission that has a sequence. */
+    public void sendSubmission(SubmitHeader header, ByteWriter commands, ResultsConsumer consumer) {
+        Connection current = connection;
+        if (current == null || closeCause != null || protocolVersion < HandshakeMessage.PROTOCOL_VERSION) {
+            send(header.readRequest(new ByteReader(commands.getArray(), 0, commands.getLength())), consumer);
+            return;
+        }
+        pendingRequests.addRequest(++lastRequestId, consumer);
+        Frame.beginSubmit(writer, lastRequestId, header);
+        writer.writeRaw(commands.getArray(), 0, commands.getLength());
+        current.send(writer.getArray(), 0, writer.getLength());
     }
 
     /**
@@ -169,12 +184,12 @@ public final class RequestConnection {
         attempt.close();
         observer.onClosed(failure);
         // No lambda: its first use would take milliseconds to link, in the middle of a failover.
-        for (Long requestId : List.copyOf(pendingRequests.keySet())) {
+        for (Long requestId : pendingRequests.listRequestIds()) {
             deliverResponse(requestId, failure);
         }
     }
 
-    private void sendFrame(Connection authenticated, Frame frame, byte[] trailer, int length) {
+    private void sendFrame(Connection authenticated, Frame frame) {
         if (frame.message() instanceof Request.Read read && !read.query().isSupportedBy(protocolVersion)) {
             Failure failure = createFailure(
                     ErrorCode.MALFORMED_REQUEST,
@@ -183,16 +198,30 @@ public final class RequestConnection {
             return;
         }
         frame.downgradeTo(protocolVersion).encode(writer);
-        writer.writeRaw(trailer, 0, length);
+
         authenticated.send(writer.getArray(), 0, writer.getLength());
     }
 
     private void deliverResponse(long requestId, Response response) {
         boolean isPartial = response instanceof Response.Answer answer && !answer.isLast();
-        Consumer<Response> consumer = isPartial ? pendingRequests.get(requestId) : pendingRequests.remove(requestId);
+        Consumer<Response> consumer =
+                isPartial ? pendingRequests.findRequest(requestId) : pendingRequests.removeRequest(requestId);
         if (consumer != null) {
             consumer.accept(response);
         }
+    }
+
+    private boolean tryDeliverResults(ByteReader frame) {
+        if (!Frame.isResults(frame.readUnsignedByte())) {
+            return false;
+        }
+        long requestId = frame.readVarLong();
+        if (!(pendingRequests.findRequest(requestId) instanceof ResultsConsumer consumer)) {
+            return false;
+        }
+        pendingRequests.removeRequest(requestId);
+        consumer.acceptResults(frame);
+        return true;
     }
 
     private Failure createFailure(ErrorCode code, String reason) {
@@ -205,8 +234,7 @@ public final class RequestConnection {
             connection = authenticated;
             protocolVersion = welcome.protocolVersion();
             clusterId = welcome.clusterId();
-            framesBeforeWelcome.forEach(
-                    queued -> sendFrame(authenticated, queued.frame, queued.trailer, queued.trailer.length));
+            framesBeforeWelcome.forEach(queued -> sendFrame(authenticated, queued));
             framesBeforeWelcome.clear();
             observer.onWelcome(welcome);
         }
@@ -216,6 +244,9 @@ public final class RequestConnection {
             receivedFrameCount++;
             Frame frame;
             try {
+                if (tryDeliverResults(reader.wrap(buffer, offset, length))) {
+                    return;
+                }
                 frame = Frame.decode(buffer, offset, length);
             } catch (MalformedDataException e) {
                 close("malformed frame: " + e.getMessage());

@@ -1,6 +1,5 @@
 package io.ruthven.protocol.wire;
 
-import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 
 /**
@@ -17,10 +16,6 @@ public record ClientSequence(long clientId, long first, long oldestPending) {
 
     public boolean isPresent() {
         return clientId != 0;
-    }
-
-    void encode(ByteWriter writer) {
-        writer.writeLong(clientId).writeVarLong(first).writeVarLong(first - oldestPending);
     }
 
     static void validateFields(long clientId, long first, int pendingCount) {

@@ -103,7 +103,7 @@ public record Frame(long requestId, Message message) {
         throw new MalformedDataException("unknown frame type " + code);
     }
 
-    /** Returns whether the first byte of a frame announces a {@link Submit}, whose request ID and {@link SubmitView} follow. */
+    /** Returns whether the first byte of a frame announces a {@link Submit}, whose request ID and {@link SubmitHeader} follow. */
     public static boolean isSubmit(int frameType) {
         return frameType == SUBMIT_CODE || frameType == SEQUENCED_SUBMIT_CODE;
     }
@@ -114,9 +114,22 @@ public record Frame(long requestId, Message message) {
         watermark.encode(writer.writeByte(RESULTS_CODE).writeVarLong(requestId));
     }
 
+    /** Replaces the contents of {@code writer} with a frame of a {@link Submit} that has a sequence, without its commands. */
+    public static void beginSubmit(ByteWriter writer, long requestId, SubmitHeader header) {
+        writer.clear();
+        header.writeFields(writer.writeByte(SEQUENCED_SUBMIT_CODE).writeVarLong(requestId));
+    }
+
+    /** Returns whether the first byte of a frame announces {@link Results}, whose request ID and watermark follow. */
+    public static boolean isResults(int frameType) {
+        return frameType == RESULTS_CODE;
+    }
+
     private static Type createSubmitType(int code) {
         return new Type(
-                code, Submit.class, in -> new SubmitView().readFields(code, in).readRequest(in));
+                code,
+                Submit.class,
+                in -> new SubmitHeader().readFields(code, in).readRequest(in));
     }
 
     private static byte[] readRest(ByteReader reader) {

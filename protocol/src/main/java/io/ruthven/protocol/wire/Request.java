@@ -33,11 +33,11 @@ public sealed interface Request extends Message {
 
         @Override
         public void encodeFields(ByteWriter writer) {
-            writer.writeVarLong(term).writeVarLong(attempt);
-            watermark.encode(writer);
-            if (sequence.isPresent()) {
-                sequence.encode(writer);
-            }
+            new SubmitHeader()
+                    .setAttempt(term, attempt)
+                    .setWatermark(watermark)
+                    .setSequence(sequence)
+                    .writeFields(writer);
             writer.writeRaw(commands, 0, commands.length);
         }
     }

@@ -16,7 +16,7 @@ public record Watermark(long position, long term) {
         writer.writeVarLong(position).writeVarLong(term);
     }
 
-    static Watermark decode(ByteReader reader) {
+    public static Watermark decode(ByteReader reader) {
         return new Watermark(reader.readVarLong(), reader.readVarLong());
     }
 }

@@ -14,40 +14,46 @@ import java.nio.channels.Selector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A selector thread. Submitting a task costs a system call only while the thread is blocked. */
 final class NioEventLoop implements EventLoop {
+    private static final int MAX_SPARE_TIMER_COUNT = 256;
     private static final long NS_PER_MS = 1_000_000;
     private static final long SHRINK_INTERVAL_NS = 10_000 * NS_PER_MS;
 
     /** Tasks, agents and writes run after this many sockets, so that a response does not wait for every read. */
     private static final int MAX_KEYS_PER_ITERATION = 3;
 
-    @SuppressWarnings("UnnecessaryLambda") // A sentinel, compared by identity.
-    private static final Runnable END_OF_BATCH = () -> {};
-
     private final NioPlatform platform;
     private final SpinPolicy spinPolicy;
     private final Selector selector;
     private final ArrayDeque<SelectionKey> readyKeys = new ArrayDeque<>();
     private final Consumer<SelectionKey> keyCollector = readyKeys::add;
-    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final TaskQueue tasks = new TaskQueue();
     private final AtomicBoolean blocked = new AtomicBoolean();
 
     private final PriorityQueue<Timer> timers = new PriorityQueue<>();
+    private final ArrayDeque<Timer> spareTimers = new ArrayDeque<>();
     private final List<Agent> agents = new ArrayList<>();
     private final ArrayDeque<NioConnection> connectionsToFlush = new ArrayDeque<>();
     private long timerCount;
     private long iterationNs = System.nanoTime();
     private boolean hasWork;
 
-    private record Timer(long deadlineNs, long sequence, Runnable task) implements Comparable<Timer> {
+    /** Reusable, because a client that paces its frames sets a timer for each. */
+    private static final class Timer implements Comparable<Timer> {
+        long deadlineNs;
+        long sequence;
+
+        @Nullable
+        Runnable task;
+
         @Override
         public int compareTo(Timer other) {
             return Long.signum(
@@ -70,7 +76,7 @@ final class NioEventLoop implements EventLoop {
         if (platform.isClosed()) {
             return;
         }
-        tasks.add(task);
+        tasks.addTask(task);
         if (blocked.get() && blocked.compareAndSet(true, false)) {
             wakeUp();
         }
@@ -78,7 +84,11 @@ final class NioEventLoop implements EventLoop {
 
     @Override
     public void schedule(long delayNs, Runnable task) {
-        timers.add(new Timer(System.nanoTime() + delayNs, timerCount++, task));
+        Timer timer = spareTimers.isEmpty() ? new Timer() : spareTimers.pop();
+        timer.deadlineNs = System.nanoTime() + delayNs;
+        timer.sequence = timerCount++;
+        timer.task = task;
+        timers.add(timer);
     }
 
     @Override
@@ -142,7 +152,8 @@ final class NioEventLoop implements EventLoop {
             selectKeys(!shouldPoll());
         }
         boolean hadEvent = dispatchReadyKeys();
-        hadEvent |= runTasks();
+        // Tasks that these submit wait one iteration, so sockets cannot starve.
+        hadEvent |= tasks.runTasks();
         iterationNs = System.nanoTime();
         runTimers(iterationNs);
         hasWork = pollAgents();
@@ -156,7 +167,7 @@ final class NioEventLoop implements EventLoop {
             selector.selectNow(keyCollector);
             return;
         }
-        long delayNs = timers.element().deadlineNs() - System.nanoTime();
+        long delayNs = timers.element().deadlineNs - System.nanoTime();
         // A submitter adds and then reads the flag; this thread sets the flag and then reads the queue.
         blocked.set(true);
         if (delayNs <= 0 || !tasks.isEmpty() || platform.isClosed()) {
@@ -186,22 +197,16 @@ final class NioEventLoop implements EventLoop {
         }
     }
 
-    /** Runs the tasks that are queued now. Tasks that they submit wait one iteration, so sockets cannot starve. */
-    private boolean runTasks() {
-        if (tasks.isEmpty()) {
-            return false;
-        }
-        tasks.add(END_OF_BATCH);
-        for (Runnable task = tasks.remove(); task != END_OF_BATCH; task = tasks.remove()) {
-            task.run();
-        }
-        return true;
-    }
-
     private void runTimers(long nowNs) {
         long firstNewSequence = timerCount;
-        while (timers.element().deadlineNs() - nowNs <= 0 && timers.element().sequence() < firstNewSequence) {
-            timers.remove().task().run();
+        while (timers.element().deadlineNs - nowNs <= 0 && timers.element().sequence < firstNewSequence) {
+            Timer timer = timers.remove();
+            Runnable task = Objects.requireNonNull(timer.task);
+            timer.task = null;
+            if (spareTimers.size() < MAX_SPARE_TIMER_COUNT) {
+                spareTimers.push(timer);
+            }
+            task.run();
         }
     }
 

@@ -4,7 +4,7 @@ import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response.Failure;
-import io.ruthven.protocol.wire.SubmitView;
+import io.ruthven.protocol.wire.SubmitHeader;
 import io.ruthven.state.client.ClientTable;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,7 @@ final class AttemptFence {
 
     /** Makes the attempt of {@code request} current, or returns a failure if a later one is. */
     @Nullable
-    Failure enterAttempt(SubmitView request) {
+    Failure enterAttempt(SubmitHeader request) {
         if (!request.getSequence().isPresent()) {
             return null;
         }
@@ -53,7 +53,7 @@ final class AttemptFence {
     }
 
     /** Returns whether the current attempt may look for duplicates and enter the log: once earlier attempts are applied. */
-    boolean isOpen(SubmitView request) {
+    boolean isOpen(SubmitHeader request) {
         if (!request.getSequence().isPresent()) {
             return true;
         }
@@ -65,7 +65,7 @@ final class AttemptFence {
     }
 
     void recordAdmission(SubmittedBatch batch) {
-        SubmitView request = batch.getSubmission().request;
+        SubmitHeader request = batch.getSubmission().request;
         if (!request.getSequence().isPresent()) {
             return;
         }

@@ -3,7 +3,7 @@ package io.ruthven.server.sequencer;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.Response.Failure;
-import io.ruthven.protocol.wire.SubmitView;
+import io.ruthven.protocol.wire.SubmitHeader;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.copy.CopyList;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * reuses a submission unless it has failed, in which case the sequencer may still hold its batches.
  */
 final class Submission {
-    final SubmitView request = new SubmitView();
+    final SubmitHeader request = new SubmitHeader();
     final CopyList copies = new CopyList();
 
     /** The commands other than {@link #copies}. */

@@ -5,7 +5,7 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.wire.Request.Submit;
-import io.ruthven.protocol.wire.SubmitView;
+import io.ruthven.protocol.wire.SubmitHeader;
 import io.ruthven.runtime.Clock;
 import io.ruthven.server.copy.CopyFilter;
 import io.ruthven.state.StateMachine;
@@ -61,7 +61,7 @@ public final class SubmissionCodec {
         stages = state == null ? null : new Stages(state.createResolver(), state.createRetryFinder());
     }
 
-    Submission decodeSubmission(SubmitView request, ByteReader frame, CommandPermissions permissions) {
+    Submission decodeSubmission(SubmitHeader request, ByteReader frame, CommandPermissions permissions) {
         Submission submission = takeSubmission();
         submission.arrivalNs = clock.getMonotonicNs();
         submission.request.copyFields(request);

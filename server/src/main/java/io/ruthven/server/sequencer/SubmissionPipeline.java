@@ -4,7 +4,7 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.CommandPermissions;
-import io.ruthven.protocol.wire.SubmitView;
+import io.ruthven.protocol.wire.SubmitHeader;
 import java.util.ArrayDeque;
 import java.util.function.ObjIntConsumer;
 
@@ -54,7 +54,7 @@ public final class SubmissionPipeline {
      *
      * @throws MalformedDataException if the boundaries between the commands cannot be determined
      */
-    public void addSubmission(long requestId, SubmitView request, ByteReader commands, int cost) {
+    public void addSubmission(long requestId, SubmitHeader request, ByteReader commands, int cost) {
         Submission submission = codec.decodeSubmission(request, commands, queue.permissions);
         submission.setPipeline(this);
         submission.requestId = requestId;

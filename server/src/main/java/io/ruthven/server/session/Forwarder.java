@@ -8,7 +8,7 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Response.LeaderNotice;
-import io.ruthven.protocol.wire.SubmitView;
+import io.ruthven.protocol.wire.SubmitHeader;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.Role;
 import io.ruthven.server.security.SourceSet;
@@ -35,7 +35,7 @@ final class Forwarder {
 
     /** Returns the connection for {@link #forwardRequest}, or null if this replica must answer {@code request}. */
     @Nullable
-    RequestConnection selectRoute(SubmitView request) {
+    RequestConnection selectRoute(SubmitHeader request) {
         if (request.getAttempt() > attempt) {
             attempt = request.getAttempt();
             attemptRoute = connectToLeader(request.getTerm());

@@ -14,7 +14,7 @@ import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Answer;
 import io.ruthven.protocol.wire.Response.Failure;
-import io.ruthven.protocol.wire.SubmitView;
+import io.ruthven.protocol.wire.SubmitHeader;
 import io.ruthven.runtime.Connection;
 import io.ruthven.runtime.ConnectionHandler;
 import io.ruthven.server.security.Principal;
@@ -61,7 +61,7 @@ final class Session implements ConnectionHandler {
     private final Queue<Runnable> fragmentRequests = new ArrayDeque<>();
     private final IdleTimeout idleTimeout;
     private final ByteReader frameReader = new ByteReader(new byte[0]);
-    private final SubmitView submitView = new SubmitView();
+    private final SubmitHeader submitHeader = new SubmitHeader();
     private Principal principal;
     private SubmissionPipeline submissions;
 
@@ -94,7 +94,8 @@ final class Session implements ConnectionHandler {
             int frameType = frameReader.wrap(buffer, offset, length).readUnsignedByte();
             if (Frame.isSubmit(frameType)) {
                 requestId = frameReader.readVarLong();
-                handleSubmission(requestId, submitView.readFields(frameType, frameReader), length + SMALL_REQUEST_COST);
+                handleSubmission(
+                        requestId, submitHeader.readFields(frameType, frameReader), length + SMALL_REQUEST_COST);
             } else {
                 Frame frame = Frame.decode(buffer, offset, length);
                 requestId = frame.requestId();
@@ -161,7 +162,7 @@ final class Session implements ConnectionHandler {
     }
 
     /** The commands are the rest of {@link #frameReader}. */
-    private void handleSubmission(long requestId, SubmitView request, int cost) {
+    private void handleSubmission(long requestId, SubmitHeader request, int cost) {
         RequestConnection route = forwarder == null ? null : forwarder.selectRoute(request);
         if (route == null) {
             submissions.addSubmission(requestId, request, frameReader, cost);

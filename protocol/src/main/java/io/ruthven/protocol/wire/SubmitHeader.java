@@ -1,9 +1,10 @@
 package io.ruthven.protocol.wire;
 
 import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
 
-/** The fields of a {@link Request.Submit} that precede its commands, decoded without allocation. Reusable. */
-public final class SubmitView {
+/** The fields of a {@link Request.Submit} that precede its commands, encoded and decoded without allocation. Reusable. */
+public final class SubmitHeader {
     private long term;
     private long attempt;
     private long watermarkPosition;
@@ -13,7 +14,7 @@ public final class SubmitView {
     private long oldestPending;
 
     /** Reads the fields of a frame of {@code frameType}, and leaves {@code reader} at the first command. */
-    public SubmitView readFields(int frameType, ByteReader reader) {
+    public SubmitHeader readFields(int frameType, ByteReader reader) {
         term = reader.readVarLong();
         attempt = reader.readVarLong();
         watermarkPosition = reader.readVarLong();
@@ -29,14 +30,39 @@ public final class SubmitView {
         return this;
     }
 
-    public void copyFields(SubmitView source) {
-        term = source.term;
-        attempt = source.attempt;
-        watermarkPosition = source.watermarkPosition;
-        watermarkTerm = source.watermarkTerm;
-        clientId = source.clientId;
-        firstSequence = source.firstSequence;
-        oldestPending = source.oldestPending;
+    public SubmitHeader setAttempt(long term, long attempt) {
+        this.term = term;
+        this.attempt = attempt;
+        return this;
+    }
+
+    public SubmitHeader setWatermark(Watermark watermark) {
+        watermarkPosition = watermark.position();
+        watermarkTerm = watermark.term();
+        return this;
+    }
+
+    public SubmitHeader setSequence(ClientSequence sequence) {
+        clientId = sequence.clientId();
+        firstSequence = sequence.first();
+        oldestPending = sequence.oldestPending();
+        return this;
+    }
+
+    public void copyFields(SubmitHeader source) {
+        setAttempt(source.term, source.attempt)
+                .setWatermark(source.getWatermark())
+                .setSequence(source.getSequence());
+    }
+
+    void writeFields(ByteWriter writer) {
+        writer.writeVarLong(term)
+                .writeVarLong(attempt)
+                .writeVarLong(watermarkPosition)
+                .writeVarLong(watermarkTerm);
+        if (getSequence().isPresent()) {
+            writer.writeLong(clientId).writeVarLong(firstSequence).writeVarLong(firstSequence - oldestPending);
+        }
     }
 
     public long getTerm() {
