@@ -63,9 +63,7 @@ public final class Replica {
             ReplicaListener listener) {
         List<Integer> voterIds = config.getReplicaIds();
         boolean isLearner = config.isLearner(replicaId);
-        List<Integer> otherVoterIds =
-                voterIds.stream().filter(id -> id != replicaId).toList();
-        peerIds = isLearner ? List.of() : otherVoterIds;
+        peerIds = isLearner ? List.of() : voterIds.stream().filter(id -> id != replicaId).toList();
         acceptor = new Acceptor(
                 platform,
                 platform.startEventLoop("acceptor", 0),
@@ -96,10 +94,7 @@ public final class Replica {
         Function<Integer, FileSource> connector =
                 id -> new RemoteFileSource(dialer, transferLoop, id, this::getClusterId);
         List<FileSource> fileSources =
-                new ArrayList<>(otherVoterIds.stream().map(connector).toList());
-        if (isLearner) {
-            fileSources.add(0, new UpstreamFileSource(config, this::getSourceId, connector));
-        }
+                isLearner ? List.of(new UpstreamFileSource(this::getSourceId, connector)) : peerIds.stream().map(connector).toList();
         sequencer = new Sequencer(new Sequencer.Environment(
                 replicaId,
                 config,

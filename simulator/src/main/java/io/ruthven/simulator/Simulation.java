@@ -1,5 +1,6 @@
 package io.ruthven.simulator;
 
+import io.ruthven.simulator.workload.LearnerWorkload;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.simulator.cluster.SimulatedCluster;
@@ -61,7 +62,8 @@ public final class Simulation {
         if (operator != null) {
             workload.setOperator(operator);
         }
-        FaultInjector faults = new FaultInjector(cluster, workload);
+        LearnerWorkload consumers = cluster.getRandom().nextInt(3) == 0 ? new LearnerWorkload(cluster, workload.getGenerator()) : null;
+ FaultInjector faults = new FaultInjector(cluster, workload);
         workload.start(Duration.ofMillis(cluster.getRandom().nextInt(5, 20)));
         SimulatedSubscriber subscriber = new SimulatedSubscriber(
                         cluster,
@@ -77,6 +79,7 @@ public final class Simulation {
             faults.stop();
         }
         workload.stop();
+ if (consumers != null) { consumers.stop(); }
         if (cluster.getRandom().nextBoolean()) {
             // The audit then sees only what is durable.
             cluster.getReplicas().forEach(SimulatedReplica::losePower);
@@ -87,6 +90,7 @@ public final class Simulation {
         }
         new FinalAudit(cluster, workload.getGenerator()).auditCluster();
         subscriber.awaitLogEnd();
+ if (consumers != null) { consumers.awaitLogEnd(); }
         if (operator != null) {
             operator.auditArchives(workload.getGenerator().getTradeDate());
         }

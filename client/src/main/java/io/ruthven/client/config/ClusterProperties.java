@@ -45,10 +45,7 @@ public record ClusterProperties(
                 throw new IllegalArgumentException("learner ID " + learner.getId() + " must be above " + replicas.size()
                         + ", the ID of the last voter");
             }
-            if (!tls && !learner.replica().isLoopback()) {
-                throw new IllegalArgumentException(
-                        "learner " + learner.getId() + " needs a loopback address, because the cluster has tls=false");
-            }
+            
         }
     }
 
@@ -64,10 +61,7 @@ public record ClusterProperties(
                 + learners.stream().map(learner -> ", " + learner.getId()).collect(Collectors.joining());
     }
 
-    public ClusterProperties withLearners(List<LearnerAddress> newLearners) {
-        return new ClusterProperties(
-                replicas, newLearners, tls, clusterId, credentialsDirectory, principal, serverSettings);
-    }
+    
 
     public static boolean requiresTls(List<ReplicaAddress> replicas) {
         return !replicas.stream().allMatch(ReplicaAddress::isLoopback);
@@ -77,7 +71,8 @@ public record ClusterProperties(
         return ReloadingFile.parseFile(file, ClusterProperties::parse);
     }
 
-    static ClusterProperties parse(String text) throws IOException {
+    /** Throws {@link IllegalArgumentException} if {@code text} is invalid. */
+ public static ClusterProperties parse(String text) throws IOException {
         Settings settings = new Settings(text);
         List<ReplicaAddress> replicas = new ArrayList<>();
         do {
@@ -100,7 +95,7 @@ public record ClusterProperties(
                 settings.takeOptional("principal", Function.identity()).orElse(DEFAULT_PRINCIPAL),
                 serverSettings);
         settings.refuseRemaining();
-        if (!properties.tls() && requiresTls(replicas)) {
+        if (!properties.tls() && requiresTls(properties.listAllReplicas())) {
             throw new IllegalArgumentException("tls=false is allowed only if every address is a loopback address");
         }
         return properties;

@@ -65,8 +65,8 @@ public final class LearnerNode implements ReplicatedLog {
                     "the data directory belongs to replica " + hardState.nodeId() + " of voters " + hardState.voterIds()
                             + ", not to learner " + environment.replicaId() + " of voters " + environment.voterIds());
         }
-        log.saveHardState(hardState);
-        copy = new LogCopy(log, host);
+        // The flag protects votes and acknowledgements, and a learner gives neither.
+ hardState = hardState.withDamaged(false); log.saveHardState(hardState); copy = new LogCopy(log, host);
         selector = new SourceSelector(environment, this::getClusterId);
         reads = new ReadIndexQueue(this::onReadIndex, clock.getMonotonicNs());
     }

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogSubscription {
     private static final long MAX_PENDING_BYTES = 16 << 20;
-    private static final long CHECK_INTERVAL_NS = 2_000_000_000;
+    private static final long CHECK_INTERVAL_NS = 1_000_000_000;
+ private static final long FIRST_PAGE_TIMEOUT_NS = 2_000_000_000;
 
     private final SourceSession source;
     private final LogCopy copy;
@@ -50,7 +51,7 @@ final class LogSubscription {
         if (!isSubscribed || !isReading) {
             lastProgress = null;
         } else if (lastProgress == null || nowNs - nextCheckNs >= 0) {
-            nextCheckNs = nowNs + CHECK_INTERVAL_NS;
+            nextCheckNs = nowNs + (lastProgress == null ? FIRST_PAGE_TIMEOUT_NS : CHECK_INTERVAL_NS);
             checkProgress(new Progress(
                     connection.getReceivedFrameCount(),
                     connection.getPartialByteCount(),
@@ -70,10 +71,10 @@ final class LogSubscription {
             return;
         }
         if (current.frameCount == previous.frameCount && current.partialByteCount == previous.partialByteCount) {
-            source.close("its feed is silent");
+            source.closeForSlowFeed("its feed is silent");
         } else if (copy.getLastIndex() < previous.readIndex
                 && current.missingEntryCount >= previous.missingEntryCount) {
-            source.close("its feed does not keep up with the log");
+            source.closeForSlowFeed("its feed does not keep up with the log");
         }
     }
 

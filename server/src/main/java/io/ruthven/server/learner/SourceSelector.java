@@ -1,5 +1,6 @@
 package io.ruthven.server.learner;
 
+import java.util.ArrayList;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.server.sequencer.Sequencer;
 import java.util.ArrayDeque;
@@ -22,13 +23,18 @@ final class SourceSelector {
     private static final long RETRY_DELAY_NS_PER_CANDIDATE = 50_000_000;
     private static final long IMPROVEMENT_INTERVAL_NS = 1_000_000_000;
 
-    private final Sequencer.Environment environment;
+    private static final long DEMOTION_NS = 60_000_000_000L;
+
+ private final Sequencer.Environment environment;
     private final LearnerAddress own;
     private final Supplier<@Nullable UUID> clusterId;
     private final Queue<Integer> candidateIds = new ArrayDeque<>();
     private final Map<Integer, SourceSession> probes = new LinkedHashMap<>();
     private final SortedMap<Integer, String> voterFailures = new TreeMap<>();
-    private @Nullable SourceSession source;
+    /** The sources whose feed was too slow, which rank last, the most recent at the end. */
+private final Map<Integer, Long> demotionEndsNs = new LinkedHashMap<>();
+
+ private @Nullable SourceSession source;
     private int leaderId;
     private long nextProbeNs;
     private long nextRoundNs;
@@ -53,7 +59,7 @@ final class SourceSelector {
     SourceSession selectSource(long nowNs) {
         if (source != null) {
             source.checkTimeout(nowNs);
-            if (source.isClosed()) {
+            if (source.isClosed()) { if (source.hasSlowFeed()) { demotionEndsNs.remove(source.getSourceId()); demotionEndsNs.put(source.getSourceId(), nowNs + DEMOTION_NS); }
                 source = null;
                 restartRound(nowNs);
             } else {
@@ -95,7 +101,8 @@ final class SourceSelector {
 
     private void startProbeIfDue(long nowNs) {
         if (candidateIds.isEmpty() && nowNs - nextRoundNs >= 0) {
-            candidateIds.addAll(source == null ? listSources() : listBetterSources(source));
+            demotionEndsNs.values().removeIf(endNs -> nowNs - endNs >= 0);
+ candidateIds.addAll(source == null ? listSources() : listBetterSources(source));
             nextRoundNs = nowNs
                     + (source == null ? candidateIds.size() * RETRY_DELAY_NS_PER_CANDIDATE : IMPROVEMENT_INTERVAL_NS);
         }
@@ -128,7 +135,8 @@ final class SourceSelector {
     }
 
     private List<Integer> listSources() {
-        return SourceOrder.listSources(own, environment.config().getLearners(), environment.voterIds(), leaderId);
+        List<Integer> sourceIds = new ArrayList<>(SourceOrder.listSources(own, environment.config().getLearners(), environment.voterIds(), leaderId));
+ sourceIds.removeAll(demotionEndsNs.keySet()); sourceIds.addAll(demotionEndsNs.keySet()); return sourceIds;
     }
 
     /** Returns whether {@code session} names a new leader, which changes the order. */

@@ -33,6 +33,7 @@ final class SourceSession implements RequestConnection.Observer {
     private List<Integer> pathIds = List.of();
     private @Nullable ClusterHealth health;
     private String failureText = "";
+ private boolean hasSlowFeed;
 
     SourceSession(Sequencer.Environment environment, int sourceId, @Nullable UUID clusterId) {
         this.sourceId = sourceId;
@@ -106,7 +107,12 @@ final class SourceSession implements RequestConnection.Observer {
         }
     }
 
-    void close(String reason) {
+    /** Closes the session for a fault that another probe of this source would not reveal. */
+ void closeForSlowFeed(String reason) { hasSlowFeed = true; close(reason); }
+
+ boolean hasSlowFeed() { return hasSlowFeed; }
+
+ void close(String reason) {
         connection.close(reason);
     }
 

@@ -11,15 +11,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 
-/** Offers the files of the learner that feeds this one, which is usually nearer than any voter. */
+/** A learner downloads files only from its source, which is near and responsive, and repairs any copy that it lacks. */
 public final class UpstreamFileSource implements FileSource {
-    private final ClusterConfig config;
+    
     private final IntSupplier sourceId;
     private final Function<Integer, FileSource> connector;
     private final Map<Integer, FileSource> sources = new ConcurrentHashMap<>();
 
-    public UpstreamFileSource(ClusterConfig config, IntSupplier sourceId, Function<Integer, FileSource> connector) {
-        this.config = config;
+    public UpstreamFileSource( IntSupplier sourceId, Function<Integer, FileSource> connector) {
+        
         this.sourceId = sourceId;
         this.connector = connector;
     }
@@ -27,9 +27,9 @@ public final class UpstreamFileSource implements FileSource {
     @Override
     public CompletableFuture<byte[]> sendRequest(Request request) {
         int id = sourceId.getAsInt();
-        return config.isLearner(id)
+        return id != 0
                 ? sources.computeIfAbsent(id, connector).sendRequest(request)
                 : CompletableFuture.failedFuture(
-                        new RequestFailedException(ErrorCode.UNAVAILABLE, "no learner feeds this one"));
+                        new RequestFailedException(ErrorCode.UNAVAILABLE, "the learner has no source"));
     }
 }

@@ -33,8 +33,7 @@ public final class LearnerRegistration {
     public static Path addLearner(Path configFile, LearnerAddress learner, @Nullable Path certificateFile)
             throws IOException {
         Principal principal = Principal.ofLearner(learner.getId());
-        try (CredentialStore store = new CredentialStore(
-                configFile, ClusterProperties.readFile(configFile).withLearners(List.of(learner)))) {
+        try (CredentialStore store = new CredentialStore(configFile, ClusterProperties.parse(appendLearner(configFile, learner)))) {
             for (ReplicaAddress other : ClusterProperties.readFile(configFile).listAllReplicas()) {
                 if (other.id() == learner.getId()
                         || other.address().equals(learner.replica().address())) {
@@ -45,7 +44,7 @@ public final class LearnerRegistration {
             // The configuration is written last, so an interrupted call leaves only a credential, which is replaced.
             revokeCredentials(store, learner.getId());
             store.issueCredential(principal, certificateFile);
-            replaceText(configFile, Files.readString(configFile).stripTrailing() + "\n" + learner.formatText() + "\n");
+            replaceText(configFile, appendLearner(configFile, learner));
             return store.getSecretFile(principal.name());
         }
     }
@@ -67,7 +66,9 @@ public final class LearnerRegistration {
         }
     }
 
-    private static void revokeCredentials(CredentialStore store, int learnerId) throws IOException {
+    private static String appendLearner(Path configFile, LearnerAddress learner) throws IOException { return Files.readString(configFile).stripTrailing() + "\n" + learner.formatText() + "\n"; }
+
+ private static void revokeCredentials(CredentialStore store, int learnerId) throws IOException {
         PrincipalRegistry registry = store.readRegistry();
         store.writeRegistry(registry.withoutCredentials(
                 registry.getCredentials(Principal.ofLearner(learnerId).name())));

@@ -99,7 +99,7 @@ final class AnswerChecker {
         byte[] file = encodeCut(cut);
         byte[] firstFile = cutFiles.putIfAbsent(position, file);
         if (firstFile == null) {
-            checkRows("cut " + position, model.getRowsAt(position), decodeRows(cut));
+            checkRows("cut " + position, model.getRowsAt(position), Row.decodeRows(cut));
         } else if (!Arrays.equals(firstFile, file)) {
             throw new AssertionError(
                     "two downloads of cut " + position + " differ at byte " + Arrays.mismatch(firstFile, file));
@@ -190,20 +190,6 @@ final class AnswerChecker {
         }
     }
 
-    private static List<Row> decodeRows(Cut cut) {
-        Map<Integer, Instrument> instruments = new HashMap<>();
-        cut.decodeInstruments().forEach(instrument -> instruments.put(instrument.id(), instrument));
-        List<Row> rows = new ArrayList<>();
-        for (RowCursor cursor = cut.openCursor(); cursor.advance(); ) {
-            Instrument instrument = Objects.requireNonNull(instruments.get(cursor.getInstrumentId()));
-            rows.add(new Row(
-                    cursor.getAccountId(),
-                    instrument.id(),
-                    BigDecimal.valueOf(cursor.getQuantity(), instrument.quantityScale()),
-                    new BigDecimal(cursor.getCash().toBigInteger(), instrument.getCashScale())));
-        }
-        return rows;
-    }
 
     private static byte[] encodeCut(Cut cut) {
         ByteArrayOutputStream file = new ByteArrayOutputStream();

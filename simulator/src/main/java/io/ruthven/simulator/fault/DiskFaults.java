@@ -25,6 +25,7 @@ final class DiskFaults {
     DiskFaults(SimulatedCluster cluster) {
         this.cluster = cluster;
         cluster.getReplicas().forEach(this::takeBackup);
+ cluster.getLearners().forEach(this::takeBackup);
     }
 
     void takeBackup(SimulatedReplica replica) {
@@ -150,7 +151,7 @@ final class DiskFaults {
                 .toList();
     }
 
-    private boolean mayDamage(SimulatedReplica replica) {
+    private boolean mayDamage(SimulatedReplica replica) { if (replica.isLearner()) { return true; }
         return forcedQuorum.isDone()
                 && (replica.hasBadDisk()
                         || countBadDisks() < cluster.getReplicas().size() / 2);

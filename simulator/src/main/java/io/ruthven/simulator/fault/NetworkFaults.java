@@ -1,5 +1,6 @@
 package io.ruthven.simulator.fault;
 
+import java.util.ArrayList;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Status;
@@ -38,7 +39,9 @@ final class NetworkFaults {
         if (replicas.size() == 1) {
             return false;
         }
-        cluster.isolateReplicas(List.of(target, replicas.size() < 5 ? target : scheduler.drawElement(replicas)));
+        List<SimulatedReplica> side = new ArrayList<>(List.of(target, replicas.size() < 5 ? target : scheduler.drawElement(replicas)));
+ cluster.getLearners().stream().filter(learner -> cluster.getRandom().nextBoolean()).forEach(side::add);
+ cluster.isolateReplicas(side);
         int version = scheduleHealing(durationNs);
         SimulatedClient probe = cluster.startClient(FaultInjector.SHORT_LIVED_CLIENT.withReplica(target.getId()));
         Command command = cluster.getRandom().nextBoolean()
@@ -67,7 +70,7 @@ final class NetworkFaults {
     /** Blocks a quarter of the directed links between all replicas and clients. */
     void blockRandomLinks(long durationNs) {
         List<String> hosts = Stream.concat(
-                        cluster.getReplicas().stream().map(SimulatedReplica::getHost),
+                        Stream.concat(cluster.getReplicas().stream(), cluster.getLearners().stream()).map(SimulatedReplica::getHost),
                         workload.getClients().stream().map(SimulatedClient::getHost))
                 .toList();
         Set<List<String>> links = new HashSet<>();

@@ -1,5 +1,11 @@
 package io.ruthven.simulator.model;
 
+import java.util.HashMap;
+import java.util.Objects;
+import io.ruthven.protocol.cut.Cut;
+import java.util.ArrayList;
+import io.ruthven.protocol.cut.RowCursor;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.history.RowChange;
 import java.math.BigDecimal;
 import java.util.Collection;
@@ -46,5 +52,20 @@ public record Row(int accountId, int instrumentId, BigDecimal quantity, BigDecim
 
     private Row add(Row other) {
         return new Row(accountId, instrumentId, quantity.add(other.quantity), cash.add(other.cash));
+    }
+
+    public static List<Row> decodeRows(Cut cut) {
+        Map<Integer, Instrument> instruments = new HashMap<>();
+        cut.decodeInstruments().forEach(instrument -> instruments.put(instrument.id(), instrument));
+        List<Row> rows = new ArrayList<>();
+        for (RowCursor cursor = cut.openCursor(); cursor.advance(); ) {
+            Instrument instrument = Objects.requireNonNull(instruments.get(cursor.getInstrumentId()));
+            rows.add(new Row(
+                    cursor.getAccountId(),
+                    instrument.id(),
+                    BigDecimal.valueOf(cursor.getQuantity(), instrument.quantityScale()),
+                    new BigDecimal(cursor.getCash().toBigInteger(), instrument.getCashScale())));
+        }
+        return rows;
     }
 }
