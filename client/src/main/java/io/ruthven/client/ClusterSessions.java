@@ -93,7 +93,10 @@ final class ClusterSessions {
     @Nullable
     ReplicaSession findSubmissionTarget() {
         return sessions.stream()
-                .filter(isPinned ? session -> session.isClusterVerified() && session.getTerm() > 0 : ReplicaSession::isLeader)
+                .filter(
+                        isPinned
+                                ? session -> session.isClusterVerified() && session.getTerm() > 0
+                                : ReplicaSession::isLeader)
                 .max(Comparator.comparingLong(ReplicaSession::getTerm).thenComparing(ReplicaSession::canForward))
                 .orElse(null);
     }

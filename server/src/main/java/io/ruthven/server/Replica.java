@@ -31,7 +31,6 @@ import io.ruthven.storage.log.LogExecutors;
 import io.ruthven.storage.log.SegmentedLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
@@ -63,7 +62,9 @@ public final class Replica {
             ReplicaListener listener) {
         List<Integer> voterIds = config.getReplicaIds();
         boolean isLearner = config.isLearner(replicaId);
-        peerIds = isLearner ? List.of() : voterIds.stream().filter(id -> id != replicaId).toList();
+        peerIds = isLearner
+                ? List.of()
+                : voterIds.stream().filter(id -> id != replicaId).toList();
         acceptor = new Acceptor(
                 platform,
                 platform.startEventLoop("acceptor", 0),
@@ -93,8 +94,9 @@ public final class Replica {
         EventLoop transferLoop = platform.startEventLoop("transfer", 0);
         Function<Integer, FileSource> connector =
                 id -> new RemoteFileSource(dialer, transferLoop, id, this::getClusterId);
-        List<FileSource> fileSources =
-                isLearner ? List.of(new UpstreamFileSource(this::getSourceId, connector)) : peerIds.stream().map(connector).toList();
+        List<FileSource> fileSources = isLearner
+                ? List.of(new UpstreamFileSource(this::getSourceId, connector))
+                : peerIds.stream().map(connector).toList();
         sequencer = new Sequencer(new Sequencer.Environment(
                 replicaId,
                 config,

@@ -36,7 +36,7 @@ public final class FinalAudit {
         commands.add(new CreateCut("audit-" + cluster.getModel().getPosition(), ""));
         requireDefiniteResults(commands);
         cluster.getReplicas().forEach(this::auditReplica);
- cluster.getLearners().forEach(this::auditReplica);
+        cluster.getLearners().forEach(this::auditReplica);
     }
 
     private void requireDefiniteResults(List<Command> commands) {

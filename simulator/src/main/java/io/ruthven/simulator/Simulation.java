@@ -1,6 +1,5 @@
 package io.ruthven.simulator;
 
-import io.ruthven.simulator.workload.LearnerWorkload;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.simulator.cluster.SimulatedCluster;
@@ -10,6 +9,7 @@ import io.ruthven.simulator.fault.FaultInjector;
 import io.ruthven.simulator.platform.Scheduler;
 import io.ruthven.simulator.trace.Trace;
 import io.ruthven.simulator.workload.EndOfDayOperator;
+import io.ruthven.simulator.workload.LearnerWorkload;
 import io.ruthven.simulator.workload.Workload;
 import io.ruthven.state.StateMachine;
 import java.time.Duration;
@@ -62,8 +62,9 @@ public final class Simulation {
         if (operator != null) {
             workload.setOperator(operator);
         }
-        LearnerWorkload consumers = cluster.getRandom().nextInt(3) == 0 ? new LearnerWorkload(cluster, workload.getGenerator()) : null;
- FaultInjector faults = new FaultInjector(cluster, workload);
+        LearnerWorkload consumers =
+                cluster.getRandom().nextInt(3) == 0 ? new LearnerWorkload(cluster, workload.getGenerator()) : null;
+        FaultInjector faults = new FaultInjector(cluster, workload);
         workload.start(Duration.ofMillis(cluster.getRandom().nextInt(5, 20)));
         SimulatedSubscriber subscriber = new SimulatedSubscriber(
                         cluster,
@@ -79,7 +80,9 @@ public final class Simulation {
             faults.stop();
         }
         workload.stop();
- if (consumers != null) { consumers.stop(); }
+        if (consumers != null) {
+            consumers.stop();
+        }
         if (cluster.getRandom().nextBoolean()) {
             // The audit then sees only what is durable.
             cluster.getReplicas().forEach(SimulatedReplica::losePower);
@@ -90,7 +93,9 @@ public final class Simulation {
         }
         new FinalAudit(cluster, workload.getGenerator()).auditCluster();
         subscriber.awaitLogEnd();
- if (consumers != null) { consumers.awaitLogEnd(); }
+        if (consumers != null) {
+            consumers.awaitLogEnd();
+        }
         if (operator != null) {
             operator.auditArchives(workload.getGenerator().getTradeDate());
         }

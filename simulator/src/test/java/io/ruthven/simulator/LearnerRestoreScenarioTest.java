@@ -1,49 +1,49 @@
 package io.ruthven.simulator;
 
-import io.ruthven.simulator.model.Row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.changes.ChangeStream;
+import io.ruthven.client.changes.ChangeSubscription;
+import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.ruthven.client.changes.ChangeSubscription;
-import io.ruthven.protocol.command.Fill;
-import io.ruthven.client.ClientSettings;
-import org.junit.jupiter.api.Test;
-import io.ruthven.simulator.cluster.SimulatedReplica;
-import io.ruthven.consensus.ResumeRecord;
-import io.ruthven.protocol.cut.Cut;
 import io.ruthven.consensus.ContradictionException;
-import io.ruthven.protocol.handshake.Token;
-import io.ruthven.server.security.Role;
-import io.ruthven.protocol.command.Status;
-import java.net.InetSocketAddress;
-import io.ruthven.server.sequencer.ReplicaListener;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.UUID;
-import io.ruthven.client.changes.ChangeStream;
-import java.util.ArrayList;
-import io.ruthven.server.security.PrincipalRegistry;
-import java.nio.ByteBuffer;
-import io.ruthven.storage.file.MemoryDirectory;
-import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.consensus.RaftSettings;
-import io.ruthven.simulator.cluster.SimulatedSubscriber;
-import java.util.concurrent.CompletableFuture;
-import io.ruthven.storage.log.LogReader;
-import io.ruthven.server.backup.OfflineBackup;
-import io.ruthven.simulator.platform.SimulatedProcess;
-import io.ruthven.protocol.wire.RequestFailedException;
-import java.util.List;
-import io.ruthven.server.Replica;
-import io.ruthven.client.RuthvenClient;
-import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.consensus.ResumeRecord;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.handshake.Token;
 import io.ruthven.protocol.wire.ErrorCode;
-import java.util.Map;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.server.Replica;
+import io.ruthven.server.backup.OfflineBackup;
+import io.ruthven.server.security.Principal;
+import io.ruthven.server.security.PrincipalRegistry;
+import io.ruthven.server.security.Role;
+import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.store.Backup;
-import io.ruthven.server.security.Principal;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedReplica;
+import io.ruthven.simulator.cluster.SimulatedSubscriber;
+import io.ruthven.simulator.model.Row;
+import io.ruthven.simulator.platform.SimulatedProcess;
+import io.ruthven.storage.file.MemoryDirectory;
+import io.ruthven.storage.log.LogReader;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The voters are lost, and a cluster of one voter starts from a learner's disk. Its learner has the same ID. */
 class LearnerRestoreScenarioTest {
@@ -69,8 +69,11 @@ class LearnerRestoreScenarioTest {
         survivor.losePower();
 
         MemoryDirectory backupDisk = new MemoryDirectory(2);
-        long position = cluster.awaitResult(OfflineBackup.startBackup(startProcess("backup"),
-            new OfflineBackup.Source(survivor.getDisk(), new LogReader(survivor.getDisk()), null), backupDisk, progress -> {}));
+        long position = cluster.awaitResult(OfflineBackup.startBackup(
+                startProcess("backup"),
+                new OfflineBackup.Source(survivor.getDisk(), new LogReader(survivor.getDisk()), null),
+                backupDisk,
+                progress -> {}));
         new Backup(backupDisk, position, progress -> {}).restoreReplica(voterDisk, 1, List.of(1), new UUID(7, 7));
         voter = startReplica(1, voterDisk);
     }
@@ -79,8 +82,10 @@ class LearnerRestoreScenarioTest {
     void onlyFillsThatTheLearnerHadNotReceivedAreLost() {
         RuthvenClient client = startClient(1);
 
-        assertThat(receivedFills).allMatch(fill -> cluster.awaitResult(client.submit(fill)).status() == Status.DUPLICATE);
-        assertThat(lostFills).allMatch(fill -> cluster.awaitResult(client.submit(fill)).status() == Status.APPLIED);
+        assertThat(receivedFills)
+                .allMatch(fill -> cluster.awaitResult(client.submit(fill)).status() == Status.DUPLICATE);
+        assertThat(lostFills)
+                .allMatch(fill -> cluster.awaitResult(client.submit(fill)).status() == Status.APPLIED);
     }
 
     @Test
@@ -89,14 +94,19 @@ class LearnerRestoreScenarioTest {
         RuthvenClient client = startClient(LEARNER_ID);
 
         SimulatedSubscriber checker = new SimulatedSubscriber(cluster, scenario.client, 0, 0);
-        ChangeStream stream = new ChangeStream(client, Runnable::run, ChangeSubscription.after(0).until(receivedPosition));
-        while (!stream.isFinished()) { checker.checkBatch(cluster.awaitResult(stream.readBatch())); }
+        ChangeStream stream = new ChangeStream(
+                client, Runnable::run, ChangeSubscription.after(0).until(receivedPosition));
+        while (!stream.isFinished()) {
+            checker.checkBatch(cluster.awaitResult(stream.readBatch()));
+        }
         long pastPosition = receivedPosition / 2;
         Cut cut = cluster.awaitResult(client.getCutClient().createCutAt("past", pastPosition));
         assertThat(Row.decodeRows(cut)).isEqualTo(cluster.getModel().getRowsAt(pastPosition));
 
-        ChangeSubscription resumed = ChangeSubscription.after(receivedPosition).withHistory(scenario.client.getUncheckedClient().getHistoryToken());
-        assertThat(awaitErrorCode(new ChangeStream(client, Runnable::run, resumed).readBatch())).isEqualTo(ErrorCode.HISTORY_CONFLICT);
+        ChangeSubscription resumed = ChangeSubscription.after(receivedPosition)
+                .withHistory(scenario.client.getUncheckedClient().getHistoryToken());
+        assertThat(awaitErrorCode(new ChangeStream(client, Runnable::run, resumed).readBatch()))
+                .isEqualTo(ErrorCode.HISTORY_CONFLICT);
         assertThat(fatalErrors).isEmpty();
     }
 
@@ -105,7 +115,8 @@ class LearnerRestoreScenarioTest {
         long lastIndex = new LogReader(survivor.getDisk()).getLastIndex();
         startReplica(LEARNER_ID, survivor.getDisk());
 
-        assertThat(awaitErrorCode(startClient(LEARNER_ID).readPositions(1, 0, 0))).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(awaitErrorCode(startClient(LEARNER_ID).readPositions(1, 0, 0)))
+                .isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(new LogReader(survivor.getDisk().copyImage()).getLastIndex()).isEqualTo(lastIndex);
         assertThat(fatalErrors).isEmpty();
     }
@@ -126,37 +137,61 @@ class LearnerRestoreScenarioTest {
         commitFills(laterFillCount);
         startReplica(LEARNER_ID, learnerDisk);
 
-        assertThat(awaitErrorCode(startClient(LEARNER_ID).readPositions(1, 0, 0))).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(awaitErrorCode(startClient(LEARNER_ID).readPositions(1, 0, 0)))
+                .isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(fatalErrors).singleElement().isInstanceOf(ContradictionException.class);
     }
 
     private void commitFills(int fillCount) {
         RuthvenClient client = startClient(1);
-        for (int count = 0; count < fillCount; count++) { assertThat(cluster.awaitResult(client.submit(scenario.createFill())).isSuccess()).isTrue(); }
+        for (int count = 0; count < fillCount; count++) {
+            assertThat(cluster.awaitResult(client.submit(scenario.createFill())).isSuccess())
+                    .isTrue();
+        }
     }
 
     private ErrorCode awaitErrorCode(CompletableFuture<?> call) {
-        return cluster.awaitResult(call.handle((value, failure) -> RequestFailedException.fromCause(failure).getCode()));
+        return cluster.awaitResult(call.handle(
+                (value, failure) -> RequestFailedException.fromCause(failure).getCode()));
     }
 
     private SimulatedProcess startReplica(int id, MemoryDirectory disk) {
-        PrincipalRegistry principals = PrincipalRegistry.EMPTY.withToken(OPERATOR, new Token(OPERATOR.name()))
-            .withToken(Principal.ofLearner(LEARNER_ID), new Token("restored-" + LEARNER_ID));
+        PrincipalRegistry principals = PrincipalRegistry.EMPTY
+                .withToken(OPERATOR, new Token(OPERATOR.name()))
+                .withToken(Principal.ofLearner(LEARNER_ID), new Token("restored-" + LEARNER_ID));
         SimulatedProcess process = startProcess("restored-" + id);
-        Replica unused = new Replica(id, createConfig("restored-" + id), ReplicaSettings.createSmall(RaftSettings.DEFAULT, 1, 40), process, disk,
-            ByteBuffer.allocate(ResumeRecord.SIZE_BYTES), () -> principals, ReplicaListener.NONE);
+        Replica unused = new Replica(
+                id,
+                createConfig("restored-" + id),
+                ReplicaSettings.createSmall(RaftSettings.DEFAULT, 1, 40),
+                process,
+                disk,
+                ByteBuffer.allocate(ResumeRecord.SIZE_BYTES),
+                () -> principals,
+                ReplicaListener.NONE);
         return process;
     }
 
     private RuthvenClient startClient(int replicaId) {
-        SimulatedProcess process = startProcess("restored-client-" + cluster.getRandom().nextLong());
-        return new RuthvenClient(process, process.startEventLoop("client", 0), createConfig(OPERATOR.name()), ClientSettings.DEFAULT.withReplica(replicaId));
+        SimulatedProcess process =
+                startProcess("restored-client-" + cluster.getRandom().nextLong());
+        return new RuthvenClient(
+                process,
+                process.startEventLoop("client", 0),
+                createConfig(OPERATOR.name()),
+                ClientSettings.DEFAULT.withReplica(replicaId));
     }
 
-    private SimulatedProcess startProcess(String host) { return new SimulatedProcess(cluster.getNetwork(), host, fatalErrors::add); }
+    private SimulatedProcess startProcess(String host) {
+        return new SimulatedProcess(cluster.getNetwork(), host, fatalErrors::add);
+    }
 
     private static ClusterConfig createConfig(String token) {
-        ReplicaAddress learner = new ReplicaAddress(LEARNER_ID, InetSocketAddress.createUnresolved("restored-" + LEARNER_ID, 1), null);
-        return ClusterConfig.of(Map.of(1, InetSocketAddress.createUnresolved("restored-1", 1)), List.of(new LearnerAddress(learner, LearnerAddress.DEFAULT_SITE)), new Token(token));
+        ReplicaAddress learner =
+                new ReplicaAddress(LEARNER_ID, InetSocketAddress.createUnresolved("restored-" + LEARNER_ID, 1), null);
+        return ClusterConfig.of(
+                Map.of(1, InetSocketAddress.createUnresolved("restored-1", 1)),
+                List.of(new LearnerAddress(learner, LearnerAddress.DEFAULT_SITE)),
+                new Token(token));
     }
 }

@@ -1,28 +1,28 @@
 package io.ruthven.simulator;
 
-import java.util.List;
-import io.ruthven.protocol.command.Status;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.ruthven.storage.log.LogReader;
-import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.CreateCut;
-import io.ruthven.simulator.cluster.SimulatedCluster;
-import io.ruthven.protocol.command.Checkpoint;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ruthven.client.ClientSettings;
+import io.ruthven.client.config.LearnerAddress;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.simulator.cluster.SimulatedClient;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedReplica;
+import io.ruthven.simulator.cluster.SimulatedSubscriber;
+import io.ruthven.storage.file.MemoryDirectory;
+import io.ruthven.storage.log.LogReader;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.ruthven.client.config.LearnerAddress;
-import io.ruthven.simulator.cluster.SimulatedSubscriber;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.ruthven.simulator.cluster.SimulatedClient;
-import io.ruthven.protocol.command.Reason;
-import io.ruthven.simulator.cluster.SimulatedReplica;
-import io.ruthven.storage.file.MemoryDirectory;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Learners L and M use the followers, and N uses L. A leads at first. */
 class LearnerScenarioTest extends ThreeReplicaFixture {
@@ -36,8 +36,13 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
 
     @BeforeEach
     void awaitPreferredSources() {
-        cluster.runUntil("the preferred sources", () -> learners.stream().allMatch(SimulatedReplica::isActive)
-            && learners.stream().map(SimulatedReplica::getSourceId).toList().equals(List.of(b.getId(), c.getId(), l.getId())));
+        cluster.runUntil(
+                "the preferred sources",
+                () -> learners.stream().allMatch(SimulatedReplica::isActive)
+                        && learners.stream()
+                                .map(SimulatedReplica::getSourceId)
+                                .toList()
+                                .equals(List.of(b.getId(), c.getId(), l.getId())));
     }
 
     /** F37. */
@@ -55,15 +60,20 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
             assertThat(new LogReader(l.getDisk().copyImage()).getBaseIndex()).isPositive();
         }
         SimulatedClient operator = startPinnedClient(cluster, a);
-        assertThat(cluster.awaitResult(operator.callAsOperator(client -> client.transferLeadership(l.getId())))).isEmpty();
+        assertThat(cluster.awaitResult(operator.callAsOperator(client -> client.transferLeadership(l.getId()))))
+                .isEmpty();
 
         cluster.isolateReplicas(List.of(a, l, m, n));
-        List<CompletableFuture<Result>> results = List.of(operator.submitCommand(scenario.createFill()),
-            startPinnedClient(cluster, l).submitCommand(new CreateCut("minority", "")));
+        List<CompletableFuture<Result>> results = List.of(
+                operator.submitCommand(scenario.createFill()),
+                startPinnedClient(cluster, l).submitCommand(new CreateCut("minority", "")));
 
         assertThat(isReadAnswered(cluster, l)).isFalse();
-        assertThat(results).allSatisfy(result -> assertThat(cluster.awaitResult(result).status()).isEqualTo(Status.UNKNOWN));
-        assertThat(List.of(a, l, m, n)).allSatisfy(replica -> assertThat(replica.getLeaderTerm()).isZero());
+        assertThat(results)
+                .allSatisfy(result ->
+                        assertThat(cluster.awaitResult(result).status()).isEqualTo(Status.UNKNOWN));
+        assertThat(List.of(a, l, m, n))
+                .allSatisfy(replica -> assertThat(replica.getLeaderTerm()).isZero());
         cluster.getNetwork().healPartition();
     }
 
@@ -73,24 +83,35 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
         Scenario single = new Scenario(1);
         single.commitFills(3);
 
-        assertThat(isReadAnswered(single.cluster, single.cluster.addLearners(1).get(0))).isTrue();
+        assertThat(isReadAnswered(single.cluster, single.cluster.addLearners(1).get(0)))
+                .isTrue();
         single.auditCluster();
     }
 
     /** F38. */
     @Test
     void learnersLeaveASourceThatOnlyTheVotersCannotReach() {
-        List<String> voters = cluster.getReplicas().stream().map(SimulatedReplica::getHost).toList();
+        List<String> voters =
+                cluster.getReplicas().stream().map(SimulatedReplica::getHost).toList();
 
-        assertConsumersLeave(b, () -> cluster.getNetwork().setPartition((sender, recipient) ->
-            voters.containsAll(List.of(sender, recipient)) && List.of(sender, recipient).contains(b.getHost()))); cluster.getNetwork().healPartition();
+        assertConsumersLeave(
+                b,
+                () -> cluster.getNetwork()
+                        .setPartition((sender, recipient) -> voters.containsAll(List.of(sender, recipient))
+                                && List.of(sender, recipient).contains(b.getHost())));
+        cluster.getNetwork().healPartition();
     }
 
     /** F38. */
     @ParameterizedTest
     @CsvSource({"sequencer,700", "bulk,700", "bulk,60000"})
     void learnersLeaveASlowSource(String threadName, long stepMs) {
-        assertConsumersLeave(b, () -> b.getProcess().throttleThreads(threadName, Duration.ofMillis(stepMs).toNanos())); b.kill(); b.start();
+        assertConsumersLeave(
+                b,
+                () -> b.getProcess()
+                        .throttleThreads(threadName, Duration.ofMillis(stepMs).toNanos()));
+        b.kill();
+        b.start();
     }
 
     /** F38. */
@@ -101,15 +122,21 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
         scenario.commitFills(3);
 
         assertThat(learners).noneMatch(learner -> isReadAnswered(cluster, learner));
-        assertThat(learners).allSatisfy(learner -> assertThat(learner.getSourceId()).isZero());
-        assertConsumersLeave(b, cluster.getNetwork()::healPartition); b.start();
+        assertThat(learners)
+                .allSatisfy(learner -> assertThat(learner.getSourceId()).isZero());
+        assertConsumersLeave(b, cluster.getNetwork()::healPartition);
+        b.start();
     }
 
     @Test
     void learnerThatReachesNoVoterUsesAnotherLearner() {
-        List<String> voters = cluster.getReplicas().stream().map(SimulatedReplica::getHost).toList();
+        List<String> voters =
+                cluster.getReplicas().stream().map(SimulatedReplica::getHost).toList();
 
-        assertConsumersLeave(b, () -> cluster.getNetwork().setPartition((sender, recipient) -> sender.equals(l.getHost()) && voters.contains(recipient)));
+        assertConsumersLeave(
+                b,
+                () -> cluster.getNetwork()
+                        .setPartition((sender, recipient) -> sender.equals(l.getHost()) && voters.contains(recipient)));
         assertThat(l.getSourceId()).isEqualTo(m.getId());
         cluster.getNetwork().healPartition();
         awaitPreferredSources();
@@ -117,7 +144,10 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
 
     @Test
     void learnersLeaveASourceThatBecomesTheLeader() {
-        assertConsumersLeave(b, () -> cluster.awaitResult(scenario.client.callAsOperator(client -> client.transferLeadership(b.getId()))));
+        assertConsumersLeave(
+                b,
+                () -> cluster.awaitResult(
+                        scenario.client.callAsOperator(client -> client.transferLeadership(b.getId()))));
 
         assertThat(List.of(l.getSourceId(), m.getSourceId())).containsExactlyInAnyOrder(a.getId(), c.getId());
     }
@@ -135,7 +165,8 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
         scenario.commitFills(4 * Scenario.CHECKPOINT_COMMAND_COUNT);
         subscriber.awaitLogEnd();
 
-        assertThat(new LogReader(b.getDisk().copyImage()).getBaseIndex()).isGreaterThan(new LogReader(stalled.getDisk().copyImage()).getLastIndex());
+        assertThat(new LogReader(b.getDisk().copyImage()).getBaseIndex())
+                .isGreaterThan(new LogReader(stalled.getDisk().copyImage()).getLastIndex());
         stalled.getProcess().setPaused(false);
     }
 
@@ -143,9 +174,13 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
     void learnerForwardsOnlyCuts() {
         SimulatedClient client = startPinnedClient(cluster, n);
 
-        assertThat(List.of(scenario.createFill(), new Checkpoint())).allSatisfy(command ->
-            assertThat(cluster.awaitResult(client.getUncheckedClient().submit(command))).isEqualTo(Result.ofRejected(Reason.FORBIDDEN)));
-        assertThat(cluster.awaitResult(client.createCutAt("past", cluster.getModel().getPosition() - 1))).isPresent();
+        assertThat(List.of(scenario.createFill(), new Checkpoint()))
+                .allSatisfy(command -> assertThat(
+                                cluster.awaitResult(client.getUncheckedClient().submit(command)))
+                        .isEqualTo(Result.ofRejected(Reason.FORBIDDEN)));
+        assertThat(cluster.awaitResult(
+                        client.createCutAt("past", cluster.getModel().getPosition() - 1)))
+                .isPresent();
     }
 
     @Test
@@ -160,7 +195,9 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
         for (SimulatedReplica learner : List.of(l, cluster.addLearners(1).get(0))) {
             SimulatedClient client = startPinnedClient(cluster, learner);
             new SimulatedSubscriber(cluster, client, 0, deletedPosition).start().awaitLogEnd();
-            assertThat(cluster.awaitResult(client.createCutAt("past-" + learner.getId(), cluster.getModel().getPosition() - 150))).isPresent();
+            assertThat(cluster.awaitResult(client.createCutAt(
+                            "past-" + learner.getId(), cluster.getModel().getPosition() - 150)))
+                    .isPresent();
         }
     }
 
@@ -170,30 +207,39 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
         cluster.runFor(Duration.ofSeconds(2));
 
         assertThat(isReadAnswered(cluster, l)).isFalse();
-        assertThat(isReadAnswered(cluster, n)).isTrue(); cluster.setLearnerRegistered(l.getId(), true);
+        assertThat(isReadAnswered(cluster, n)).isTrue();
+        cluster.setLearnerRegistered(l.getId(), true);
     }
 
     /** The simulator also checks that no read during the fault is stale. */
     private void assertConsumersLeave(SimulatedReplica source, Runnable fault) {
-        List<SimulatedSubscriber> subscribers = learners.stream().map(learner -> new SimulatedSubscriber(cluster, startPinnedClient(cluster, learner), 0, 0).start()).toList();
+        List<SimulatedSubscriber> subscribers = learners.stream()
+                .map(learner -> new SimulatedSubscriber(cluster, startPinnedClient(cluster, learner), 0, 0).start())
+                .toList();
         scenario.workload.start(Duration.ofMillis(40));
         fault.run();
         scenario.commitFills(3);
-        var reads = learners.stream().map(learner -> startPinnedClient(cluster, learner).readPositions(1, 0, 0)).toList();
+        var reads = learners.stream()
+                .map(learner -> startPinnedClient(cluster, learner).readPositions(1, 0, 0))
+                .toList();
         cluster.runFor(FAILOVER_BOUND);
 
         assertThat(reads).allMatch(CompletableFuture::isDone);
-        assertThat(learners).allSatisfy(learner -> assertThat(learner.getSourceId()).isNotIn(0, source.getId()));
+        assertThat(learners)
+                .allSatisfy(learner -> assertThat(learner.getSourceId()).isNotIn(0, source.getId()));
         long startNs = cluster.getScheduler().getNowNs();
         subscribers.forEach(SimulatedSubscriber::awaitLogEnd);
-        assertThat(Duration.ofNanos(cluster.getScheduler().getNowNs() - startNs)).isLessThan(Duration.ofSeconds(2));
+        assertThat(Duration.ofNanos(cluster.getScheduler().getNowNs() - startNs))
+                .isLessThan(Duration.ofSeconds(2));
     }
 
     private static boolean isReadAnswered(SimulatedCluster cluster, SimulatedReplica replica) {
-        return cluster.awaitResult(startPinnedClient(cluster, replica).readPositions(1, 0, 0)).isPresent();
+        return cluster.awaitResult(startPinnedClient(cluster, replica).readPositions(1, 0, 0))
+                .isPresent();
     }
 
     private static SimulatedClient startPinnedClient(SimulatedCluster cluster, SimulatedReplica replica) {
-        return cluster.startClient(ClientSettings.DEFAULT.withTimeout(Duration.ofSeconds(5)).withReplica(replica.getId()));
+        return cluster.startClient(
+                ClientSettings.DEFAULT.withTimeout(Duration.ofSeconds(5)).withReplica(replica.getId()));
     }
 }

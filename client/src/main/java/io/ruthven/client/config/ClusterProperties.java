@@ -45,7 +45,6 @@ public record ClusterProperties(
                 throw new IllegalArgumentException("learner ID " + learner.getId() + " must be above " + replicas.size()
                         + ", the ID of the last voter");
             }
-            
         }
     }
 
@@ -61,8 +60,6 @@ public record ClusterProperties(
                 + learners.stream().map(learner -> ", " + learner.getId()).collect(Collectors.joining());
     }
 
-    
-
     public static boolean requiresTls(List<ReplicaAddress> replicas) {
         return !replicas.stream().allMatch(ReplicaAddress::isLoopback);
     }
@@ -72,7 +69,7 @@ public record ClusterProperties(
     }
 
     /** Throws {@link IllegalArgumentException} if {@code text} is invalid. */
- public static ClusterProperties parse(String text) throws IOException {
+    public static ClusterProperties parse(String text) throws IOException {
         Settings settings = new Settings(text);
         List<ReplicaAddress> replicas = new ArrayList<>();
         do {

@@ -66,7 +66,9 @@ public final class LearnerNode implements ReplicatedLog {
                             + ", not to learner " + environment.replicaId() + " of voters " + environment.voterIds());
         }
         // The flag protects votes and acknowledgements, and a learner gives neither.
- hardState = hardState.withDamaged(false); log.saveHardState(hardState); copy = new LogCopy(log, host);
+        hardState = hardState.withDamaged(false);
+        log.saveHardState(hardState);
+        copy = new LogCopy(log, host);
         selector = new SourceSelector(environment, this::getClusterId);
         reads = new ReadIndexQueue(this::onReadIndex, clock.getMonotonicNs());
     }

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class LogSubscription {
     private static final long MAX_PENDING_BYTES = 16 << 20;
     private static final long CHECK_INTERVAL_NS = 1_000_000_000;
- private static final long FIRST_PAGE_TIMEOUT_NS = 2_000_000_000;
+    private static final long FIRST_PAGE_TIMEOUT_NS = 2_000_000_000;
+
+    /** With a longer delay, reads that need a read index fail. */
+    private static final long MAX_DELAY_NS = 500_000_000;
 
     private final SourceSession source;
     private final LogCopy copy;
@@ -23,6 +26,9 @@ final class LogSubscription {
     private boolean isSubscribed;
     private boolean isReading = true;
     private long nextCheckNs;
+    private boolean hasCaughtUp;
+    private long awaitedIndex;
+    private long awaitedSinceNs;
     private @Nullable Progress lastProgress;
 
     private record Progress(long frameCount, int partialByteCount, long readIndex, long missingEntryCount) {}
@@ -50,7 +56,11 @@ final class LogSubscription {
         }
         if (!isSubscribed || !isReading) {
             lastProgress = null;
-        } else if (lastProgress == null || nowNs - nextCheckNs >= 0) {
+            hasCaughtUp = false;
+            return;
+        }
+        checkDelay(nowNs, readIndex);
+        if (lastProgress == null || nowNs - nextCheckNs >= 0) {
             nextCheckNs = nowNs + (lastProgress == null ? FIRST_PAGE_TIMEOUT_NS : CHECK_INTERVAL_NS);
             checkProgress(new Progress(
                     connection.getReceivedFrameCount(),
@@ -64,6 +74,17 @@ final class LogSubscription {
         connection.close("the learner has changed its source");
     }
 
+    private void checkDelay(long nowNs, long readIndex) {
+        hasCaughtUp |= connection.getReceivedFrameCount() > 0 && copy.getLastIndex() >= readIndex;
+        if (!hasCaughtUp || copy.getLastIndex() >= awaitedIndex) {
+            awaitedIndex = readIndex;
+            awaitedSinceNs = nowNs;
+        } else if (nowNs - awaitedSinceNs > MAX_DELAY_NS) {
+            source.closeForFeed(SourceSession.FeedFault.SLOW);
+        }
+    }
+
+    /** Until it has caught up, a feed need only gain on the log. */
     private void checkProgress(Progress current) {
         Progress previous = lastProgress;
         lastProgress = current;
@@ -71,10 +92,10 @@ final class LogSubscription {
             return;
         }
         if (current.frameCount == previous.frameCount && current.partialByteCount == previous.partialByteCount) {
-            source.closeForSlowFeed("its feed is silent");
+            source.closeForFeed(SourceSession.FeedFault.SILENT);
         } else if (copy.getLastIndex() < previous.readIndex
                 && current.missingEntryCount >= previous.missingEntryCount) {
-            source.closeForSlowFeed("its feed does not keep up with the log");
+            source.closeForFeed(SourceSession.FeedFault.SLOW);
         }
     }
 

@@ -1,9 +1,9 @@
 package io.ruthven.server.learner;
 
-import java.util.ArrayList;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.server.sequencer.Sequencer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,18 +23,19 @@ final class SourceSelector {
     private static final long RETRY_DELAY_NS_PER_CANDIDATE = 50_000_000;
     private static final long IMPROVEMENT_INTERVAL_NS = 1_000_000_000;
 
-    private static final long DEMOTION_NS = 60_000_000_000L;
+    private static final long DEMOTION_NS = 30_000_000_000L;
 
- private final Sequencer.Environment environment;
+    private record Demotion(Integer sourceId, SourceSession.FeedFault fault, long endNs) {}
+
+    private final Sequencer.Environment environment;
     private final LearnerAddress own;
     private final Supplier<@Nullable UUID> clusterId;
     private final Queue<Integer> candidateIds = new ArrayDeque<>();
     private final Map<Integer, SourceSession> probes = new LinkedHashMap<>();
     private final SortedMap<Integer, String> voterFailures = new TreeMap<>();
-    /** The sources whose feed was too slow, which rank last, the most recent at the end. */
-private final Map<Integer, Long> demotionEndsNs = new LinkedHashMap<>();
+    private final List<Demotion> demotions = new ArrayList<>();
 
- private @Nullable SourceSession source;
+    private @Nullable SourceSession source;
     private int leaderId;
     private long nextProbeNs;
     private long nextRoundNs;
@@ -59,7 +60,11 @@ private final Map<Integer, Long> demotionEndsNs = new LinkedHashMap<>();
     SourceSession selectSource(long nowNs) {
         if (source != null) {
             source.checkTimeout(nowNs);
-            if (source.isClosed()) { if (source.hasSlowFeed()) { demotionEndsNs.remove(source.getSourceId()); demotionEndsNs.put(source.getSourceId(), nowNs + DEMOTION_NS); }
+            if (source.isClosed()) {
+                SourceSession.FeedFault fault = source.getFeedFault();
+                if (fault != null) {
+                    demotions.add(new Demotion(source.getSourceId(), fault, nowNs + DEMOTION_NS));
+                }
                 source = null;
                 restartRound(nowNs);
             } else {
@@ -101,8 +106,8 @@ private final Map<Integer, Long> demotionEndsNs = new LinkedHashMap<>();
 
     private void startProbeIfDue(long nowNs) {
         if (candidateIds.isEmpty() && nowNs - nextRoundNs >= 0) {
-            demotionEndsNs.values().removeIf(endNs -> nowNs - endNs >= 0);
- candidateIds.addAll(source == null ? listSources() : listBetterSources(source));
+            demotions.removeIf(demotion -> nowNs - demotion.endNs >= 0);
+            candidateIds.addAll(source == null ? listSources() : listBetterSources(source));
             nextRoundNs = nowNs
                     + (source == null ? candidateIds.size() * RETRY_DELAY_NS_PER_CANDIDATE : IMPROVEMENT_INTERVAL_NS);
         }
@@ -135,8 +140,15 @@ private final Map<Integer, Long> demotionEndsNs = new LinkedHashMap<>();
     }
 
     private List<Integer> listSources() {
-        List<Integer> sourceIds = new ArrayList<>(SourceOrder.listSources(own, environment.config().getLearners(), environment.voterIds(), leaderId));
- sourceIds.removeAll(demotionEndsNs.keySet()); sourceIds.addAll(demotionEndsNs.keySet()); return sourceIds;
+        List<Integer> sourceIds = new ArrayList<>(
+                SourceOrder.listSources(own, environment.config().getLearners(), environment.voterIds(), leaderId));
+        for (Demotion demotion : demotions) {
+            sourceIds.remove(demotion.sourceId);
+            // A slow feed may be due to this learner's own link, which is no reason to load the leader.
+            int rank = demotion.fault == SourceSession.FeedFault.SLOW ? sourceIds.indexOf(leaderId) : -1;
+            sourceIds.add(rank < 0 ? sourceIds.size() : rank, demotion.sourceId);
+        }
+        return sourceIds;
     }
 
     /** Returns whether {@code session} names a new leader, which changes the order. */

@@ -11,6 +11,7 @@ import io.ruthven.runtime.Clock;
 import io.ruthven.server.sequencer.Sequencer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.UUID;
@@ -24,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class SourceSession implements RequestConnection.Observer {
     private static final long RESPONSE_TIMEOUT_NS = 2_000_000_000;
 
+    enum FeedFault {
+        SLOW,
+        SILENT
+    }
+
     private final int sourceId;
     private final int learnerId;
     private final Clock clock;
@@ -33,7 +39,7 @@ final class SourceSession implements RequestConnection.Observer {
     private List<Integer> pathIds = List.of();
     private @Nullable ClusterHealth health;
     private String failureText = "";
- private boolean hasSlowFeed;
+    private @Nullable FeedFault feedFault;
 
     SourceSession(Sequencer.Environment environment, int sourceId, @Nullable UUID clusterId) {
         this.sourceId = sourceId;
@@ -108,11 +114,17 @@ final class SourceSession implements RequestConnection.Observer {
     }
 
     /** Closes the session for a fault that another probe of this source would not reveal. */
- void closeForSlowFeed(String reason) { hasSlowFeed = true; close(reason); }
+    void closeForFeed(FeedFault fault) {
+        feedFault = fault;
+        close("its feed is " + fault.name().toLowerCase(Locale.ROOT));
+    }
 
- boolean hasSlowFeed() { return hasSlowFeed; }
+    @Nullable
+    FeedFault getFeedFault() {
+        return feedFault;
+    }
 
- void close(String reason) {
+    void close(String reason) {
         connection.close(reason);
     }
 

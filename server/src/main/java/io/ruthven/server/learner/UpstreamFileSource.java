@@ -1,6 +1,5 @@
 package io.ruthven.server.learner;
 
-import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -13,13 +12,13 @@ import java.util.function.IntSupplier;
 
 /** A learner downloads files only from its source, which is near and responsive, and repairs any copy that it lacks. */
 public final class UpstreamFileSource implements FileSource {
-    
+
     private final IntSupplier sourceId;
     private final Function<Integer, FileSource> connector;
     private final Map<Integer, FileSource> sources = new ConcurrentHashMap<>();
 
-    public UpstreamFileSource( IntSupplier sourceId, Function<Integer, FileSource> connector) {
-        
+    public UpstreamFileSource(IntSupplier sourceId, Function<Integer, FileSource> connector) {
+
         this.sourceId = sourceId;
         this.connector = connector;
     }

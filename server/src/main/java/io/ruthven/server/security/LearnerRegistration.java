@@ -8,7 +8,6 @@ import io.ruthven.client.file.OutputFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,8 @@ public final class LearnerRegistration {
     public static Path addLearner(Path configFile, LearnerAddress learner, @Nullable Path certificateFile)
             throws IOException {
         Principal principal = Principal.ofLearner(learner.getId());
-        try (CredentialStore store = new CredentialStore(configFile, ClusterProperties.parse(appendLearner(configFile, learner)))) {
+        try (CredentialStore store =
+                new CredentialStore(configFile, ClusterProperties.parse(appendLearner(configFile, learner)))) {
             for (ReplicaAddress other : ClusterProperties.readFile(configFile).listAllReplicas()) {
                 if (other.id() == learner.getId()
                         || other.address().equals(learner.replica().address())) {
@@ -66,9 +66,11 @@ public final class LearnerRegistration {
         }
     }
 
-    private static String appendLearner(Path configFile, LearnerAddress learner) throws IOException { return Files.readString(configFile).stripTrailing() + "\n" + learner.formatText() + "\n"; }
+    private static String appendLearner(Path configFile, LearnerAddress learner) throws IOException {
+        return Files.readString(configFile).stripTrailing() + "\n" + learner.formatText() + "\n";
+    }
 
- private static void revokeCredentials(CredentialStore store, int learnerId) throws IOException {
+    private static void revokeCredentials(CredentialStore store, int learnerId) throws IOException {
         PrincipalRegistry registry = store.readRegistry();
         store.writeRegistry(registry.withoutCredentials(
                 registry.getCredentials(Principal.ofLearner(learnerId).name())));

@@ -3,12 +3,10 @@ package io.ruthven.simulator.cluster;
 import io.ruthven.client.Versioned;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CutInfo;
-import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.cut.RowCursor;
 import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -22,15 +20,12 @@ import io.ruthven.simulator.trace.Trace;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -189,7 +184,6 @@ final class AnswerChecker {
                     + actual.stream().filter(row -> !expected.contains(row)).toList());
         }
     }
-
 
     private static byte[] encodeCut(Cut cut) {
         ByteArrayOutputStream file = new ByteArrayOutputStream();

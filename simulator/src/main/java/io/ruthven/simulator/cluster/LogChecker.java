@@ -58,9 +58,13 @@ final class LogChecker {
     }
 
     /** A learner may apply an entry before any voter does, but only one that a majority of the voters has stored. */
- void checkLearnedEntry(LogEntry entry) { if (entry.index() > commits.size()) { durability.checkCommit(entry); } }
+    void checkLearnedEntry(LogEntry entry) {
+        if (entry.index() > commits.size()) {
+            durability.checkCommit(entry);
+        }
+    }
 
- void checkAppliedEntry(RaftStatus replica, LogEntry entry, long position) {
+    void checkAppliedEntry(RaftStatus replica, LogEntry entry, long position) {
         if (entry.index() == commits.size() + 1L) {
             if (entry.type() == EntryType.COMMAND) {
                 model.beginEntry();

@@ -1,12 +1,10 @@
 package io.ruthven.simulator.cluster;
 
-import java.util.stream.IntStream;
-import io.ruthven.client.config.ReplicaAddress;
-import java.util.stream.Stream;
-import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.LearnerAddress;
+import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.server.security.Principal;
@@ -31,6 +29,8 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The replicas and clients of one simulation. Virtual time advances only inside the {@code run} and {@code await} methods. */
 public final class SimulatedCluster {
@@ -53,8 +53,8 @@ public final class SimulatedCluster {
     private final List<SimulatedReplica> replicas = new ArrayList<>();
 
     private final List<LearnerAddress> learnerAddresses = new ArrayList<>();
- private final List<SimulatedReplica> learners = new ArrayList<>();
- private PrincipalRegistry principals = PrincipalRegistry.EMPTY.withToken(
+    private final List<SimulatedReplica> learners = new ArrayList<>();
+    private PrincipalRegistry principals = PrincipalRegistry.EMPTY.withToken(
             new Principal(CLIENT_PRINCIPAL, Role.ADMINISTRATOR), new Token(CLIENT_PRINCIPAL));
     private int clientCount;
     private boolean bootstrapped;
@@ -94,29 +94,36 @@ public final class SimulatedCluster {
     }
 
     /** Starts learners with empty disks. No running process is told their addresses. */
- public List<SimulatedReplica> addLearners(int count) {
-   int firstId = replicas.size() + learners.size() + 1;
-   for (int id = firstId; id < firstId + count; id++) {
-     InetSocketAddress address = InetSocketAddress.createUnresolved(SimulatedReplica.formatHost(id), 1);
-     learnerAddresses.add(new LearnerAddress(new ReplicaAddress(id, address, null), LearnerAddress.DEFAULT_SITE));
-     setLearnerRegistered(id, true);
-   }
-   List<SimulatedReplica> added = IntStream.range(firstId, firstId + count).mapToObj(id -> new SimulatedReplica(this, id)).toList();
-   learners.addAll(added);
-   return added;
- }
+    public List<SimulatedReplica> addLearners(int count) {
+        int firstId = replicas.size() + learners.size() + 1;
+        for (int id = firstId; id < firstId + count; id++) {
+            InetSocketAddress address = InetSocketAddress.createUnresolved(SimulatedReplica.formatHost(id), 1);
+            learnerAddresses.add(
+                    new LearnerAddress(new ReplicaAddress(id, address, null), LearnerAddress.DEFAULT_SITE));
+            setLearnerRegistered(id, true);
+        }
+        List<SimulatedReplica> added = IntStream.range(firstId, firstId + count)
+                .mapToObj(id -> new SimulatedReplica(this, id))
+                .toList();
+        learners.addAll(added);
+        return added;
+    }
 
- /** Issues or revokes a learner's credential, which is all that the voters know of it. */
- public void setLearnerRegistered(int id, boolean isRegistered) {
-   Principal principal = Principal.ofLearner(id);
-   principals = principals.withoutCredentials(principals.getCredentials(principal.name()));
-   if (isRegistered) { principals = principals.withToken(principal, new Token(principal.name())); }
- }
+    /** Issues or revokes a learner's credential, which is all that the voters know of it. */
+    public void setLearnerRegistered(int id, boolean isRegistered) {
+        Principal principal = Principal.ofLearner(id);
+        principals = principals.withoutCredentials(principals.getCredentials(principal.name()));
+        if (isRegistered) {
+            principals = principals.withToken(principal, new Token(principal.name()));
+        }
+    }
 
- public List<SimulatedReplica> getLearners() { return Collections.unmodifiableList(learners); }
+    public List<SimulatedReplica> getLearners() {
+        return Collections.unmodifiableList(learners);
+    }
 
- /** Returns the voters. */
- public List<SimulatedReplica> getReplicas() {
+    /** Returns the voters. */
+    public List<SimulatedReplica> getReplicas() {
         return Collections.unmodifiableList(replicas);
     }
 
@@ -130,7 +137,8 @@ public final class SimulatedCluster {
     /** Replaces any partition with one between {@code side} and the other replicas. Clients reach both sides. */
     public void isolateReplicas(List<SimulatedReplica> side) {
         Map<String, Boolean> sides = new HashMap<>();
-        Stream.concat(replicas.stream(), learners.stream()).forEach(replica -> sides.put(replica.getHost(), side.contains(replica)));
+        Stream.concat(replicas.stream(), learners.stream())
+                .forEach(replica -> sides.put(replica.getHost(), side.contains(replica)));
         network.setPartition((sender, recipient) -> sides.containsKey(sender)
                 && sides.containsKey(recipient)
                 && !sides.get(sender).equals(sides.get(recipient)));

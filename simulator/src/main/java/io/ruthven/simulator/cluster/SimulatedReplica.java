@@ -40,7 +40,11 @@ public final class SimulatedReplica {
             Counter.LEADER_RESIGNED_FOR_DISK,
             "transferred leadership",
             Counter.LEADERSHIP_TRANSFERRED,
-            "; left replica", Counter.LEARNER_LEFT_SOURCE, "LEARNER: caught up", Counter.LEARNER_CAUGHT_UP, "forced a quorum",
+            "; left replica",
+            Counter.LEARNER_LEFT_SOURCE,
+            "LEARNER: caught up",
+            Counter.LEARNER_CAUGHT_UP,
+            "forced a quorum",
             Counter.QUORUM_FORCED));
 
     private final SimulatedCluster cluster;
@@ -81,12 +85,16 @@ public final class SimulatedReplica {
         return id;
     }
 
-    public boolean isLearner() { return cluster.getLearners().contains(this); }
+    public boolean isLearner() {
+        return cluster.getLearners().contains(this);
+    }
 
- /** Returns the replica that feeds this learner, or 0. */
- public int getSourceId() { return process.isRunning() && replica != null ? replica.getSourceId() : 0; }
+    /** Returns the replica that feeds this learner, or 0. */
+    public int getSourceId() {
+        return process.isRunning() && replica != null ? replica.getSourceId() : 0;
+    }
 
- public String getHost() {
+    public String getHost() {
         return formatHost(id);
     }
 
@@ -298,8 +306,10 @@ public final class SimulatedReplica {
             if (entry.index() != ++appliedIndex) {
                 throw new AssertionError(getHost() + " applied index " + entry.index() + "; expected " + appliedIndex);
             }
-            if (isLearner()) { cluster.getLogChecker().checkLearnedEntry(entry); }
- cluster.getLogChecker().checkAppliedEntry(Objects.requireNonNull(status), entry, position);
+            if (isLearner()) {
+                cluster.getLogChecker().checkLearnedEntry(entry);
+            }
+            cluster.getLogChecker().checkAppliedEntry(Objects.requireNonNull(status), entry, position);
         }
 
         @Override

@@ -25,7 +25,7 @@ final class DiskFaults {
     DiskFaults(SimulatedCluster cluster) {
         this.cluster = cluster;
         cluster.getReplicas().forEach(this::takeBackup);
- cluster.getLearners().forEach(this::takeBackup);
+        cluster.getLearners().forEach(this::takeBackup);
     }
 
     void takeBackup(SimulatedReplica replica) {
@@ -151,7 +151,10 @@ final class DiskFaults {
                 .toList();
     }
 
-    private boolean mayDamage(SimulatedReplica replica) { if (replica.isLearner()) { return true; }
+    private boolean mayDamage(SimulatedReplica replica) {
+        if (replica.isLearner()) {
+            return true;
+        }
         return forcedQuorum.isDone()
                 && (replica.hasBadDisk()
                         || countBadDisks() < cluster.getReplicas().size() / 2);

@@ -1,7 +1,5 @@
 package io.ruthven.simulator.fault;
 
-import java.util.Set;
-import java.util.EnumSet;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
@@ -12,7 +10,9 @@ import io.ruthven.simulator.workload.Workload;
 import io.ruthven.storage.file.MemoryDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -26,9 +26,17 @@ public final class FaultInjector {
     private static final long RESTART_INTERVAL_NS = 150_000_000;
     private static final long MAX_CLOCK_JUMP_NS = 20_000_000_000L;
 
-    private static final Set<Fault> CLUSTER_FAULTS = EnumSet.of(Fault.POWER_LOSS_OF_ALL, Fault.IO_ERROR_ON_ALL, Fault.MINORITY_PARTITION, Fault.RANDOM_PARTITION, Fault.CLIENT_PARTITION, Fault.UNRELIABLE_FRAMES, Fault.CLIENT_RESTART, Fault.FORCE_QUORUM);
+    private static final Set<Fault> CLUSTER_FAULTS = EnumSet.of(
+            Fault.POWER_LOSS_OF_ALL,
+            Fault.IO_ERROR_ON_ALL,
+            Fault.MINORITY_PARTITION,
+            Fault.RANDOM_PARTITION,
+            Fault.CLIENT_PARTITION,
+            Fault.UNRELIABLE_FRAMES,
+            Fault.CLIENT_RESTART,
+            Fault.FORCE_QUORUM);
 
- private final SimulatedCluster cluster;
+    private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final SplittableRandom random;
     private final Workload workload;
@@ -56,7 +64,7 @@ public final class FaultInjector {
         running = true;
         scheduleFault();
         cluster.getReplicas().forEach(this::superviseReplica);
- cluster.getLearners().forEach(this::superviseReplica);
+        cluster.getLearners().forEach(this::superviseReplica);
     }
 
     /** Ends every fault. Flipped bits stay until a replica finds them, so stopped replicas are still restarted. */
@@ -92,31 +100,33 @@ public final class FaultInjector {
                 cluster.getTrace().countEvent(fault);
             }
             diskFaults.takeBackup(anyReplica);
- injectLearnerFault(durationNs);
+            injectLearnerFault(durationNs);
             scheduleFault();
         });
     }
 
     /** Learners get faults of their own, so that they do not dilute those of the voters. */
- private void injectLearnerFault(long durationNs) {
-   Fault fault = cluster.getLearners().isEmpty() ? null : scheduler.drawElement(enabledFaults);
-   if (fault != null && !CLUSTER_FAULTS.contains(fault)) {
-     SimulatedReplica learner = scheduler.drawElement(cluster.getLearners());
-     cluster.getTrace().printEvent(() -> "FAULT " + fault + " at learner " + learner.getHost());
-     if (tryInjectFault(fault, learner, durationNs)) { cluster.getTrace().countEvent(fault); }
-     diskFaults.takeBackup(learner);
-   }
- }
+    private void injectLearnerFault(long durationNs) {
+        Fault fault = cluster.getLearners().isEmpty() ? null : scheduler.drawElement(enabledFaults);
+        if (fault != null && !CLUSTER_FAULTS.contains(fault)) {
+            SimulatedReplica learner = scheduler.drawElement(cluster.getLearners());
+            cluster.getTrace().printEvent(() -> "FAULT " + fault + " at learner " + learner.getHost());
+            if (tryInjectFault(fault, learner, durationNs)) {
+                cluster.getTrace().countEvent(fault);
+            }
+            diskFaults.takeBackup(learner);
+        }
+    }
 
- private boolean removeLearner(SimulatedReplica target, long durationNs) {
-   if (target.isLearner()) {
-     cluster.setLearnerRegistered(target.getId(), false);
-     scheduleUndo(4 * durationNs, () -> cluster.setLearnerRegistered(target.getId(), true));
-   }
-   return target.isLearner();
- }
+    private boolean removeLearner(SimulatedReplica target, long durationNs) {
+        if (target.isLearner()) {
+            cluster.setLearnerRegistered(target.getId(), false);
+            scheduleUndo(4 * durationNs, () -> cluster.setLearnerRegistered(target.getId(), true));
+        }
+        return target.isLearner();
+    }
 
- private boolean tryInjectFault(Fault fault, SimulatedReplica target, long durationNs) {
+    private boolean tryInjectFault(Fault fault, SimulatedReplica target, long durationNs) {
         SimulatedProcess process = target.getProcess();
         boolean injected = true;
         switch (fault) {
@@ -152,7 +162,7 @@ public final class FaultInjector {
             case CLIENT_RESTART -> workload.restartRandomClient();
             case LEADERSHIP_TRANSFER -> transferLeadership(target);
             case LEARNER_REMOVAL -> injected = removeLearner(target, durationNs);
- case FORCE_QUORUM -> injected = diskFaults.forceQuorum();
+            case FORCE_QUORUM -> injected = diskFaults.forceQuorum();
         }
         return injected;
     }

@@ -1,6 +1,5 @@
 package io.ruthven.simulator.fault;
 
-import java.util.ArrayList;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Status;
@@ -11,6 +10,7 @@ import io.ruthven.simulator.platform.Network;
 import io.ruthven.simulator.platform.Scheduler;
 import io.ruthven.simulator.trace.Counter;
 import io.ruthven.simulator.workload.Workload;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,9 +39,12 @@ final class NetworkFaults {
         if (replicas.size() == 1) {
             return false;
         }
-        List<SimulatedReplica> side = new ArrayList<>(List.of(target, replicas.size() < 5 ? target : scheduler.drawElement(replicas)));
- cluster.getLearners().stream().filter(learner -> cluster.getRandom().nextBoolean()).forEach(side::add);
- cluster.isolateReplicas(side);
+        List<SimulatedReplica> side =
+                new ArrayList<>(List.of(target, replicas.size() < 5 ? target : scheduler.drawElement(replicas)));
+        cluster.getLearners().stream()
+                .filter(learner -> cluster.getRandom().nextBoolean())
+                .forEach(side::add);
+        cluster.isolateReplicas(side);
         int version = scheduleHealing(durationNs);
         SimulatedClient probe = cluster.startClient(FaultInjector.SHORT_LIVED_CLIENT.withReplica(target.getId()));
         Command command = cluster.getRandom().nextBoolean()
@@ -70,7 +73,8 @@ final class NetworkFaults {
     /** Blocks a quarter of the directed links between all replicas and clients. */
     void blockRandomLinks(long durationNs) {
         List<String> hosts = Stream.concat(
-                        Stream.concat(cluster.getReplicas().stream(), cluster.getLearners().stream()).map(SimulatedReplica::getHost),
+                        Stream.concat(cluster.getReplicas().stream(), cluster.getLearners().stream())
+                                .map(SimulatedReplica::getHost),
                         workload.getClients().stream().map(SimulatedClient::getHost))
                 .toList();
         Set<List<String>> links = new HashSet<>();

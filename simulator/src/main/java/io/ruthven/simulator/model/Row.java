@@ -1,17 +1,17 @@
 package io.ruthven.simulator.model;
 
-import java.util.HashMap;
-import java.util.Objects;
-import io.ruthven.protocol.cut.Cut;
-import java.util.ArrayList;
-import io.ruthven.protocol.cut.RowCursor;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.RowCursor;
 import io.ruthven.protocol.history.RowChange;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** A position, or an amount added to one. Equality is numeric. */

@@ -1,13 +1,13 @@
 package io.ruthven.simulator.workload;
 
-import io.ruthven.client.config.LearnerAddress;
-import io.ruthven.simulator.cluster.SimulatedSubscriber;
 import io.ruthven.client.ClientSettings;
-import java.util.SplittableRandom;
+import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.simulator.cluster.SimulatedClient;
-import io.ruthven.simulator.platform.Scheduler;
 import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedSubscriber;
+import io.ruthven.simulator.platform.Scheduler;
 import java.time.Duration;
+import java.util.SplittableRandom;
 
 /** Adds one to three learners, and sends reads, cuts, past cuts and a change stream to them alone. */
 @SuppressWarnings("FutureReturnValueIgnored") // A SimulatedClient checks every outcome itself.
@@ -39,17 +39,25 @@ public final class LearnerWorkload {
         cluster.runUntil("the calls to the learners", client::isIdle);
     }
 
-    public void awaitLogEnd() { subscriber.awaitLogEnd(); }
+    public void awaitLogEnd() {
+        subscriber.awaitLogEnd();
+    }
 
     private SimulatedClient startClient() {
         ClientSettings settings = ClientSettings.DEFAULT.withTimeout(Duration.ofMillis(300L << random.nextInt(4)));
-        return cluster.startClient(random.nextBoolean() ? settings.withSite(LearnerAddress.DEFAULT_SITE)
-            : settings.withReplica(scheduler.drawElement(cluster.getLearners()).getId()));
+        return cluster.startClient(
+                random.nextBoolean()
+                        ? settings.withSite(LearnerAddress.DEFAULT_SITE)
+                        : settings.withReplica(
+                                scheduler.drawElement(cluster.getLearners()).getId()));
     }
 
     private void scheduleOperation() {
         scheduler.scheduleEvent(random.nextLong(MAX_INTERVAL_NS), () -> {
-            if (isRunning) { startOperation(); scheduleOperation(); }
+            if (isRunning) {
+                startOperation();
+                scheduleOperation();
+            }
         });
     }
 
