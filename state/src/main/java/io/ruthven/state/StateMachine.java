@@ -18,6 +18,7 @@ import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.state.booking.Ledger;
+import io.ruthven.state.catalog.CatalogReads;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.state.catalog.CutCatalog;
@@ -134,6 +135,24 @@ public final class StateMachine {
     /** Does {@link Ledger#preloadChains}. */
     public CompletableFuture<Void> preloadChains(PreparedBatch batch) {
         return state.getLedger().preloadChains(batch);
+    }
+
+    /** Returns whether a checkpoint has moved part of the catalogs to a file. */
+    public boolean hasCatalogFile() {
+        return catalogs.getStored().getPosition() > 0
+                || catalogs.getCheckpoints().getFileList().getPosition() > 0;
+    }
+
+    /** Returns a task for a worker that caches what applying {@code commands} reads from catalog files, if anything. */
+    public Optional<Runnable> createCatalogPreload(List<Command> commands) {
+        List<Command> readers = commands.stream()
+                .filter(command -> CatalogReads.mayReadFile(catalogs, command))
+                .toList();
+        if (readers.isEmpty()) {
+            return Optional.empty();
+        }
+        CatalogReads reads = new CatalogReads(catalogs.copy());
+        return Optional.of(() -> readers.forEach(reads::readEntries));
     }
 
     /** Does {@link Ledger#planAhead}. */

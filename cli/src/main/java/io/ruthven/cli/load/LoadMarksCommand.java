@@ -15,9 +15,7 @@ import io.ruthven.protocol.command.Status;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -85,11 +83,6 @@ final class LoadMarksCommand extends ClientCommand {
     }
 
     private static IntPredicate readRetiredIds(RuthvenClient client) {
-        Map<Integer, IdBlock> blocks = client.listRetiredInstruments().join().value().stream()
-                .collect(Collectors.toMap(IdBlock::index, block -> block));
-        return id -> {
-            IdBlock block = blocks.get(IdBlock.getIndexOf(id));
-            return block != null && block.containsId(id);
-        };
+        return IdBlock.toPredicate(client.listRetiredInstruments().join().value());
     }
 }

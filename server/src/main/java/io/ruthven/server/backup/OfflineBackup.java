@@ -159,7 +159,7 @@ public final class OfflineBackup {
         }
 
         void applyEntries() {
-            if (state.history().isBacklogged()) {
+            if (state.history().isBacklogged() || store.getUnwrittenCheckpointCount() > 0) {
                 loop.schedule(BACKLOG_POLL_INTERVAL_NS, this::applyEntries);
             } else if (applied.index() < lastIndex) {
                 log.readEntries(applied.index() + 1).forEach(this::applyEntry);

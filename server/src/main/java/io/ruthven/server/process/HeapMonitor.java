@@ -1,11 +1,28 @@
 package io.ruthven.server.process;
 
 import io.ruthven.runtime.EventLoop;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Measures how much of the heap stays in use after a collection. {@link HeapGrowthMonitor} covers the time between samples. */
-record HeapMonitor(EventLoop loop, Consumer<Boolean> onMemoryLow) {
-    private static final long INTERVAL_NS = 500_000_000;
+/**
+ * Stops fills as soon as the old generation exceeds the limit, because page splits and copies can use up the reserve for
+ * an end of day during one collection. Resumes them once the whole heap is below it. It never waits for a collection.
+ */
+final class HeapMonitor {
+    /** The figures of a heap, in bytes, and its collector. */
+    record Heap(LongSupplier usedBytes, LongSupplier oldGenerationBytes, Supplier<Future<?>> collector) {}
+
+    private static final long COLLECTION_INTERVAL_NS = 500_000_000;
+    private static final long MIN_INTERVAL_NS = 5_000_000;
+    /** A new page for each of 600,000 fills per second. */
+    private static final long MAX_GROWTH_BYTES_PER_NS = 4;
 
     /** The rest must hold the cuts and the checkpoint of an end of day. */
     private static final double MAX_USED_FRACTION = 0.8;
@@ -16,9 +33,59 @@ record HeapMonitor(EventLoop loop, Consumer<Boolean> onMemoryLow) {
     /** An allocation of this share of the heap fits in that rest, so an end of day can rebuild a small cut at the limit. */
     private static final double RESERVED_FRACTION = 0.05;
 
-    void samplePeriodically() {
-        onMemoryLow.accept(!fitsAfterCollection(0));
-        loop.schedule(INTERVAL_NS, this::samplePeriodically);
+    private final Heap heap;
+    private final long limitBytes;
+    private final Consumer<Boolean> onMemoryLow;
+    private @Nullable Future<?> collection;
+    private long collectionDelayNs;
+    private boolean isLow;
+
+    HeapMonitor(Heap heap, long limitBytes, Consumer<Boolean> onMemoryLow) {
+        this.heap = heap;
+        this.limitBytes = limitBytes;
+        this.onMemoryLow = onMemoryLow;
+    }
+
+    static void startMonitor(EventLoop loop, Consumer<Boolean> onMemoryLow) {
+        loop.execute(() -> {
+            Optional<MemoryPoolMXBean> oldGeneration = ManagementFactory.getMemoryPoolMXBeans().stream()
+                    .filter(pool -> pool.getName().endsWith("Old Gen"))
+                    .findAny();
+            Heap heap = new Heap(
+                    HeapMonitor::getUsedBytes,
+                    () -> oldGeneration.map(pool -> pool.getUsage().getUsed()).orElse(0L),
+                    () -> CompletableFuture.runAsync(System::gc));
+            new HeapMonitor(heap, computeLimitBytes(Runtime.getRuntime().maxMemory()), onMemoryLow)
+                    .samplePeriodically(loop);
+        });
+    }
+
+    private void samplePeriodically(EventLoop loop) {
+        loop.schedule(takeSample(), () -> samplePeriodically(loop));
+    }
+
+    /** Returns the nanoseconds until the next sample: the shortest time in which the heap can reach the limit. */
+    long takeSample() {
+        boolean hasCollected = collection != null && collection.isDone();
+        if (hasCollected) {
+            collection = null;
+            collectionDelayNs = COLLECTION_INTERVAL_NS;
+        }
+        long freeBytes = limitBytes - heap.oldGenerationBytes.getAsLong();
+        boolean isAboveLimit = heap.usedBytes.getAsLong() > limitBytes;
+        if (isLow != (freeBytes < 0 || (isAboveLimit && (isLow || hasCollected)))) {
+            isLow = !isLow;
+            onMemoryLow.accept(isLow);
+        }
+        // A replica that refuses fills allocates too little to cause a collection that would show released memory.
+        if (isAboveLimit && collection == null && collectionDelayNs == 0) {
+            collection = heap.collector.get();
+        }
+        long intervalNs = collection != null
+                ? MIN_INTERVAL_NS
+                : Math.max(MIN_INTERVAL_NS, Math.min(COLLECTION_INTERVAL_NS, freeBytes / MAX_GROWTH_BYTES_PER_NS));
+        collectionDelayNs = Math.max(0, collectionDelayNs - intervalNs);
+        return intervalNs;
     }
 
     /** Returns the heap usage above which fills are refused. */
@@ -31,7 +98,6 @@ record HeapMonitor(EventLoop loop, Consumer<Boolean> onMemoryLow) {
         return byteCount <= RESERVED_FRACTION * Runtime.getRuntime().maxMemory() || fitsAfterCollection(byteCount);
     }
 
-    /** A replica that refuses fills allocates too little to cause a collection that would show released memory. */
     private static boolean fitsAfterCollection(long byteCount) {
         if (!fitsBelowLimit(byteCount)) {
             System.gc();
@@ -40,7 +106,11 @@ record HeapMonitor(EventLoop loop, Consumer<Boolean> onMemoryLow) {
     }
 
     private static boolean fitsBelowLimit(long byteCount) {
-        Runtime runtime = Runtime.getRuntime();
-        return runtime.totalMemory() - runtime.freeMemory() + byteCount <= computeLimitBytes(runtime.maxMemory());
+        return getUsedBytes() + byteCount
+                <= computeLimitBytes(Runtime.getRuntime().maxMemory());
+    }
+
+    private static long getUsedBytes() {
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 }

@@ -82,9 +82,7 @@ public final class ReplicaProcess {
         }
         replica.reserveCutMemory(FIRST_CUT_BYTES);
         replica.setHeapCheck(HeapMonitor::hasFreeBytes);
-        HeapMonitor monitor = new HeapMonitor(platform.startEventLoop("heap-monitor", 0), replica::setMemoryLow);
-        monitor.loop().execute(monitor::samplePeriodically);
-        HeapGrowthMonitor.startMonitor(platform.startEventLoop("heap-growth", 0), replica::setMemoryLow);
+        HeapMonitor.startMonitor(platform.startEventLoop("heap-monitor", 0), replica::setMemoryLow);
         LOG.info(
                 "Replica {} listens on {} with data directory {}",
                 replicaId,

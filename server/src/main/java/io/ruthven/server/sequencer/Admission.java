@@ -113,7 +113,7 @@ final class Admission {
         int byteCount = 0;
         while (byteCount < TURN_BYTES && !queue.isAwaitingWatermark && !queue.isEmpty()) {
             SubmittedBatch batch = queue.getFirstBatch();
-            if (!tryRefuseBatch(batch) && !tryAdmitBatch(queue, batch)) {
+            if (batch.isAwaitingCatalog(applier) || (!tryRefuseBatch(batch) && !tryAdmitBatch(queue, batch))) {
                 break;
             }
             byteCount += Math.max(batch.length, 1);
@@ -148,6 +148,7 @@ final class Admission {
     private boolean tryAdmitBatch(SubmissionQueue queue, SubmittedBatch batch) {
         if (!applier.isReadyToLead()
                 || !proposals.hasCapacityFor(batch)
+                || (batch.endsEntry() && !applier.hasCapacityForCheckpoint())
                 || (queue.getUsedBytes(proposals.getOpenEntryNumber()) >= QUOTA_BYTES && !isExclusive(queue))
                 || !checkWatermark(queue, batch.getSubmission())
                 || !fence.isOpen(batch.getSubmission().request)

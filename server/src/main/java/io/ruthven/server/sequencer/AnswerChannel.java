@@ -29,6 +29,11 @@ record AnswerChannel(Watermark watermark, Responder responder, Executor workers)
         responder.respond(new Response.Answer(watermark, false, fragment), () -> runOnWorker(onSent));
     }
 
+    /** Runs {@code onQueued} once the budget for unsent responses counts {@code fragment}. */
+    void sendLastFragment(byte[] fragment, Runnable onQueued) {
+        responder.respond(new Response.Answer(watermark, true, fragment), onQueued);
+    }
+
     void sendLastFragment(byte[] fragment) {
         responder.respond(new Response.Answer(watermark, true, fragment));
     }

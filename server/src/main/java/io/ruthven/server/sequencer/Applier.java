@@ -12,6 +12,7 @@ import io.ruthven.state.history.FillHistory;
 import io.ruthven.storage.file.CorruptFileException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,22 +28,36 @@ final class Applier {
     /** Exceeds what {@link Admission} takes in one poll, so that after a pause the oldest commands are answered first. */
     private static final int MAX_LEADER_BYTES_PER_POLL = 128 << 10;
 
+    /** Each pins a snapshot. {@link Admission} stays below this, so only a replica with a slower disk waits. */
+    private static final int MAX_UNWRITTEN_CHECKPOINT_COUNT = 4;
+
     private final ReplicatedLog raft;
     private final Proposals proposals;
     private final ReplicaListener listener;
     private final EntryPreparer.Environment preparation;
     private final Predicate<LogEntry> entryCheck;
+    private final CatalogPreloader catalogPreloader;
+    private final IntSupplier unwrittenCheckpointCount;
     private @Nullable LoadedState loaded;
     private @Nullable EntryPreparer preparer;
     private long appliedTerm;
     private Watermark watermark = Watermark.NONE;
 
-    Applier(ReplicatedLog raft, Proposals proposals, ReplicaListener listener, EntryPreparer.Environment preparation) {
+    Applier(
+            ReplicatedLog raft,
+            Proposals proposals,
+            ReplicaListener listener,
+            EntryPreparer.Environment preparation,
+            IntSupplier unwrittenCheckpointCount) {
+        this.unwrittenCheckpointCount = unwrittenCheckpointCount;
         this.raft = raft;
         this.proposals = proposals;
         this.listener = listener;
         this.preparation = preparation;
-        entryCheck = entry -> getPreparer().checkEntry(entry);
+        catalogPreloader = new CatalogPreloader(preparation);
+        entryCheck = entry -> unwrittenCheckpointCount.getAsInt() < MAX_UNWRITTEN_CHECKPOINT_COUNT
+                && getPreparer().checkEntry(entry)
+                && (proposals.isOwnEntry(entry) || catalogPreloader.checkEntry(getState(), entry));
     }
 
     void discardState() {
@@ -58,6 +73,15 @@ final class Applier {
         updateWatermark();
         listener.onCheckpointLoaded(state.metadata());
         raft.onCheckpointLoaded(state.metadata());
+    }
+
+    CatalogPreloader getCatalogPreloader() {
+        return catalogPreloader;
+    }
+
+    /** Returns whether a client's checkpoint would leave capacity for one that the leader proposes itself. */
+    boolean hasCapacityForCheckpoint() {
+        return unwrittenCheckpointCount.getAsInt() < MAX_UNWRITTEN_CHECKPOINT_COUNT - 2;
     }
 
     boolean isLoaded() {

@@ -45,6 +45,7 @@ final class Proposals {
     private long outstandingBytes;
     private int undecidedActionCount;
     private boolean hasUndecidedCut;
+    private boolean hasUndecidedCheckpoint;
     private boolean isCutSharingEnabled;
 
     Proposals(
@@ -77,6 +78,7 @@ final class Proposals {
     boolean hasCapacityFor(SubmittedBatch batch) {
         return outstandingBytes < MAX_OUTSTANDING_BYTES
                 && !(batch.startsEntry() && undecidedActionCount >= MAX_UNDECIDED_ACTION_COUNT)
+                && !(batch.endsEntry() && hasUndecidedCheckpoint)
                 && (!batch.hasCut() || !hasUndecidedCut || canShareOpenCut(batch));
     }
 
@@ -110,6 +112,7 @@ final class Proposals {
         open.batches.add(batch);
         batch.recordAdmission(copyTable);
         undecidedActionCount += batch.startsEntry() ? 1 : 0;
+        hasUndecidedCheckpoint |= batch.endsEntry();
         if (batch.hasCut()) {
             hasUndecidedCut = true;
             open.cutMarksVersion = batch.findCutMarksVersion();
@@ -127,12 +130,18 @@ final class Proposals {
         }
     }
 
+    /** Returns whether the next committed entry was made from submissions to this replica. */
+    boolean isOwnEntry(LogEntry entry) {
+        Proposal first = outstanding.peek();
+        return first != null && first.index == entry.index() && first.term == entry.term();
+    }
+
     /** Returns the batches from which the next committed entry was made, for the caller to apply, or else none. */
     List<SubmittedBatch> decideEntry(LogEntry entry) {
-        Proposal first = outstanding.peek();
-        if (first == null || first.index != entry.index() || first.term != entry.term()) {
+        if (!isOwnEntry(entry)) {
             return List.of();
         }
+        Proposal first = outstanding.element();
         first.isDecided = true;
         return first.batches;
     }
@@ -145,6 +154,7 @@ final class Proposals {
             long nowNs = clock.getMonotonicNs();
             for (SubmittedBatch batch : proposal.batches) {
                 hasUndecidedCut &= !batch.hasCut();
+                hasUndecidedCheckpoint &= !batch.endsEntry();
                 undecidedActionCount -= batch.startsEntry() ? 1 : 0;
                 batch.complete(applied, nowNs, listener);
             }
@@ -163,6 +173,7 @@ final class Proposals {
         outstandingBytes = 0;
         undecidedActionCount = 0;
         hasUndecidedCut = false;
+        hasUndecidedCheckpoint = false;
         payload.finishEntry(0);
         openNextEntry();
     }

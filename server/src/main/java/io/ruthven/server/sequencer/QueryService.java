@@ -29,6 +29,7 @@ import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -51,8 +52,11 @@ final class QueryService {
 
     /** A waiting scan of rows pins a snapshot. */
     private static final int MAX_PENDING_SCANS = 8;
+    /** Bounds the rows of large accounts between their shard and their connection to about 32 MB. */
+    private static final int MAX_PENDING_ROW_COUNT = 500_000;
 
     private final Semaphore scanPermits = new Semaphore(MAX_PENDING_SCANS);
+    private final AtomicLong pendingRowCount = new AtomicLong();
     private final Applier applier;
     private final ReadBarriers barriers;
     private final Executor workers;
@@ -111,7 +115,7 @@ final class QueryService {
             Response.Failure undefined =
                     ReferenceQueries.checkDefined(positions, applier.getState().getReferenceData());
             if (undefined == null) {
-                readPositions(positions, onAnswer);
+                readPositions(positions, channel);
             } else {
                 responder.respond(undefined);
             }
@@ -169,7 +173,7 @@ final class QueryService {
                 }));
     }
 
-    private void readPositions(Query.Positions query, Consumer<byte[]> onAnswer) {
+    private void readPositions(Query.Positions query, AnswerChannel channel) {
         StateMachine state = applier.getState();
         ReferenceCatalog reference = state.getReferenceData();
         int lastInstrumentId = query.instrumentId() == 0 ? Integer.MAX_VALUE : query.instrumentId();
@@ -179,14 +183,21 @@ final class QueryService {
                 : null;
         if (inlineRows != null) {
             inlineRowBudget -= READ_COST_IN_ROWS + inlineRows.getRowCount();
-            onAnswer.accept(encodeRows(inlineRows, reference));
+            channel.sendLastFragment(encodeRows(inlineRows, reference));
             return;
         }
         state.getPositions().readRows(query.accountId(), query.instrumentId(), lastInstrumentId, rows -> {
             if (rows.getRowCount() <= MAX_SHARD_ENCODED_ROWS) {
-                onAnswer.accept(encodeRows(rows, reference));
+                channel.sendLastFragment(encodeRows(rows, reference));
+            } else if (pendingRowCount.get() >= MAX_PENDING_ROW_COUNT) {
+                channel.responder()
+                        .fail(
+                                ErrorCode.OVERLOADED,
+                                "the limit of " + MAX_PENDING_ROW_COUNT + " rows in unanswered reads is reached");
             } else {
-                workers.execute(() -> onAnswer.accept(encodeRows(rows, reference)));
+                pendingRowCount.addAndGet(rows.getRowCount());
+                workers.execute(() -> channel.sendLastFragment(
+                        encodeRows(rows, reference), () -> pendingRowCount.addAndGet(-rows.getRowCount())));
             }
         });
     }

@@ -127,7 +127,8 @@ public final class Sequencer {
                         environment.log,
                         environment.loop,
                         platform.startWorkerPool("prepare", 3),
-                        settings.sequencer().prepareBatchBytes()));
+                        settings.sequencer().prepareBatchBytes()),
+                store::getUnwrittenCheckpointCount);
         barriers = new ReadBarriers(raft, applier, clock);
         admission = new Admission(raft, applier, barriers, proposals, this::checkResources);
         internalCommands =

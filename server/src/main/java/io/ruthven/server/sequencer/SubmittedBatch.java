@@ -55,6 +55,8 @@ final class SubmittedBatch {
     private boolean startsEntry;
     private boolean endsEntry;
     private @Nullable CompletableFuture<Void> repeatCheck;
+    private boolean hasOnlyTrades = true;
+    private @Nullable CompletableFuture<Void> catalogReads;
 
     SubmittedBatch(Executor sessionLoop) {
         Runnable completion = () -> getSubmission().getPipeline().completeLookup(this);
@@ -103,6 +105,8 @@ final class SubmittedBatch {
         submission = null;
         published = null;
         repeatCheck = null;
+        catalogReads = null;
+        hasOnlyTrades = true;
         isLikelyReplay = false;
         addsData = false;
         hasCut = false;
@@ -134,6 +138,7 @@ final class SubmittedBatch {
 
     private void recordType(CommandType type) {
         addsData |= type.addsData();
+        hasOnlyTrades &= type.getCategory() == CommandType.Category.TRADE;
         hasPastCut |= type == CommandType.CREATE_PAST_CUT;
         hasCut |= type == CommandType.CREATE_CUT || hasPastCut;
         needsPrincipal |= type != CommandType.FILL;
@@ -173,6 +178,17 @@ final class SubmittedBatch {
     /** A fill's source identifies its gateway, so only other commands pay for the principal's name in the log. */
     String getLoggedPrincipal() {
         return needsPrincipal ? getSubmission().getQueue().principal : "";
+    }
+
+    /** Starts the catalog reads that admission and apply need, and returns true until they are complete. */
+    boolean isAwaitingCatalog(Applier applier) {
+        if (hasOnlyTrades || !applier.isReadyToLead()) {
+            return false;
+        }
+        if (catalogReads == null) {
+            catalogReads = applier.getCatalogPreloader().preloadBatch(applier.getState(), commands);
+        }
+        return !catalogReads.isDone();
     }
 
     /** Rejects the commands of a version that is not active, and starts to give each repeat its early result. */

@@ -107,6 +107,8 @@ final class CatalogFile implements CatalogTable {
     private final class LeafIterator implements Iterator<CatalogEntry> {
         private Iterator<CatalogEntry> entries;
         private long nextBlockIndex;
+        /** A lookup at the end of a leaf continues in the next, so that goes through the cache. */
+        private boolean isScan;
 
         LeafIterator(Iterator<CatalogEntry> entries, long nextBlockIndex) {
             this.entries = entries;
@@ -116,12 +118,14 @@ final class CatalogFile implements CatalogTable {
         @Override
         public boolean hasNext() {
             while (!entries.hasNext() && nextBlockIndex < blockCount) {
-                int count = (int) Math.min(READ_AHEAD_BLOCK_COUNT, blockCount - nextBlockIndex);
-                entries = readBlocks(nextBlockIndex, count).stream()
-                        .filter(block -> block.level == LEAF_LEVEL)
-                        .flatMap(block -> block.entries.stream())
-                        .iterator();
+                int count = isScan ? (int) Math.min(READ_AHEAD_BLOCK_COUNT, blockCount - nextBlockIndex) : 1;
+                entries = (isScan ? readBlocks(nextBlockIndex, count) : List.of(getBlock(nextBlockIndex)))
+                        .stream()
+                                .filter(block -> block.level == LEAF_LEVEL)
+                                .flatMap(block -> block.entries.stream())
+                                .iterator();
                 nextBlockIndex += count;
+                isScan |= entries.hasNext();
             }
             return entries.hasNext();
         }

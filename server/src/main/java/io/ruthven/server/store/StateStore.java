@@ -55,6 +55,7 @@ public final class StateStore {
     /** Completes once every checkpoint of the current state is on disk, or that state is discarded. */
     private CompletableFuture<Void> checkpointsWritten = CompletableFuture.completedFuture(null);
 
+    private int unwrittenCheckpointCount;
     private volatile long freeBytes;
 
     /** Blocks briefly to discard the scratch files of the previous process. */
@@ -104,6 +105,7 @@ public final class StateStore {
             current = null;
         }
         checkpointsWritten.complete(null);
+        unwrittenCheckpointCount = 0;
         recovery.requestLoad(Math.max(minIndex, log.getBaseIndex()), log.getBaseIndex(), checkpointWriter, state -> {
             current = state;
             retainedSegments = state.stateMachine().getCheckpoints().getRecentSegments();
@@ -134,6 +136,7 @@ public final class StateStore {
         CompletableFuture<Void> previous = checkpointsWritten;
         var unusedRelease = written.thenRun(() -> previous.complete(null));
         checkpointsWritten = written;
+        unwrittenCheckpointCount++;
         int checkpointNumber = checkpointCount.incrementAndGet();
         int version = state.stateMachine().getVersion();
         List<Long> indexes = version > 1 ? addRecentIndex(metadata.index()) : List.of();
@@ -155,11 +158,17 @@ public final class StateStore {
                     releaseSupersededFiles(
                             state.history(),
                             new ColdFileSet(header, snapshot.getCheckpoints().getFileList()));
+                    unwrittenCheckpointCount--;
                     callback.accept(file.formatChecksum());
                     written.complete(null);
                 }
             });
         }));
+    }
+
+    /** Returns the number of snapshots that {@link #writeCheckpoint} still holds for the current state. */
+    public int getUnwrittenCheckpointCount() {
+        return unwrittenCheckpointCount;
     }
 
     /** Recomputes a retained cut. The future fails with a retryable error while a file that it needs is repaired. */

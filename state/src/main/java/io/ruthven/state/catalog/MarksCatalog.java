@@ -101,9 +101,14 @@ public final class MarksCatalog {
         if (existing != null && !isReloadable(existing)) {
             return Result.ofDuplicate(existing.position());
         }
-        return chunk.marks().stream().allMatch(mark -> reference.hasInstrument(mark.instrumentId()))
-                ? null
-                : Result.ofRejected(Reason.UNKNOWN_INSTRUMENT);
+        if (!chunk.marks().stream().allMatch(mark -> reference.hasInstrument(mark.instrumentId()))) {
+            return Result.ofRejected(Reason.UNKNOWN_INSTRUMENT);
+        }
+        // A version has one mark per instrument. The factor allows for retirements during the upload.
+        boolean isOversized = log.getVersion() > 1
+                && uploads.countMarksWith(chunk)
+                        > 2L * reference.getInstruments().size();
+        return isOversized ? Result.ofRejected(Reason.MARKS_INCOMPLETE) : null;
     }
 
     public void stageChunk(MarksChunk chunk) {

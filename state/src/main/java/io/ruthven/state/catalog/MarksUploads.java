@@ -21,7 +21,7 @@ final class MarksUploads {
 
     private record StagedChunk(int index, MarksVersion.Chunk chunk) {}
 
-    private record Upload(String key, long lastPosition, PersistentMap<Integer, StagedChunk> chunks) {
+    private record Upload(String key, long lastPosition, long markCount, PersistentMap<Integer, StagedChunk> chunks) {
         void encode(ByteWriter writer) {
             writer.writeString(key).writeVarLong(lastPosition);
             writer.writeList(
@@ -29,7 +29,7 @@ final class MarksUploads {
         }
 
         static Upload decode(ByteReader reader) {
-            Upload upload = new Upload(reader.readString(), reader.readVarLong(), new PersistentMap<>());
+            Upload upload = new Upload(reader.readString(), reader.readVarLong(), 0, new PersistentMap<>());
             for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
                 upload = upload.withChunk(reader.readInt(), MarksVersion.Chunk.decode(reader), upload.lastPosition());
             }
@@ -37,7 +37,16 @@ final class MarksUploads {
         }
 
         Upload withChunk(int index, MarksVersion.Chunk chunk, long position) {
-            return new Upload(key, position, chunks.put(index, new StagedChunk(index, chunk)));
+            return new Upload(
+                    key,
+                    position,
+                    countMarksExcept(index) + chunk.markCount(),
+                    chunks.put(index, new StagedChunk(index, chunk)));
+        }
+
+        long countMarksExcept(int index) {
+            StagedChunk excluded = chunks.get(index);
+            return markCount - (excluded == null ? 0 : excluded.chunk().markCount());
         }
     }
 
@@ -56,6 +65,12 @@ final class MarksUploads {
                     .key());
         }
         return new MarksUploads(updated);
+    }
+
+    /** Returns the number of marks that the upload of {@code chunk} would have with it. */
+    long countMarksWith(MarksChunk chunk) {
+        return getUpload(chunk.version(), chunk.checksum()).countMarksExcept(chunk.chunkIndex())
+                + chunk.marks().size();
     }
 
     MarksUploads withoutUpload(CommitMarks commit) {
@@ -102,7 +117,7 @@ final class MarksUploads {
     private Upload getUpload(String version, String checksum) {
         String key = checksum + "/" + version;
         Upload upload = uploads.get(key);
-        return upload == null ? new Upload(key, 0, new PersistentMap<>()) : upload;
+        return upload == null ? new Upload(key, 0, 0, new PersistentMap<>()) : upload;
     }
 
     private static boolean areAscending(List<MarksVersion.Chunk> chunks) {

@@ -26,7 +26,7 @@ public final class ReferenceCatalog {
     private PersistentMap<Integer, Version1Action> version1Actions;
     private ActionCatalog actions;
     private List<String> principals = List.of();
-    private PackedMap<IdBlock> retiredIds;
+    private RetiredIds retiredIds;
 
     /** Shared with copies. */
     private ScaleCache scaleCache;
@@ -36,7 +36,7 @@ public final class ReferenceCatalog {
         accounts = new PackedMap<>(Account::encode, Account::decode);
         version1Actions = new PersistentMap<>();
         actions = ActionCatalog.EMPTY;
-        retiredIds = new PackedMap<>(IdBlock::encode, IdBlock::decode);
+        retiredIds = RetiredIds.EMPTY;
         scaleCache = new ScaleCache();
     }
 
@@ -97,17 +97,16 @@ public final class ReferenceCatalog {
         instruments = instruments.remove(instrumentId);
         version1Actions = version1Actions.remove(instrumentId);
         actions = actions.withoutInstrument(instrumentId, position);
-        IdBlock block = getRetiredBlock(instrumentId).withId(instrumentId);
-        retiredIds = retiredIds.put(block.index(), block);
+        retiredIds = retiredIds.withId(instrumentId);
     }
 
     public boolean isRetired(int instrumentId) {
-        return getRetiredBlock(instrumentId).containsId(instrumentId);
+        return retiredIds.containsId(instrumentId);
     }
 
     /** Returns an immutable view in ID order, which is the same object until an instrument is retired. */
     public Collection<IdBlock> getRetiredIds() {
-        return retiredIds.values();
+        return retiredIds;
     }
 
     public ActionCatalog getActions() {
@@ -161,7 +160,7 @@ public final class ReferenceCatalog {
                 (action, output) -> output.writeInt(action.instrumentId()).writeVarLong(action.position()));
         if (version > 1) {
             actions.encode(writer);
-            retiredIds.writeValues(writer);
+            retiredIds.encode(writer);
             writer.writeList(principals, (principal, output) -> output.writeString(principal));
         }
     }
@@ -183,15 +182,9 @@ public final class ReferenceCatalog {
                             "split of unknown instrument " + split.action().instrumentId());
                 }
             }
-            catalog.retiredIds = catalog.retiredIds.readValues(reader, IdBlock::index);
+            catalog.retiredIds = RetiredIds.decode(reader);
             catalog.principals = List.copyOf(reader.readList(ByteReader::readString));
         }
         return catalog;
-    }
-
-    private IdBlock getRetiredBlock(int instrumentId) {
-        int index = IdBlock.getIndexOf(instrumentId);
-        IdBlock block = retiredIds.get(index);
-        return block == null ? new IdBlock(index, 0) : block;
     }
 }

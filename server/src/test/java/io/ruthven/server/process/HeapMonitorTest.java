@@ -4,17 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class HeapGrowthMonitorTest {
+class HeapMonitorTest {
     private static final long LIMIT_BYTES = 1200L << 20;
 
     private final List<Boolean> reports = new ArrayList<>();
     private long usedBytes;
-    private final HeapGrowthMonitor monitor = new HeapGrowthMonitor(() -> usedBytes, LIMIT_BYTES, reports::add);
+    private long youngBytes;
+    private final CompletableFuture<Void> collection = new CompletableFuture<>();
+    private final HeapMonitor monitor = new HeapMonitor(
+            new HeapMonitor.Heap(() -> usedBytes + youngBytes, () -> usedBytes, () -> collection),
+            LIMIT_BYTES,
+            reports::add);
 
     @ParameterizedTest
     @ValueSource(longs = {10, 450, 4000})
@@ -33,6 +39,24 @@ class HeapGrowthMonitorTest {
     void limitLeavesRoomForAdmittedFillsAndAnEndOfDay() {
         assertThat(HeapMonitor.computeLimitBytes(1000L << 20)).isEqualTo(700L << 20);
         assertThat(HeapMonitor.computeLimitBytes(20_000L << 20)).isEqualTo(15_552L << 20);
+    }
+
+    @Test
+    void youngGenerationStopsFillsOnlyIfItSurvivesACollection() {
+        usedBytes = LIMIT_BYTES - 1;
+        youngBytes = 2;
+        monitor.takeSample();
+        monitor.takeSample();
+        assertThat(reports).isEmpty();
+
+        collection.complete(null);
+        monitor.takeSample();
+        monitor.takeSample();
+        assertThat(reports).containsExactly(true);
+
+        youngBytes = 0;
+        monitor.takeSample();
+        assertThat(reports).containsExactly(true, false);
     }
 
     @Test
