@@ -9,6 +9,7 @@ import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.cut.Cut;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
@@ -16,7 +17,10 @@ import io.ruthven.simulator.cluster.SimulatedSubscriber;
 import io.ruthven.storage.file.MemoryDirectory;
 import io.ruthven.storage.log.LogReader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -181,6 +185,26 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
         assertThat(cluster.awaitResult(
                         client.createCutAt("past", cluster.getModel().getPosition() - 1)))
                 .isPresent();
+    }
+
+    @Test
+    void manyConsumersShareCuts() {
+        List<CompletableFuture<Optional<Cut>>> calls = new ArrayList<>();
+        List<Long> minPositions = new ArrayList<>();
+        for (int index = 0; index < 40; index++) {
+            minPositions.add(scenario.submitCommand(scenario.createFill()).position());
+            calls.add(startPinnedClient(cluster, learners.get(index % learners.size()))
+                    .createCut("shared-" + index));
+            cluster.runFor(Duration.ofMillis(20));
+        }
+
+        List<Long> positions = calls.stream()
+                .map(call -> cluster.awaitResult(call).orElseThrow().getPosition())
+                .toList();
+        assertThat(positions)
+                .zipSatisfy(
+                        minPositions, (position, min) -> assertThat(position).isGreaterThan(min));
+        assertThat(Set.copyOf(positions)).hasSizeLessThan(12);
     }
 
     @Test

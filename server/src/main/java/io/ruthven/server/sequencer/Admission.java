@@ -39,6 +39,7 @@ final class Admission {
     private final ReadBarriers barriers;
     private final Proposals proposals;
     private final AttemptFence fence;
+    private final CutBatcher cutBatcher = new CutBatcher();
     private final Function<SubmittedBatch, @Nullable Failure> resourceCheck;
     private final ArrayDeque<SubmissionQueue> activeQueues = new ArrayDeque<>();
     private final List<SubmissionCodec> codecs = new ArrayList<>();
@@ -76,7 +77,7 @@ final class Admission {
     void addSubmission(Submission submission) {
         submissionCount++;
         SubmissionQueue queue = submission.getQueue();
-        if (queue.isEmpty()) {
+        if (queue.isEmpty() && !cutBatcher.tryHold(submission)) {
             activeQueues.add(queue);
         }
         for (int index = 0; index < submission.batches.size(); index++) {
@@ -85,7 +86,8 @@ final class Admission {
     }
 
     /** Gives each connection one turn. Returns whether any batch left its queue or started its lookups. */
-    boolean admitBatches() {
+    boolean admitBatches(long nowNs) {
+        cutBatcher.releaseIfDue(nowNs, activeQueues);
         updateResolvers();
         hasStartedCheck = false;
         int byteCount = 0;

@@ -232,7 +232,7 @@ public final class Sequencer {
         long nowNs = clock.getMonotonicNs();
         boolean madeProgress = applier.applyCommittedEntries();
         publishLeaderChange();
-        madeProgress |= admission.admitBatches();
+        madeProgress |= admission.admitBatches(nowNs);
         if (raft.canPropose()) {
             proposals.proposeIfDue(nowNs);
         }

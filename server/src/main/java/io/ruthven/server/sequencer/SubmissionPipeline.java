@@ -63,6 +63,11 @@ public final class SubmissionPipeline {
         advanceSubmissions();
     }
 
+    /** Marks the session as forwarded by a learner, before its first submission. */
+    public void markAsFromLearner() {
+        queue.isFromLearner = true;
+    }
+
     void completeLookup(SubmittedBatch batch) {
         countLookups(batch, -1);
         advanceSubmissions();

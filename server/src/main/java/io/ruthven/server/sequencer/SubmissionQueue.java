@@ -11,6 +11,9 @@ final class SubmissionQueue {
     final String principal;
     final CommandPermissions permissions;
 
+    /** Set before the first submission. */
+    boolean isFromLearner;
+
     /** Whether the first batch has started the check of its watermark, and whether that check is incomplete. */
     boolean watermarkChecked;
 

@@ -215,6 +215,7 @@ final class Session implements ConnectionHandler {
         } else if (AccessRules.allowsCategory(client.role(), CommandType.Category.CUT)) {
             // A learner obtains only cuts, whichever principal it names.
             submissions = createPipeline(new Principal(client.name(), Role.READER));
+            submissions.markAsFromLearner();
         }
         forwarder = null;
         return new Response.Done();
