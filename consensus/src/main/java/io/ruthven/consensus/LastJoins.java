@@ -43,7 +43,10 @@ final class LastJoins {
         long startIndex = RaftNode.NO_INDEX;
         while (isScanNeeded && !isKnown() && firstUnreadIndex > startIndex) {
             startIndex = firstUnreadIndex;
-            log.getEntries(startIndex, lastUnreadIndex, SCAN_BATCH_BYTES).forEach(this::onEntryRead);
+            firstUnreadIndex = log.findJoinCandidate(startIndex);
+if (firstUnreadIndex <= lastUnreadIndex) {
+log.getEntries(firstUnreadIndex, lastUnreadIndex, SCAN_BATCH_BYTES).forEach(this::onEntryRead);
+}
         }
     }
 

@@ -57,4 +57,12 @@ public interface RaftLog {
 
     /** Discards every entry and sets the base to a durable checkpoint's {@code index} and {@code term}. */
     void reset(long index, long term);
+
+    /**
+     * Returns an index from {@code firstIndex} on, possibly beyond the log's end. No entry between the two that was on
+     * the disk at the start is a JOIN.
+     */
+    default long findJoinCandidate(long firstIndex) {
+        return firstIndex;
+    }
 }

@@ -46,7 +46,10 @@ public final class TlsCredentials implements TlsEngineFactory {
         return loadContexts().getJdkContext();
     }
 
-    /** Returns when the first certificate of the chain expires, its trusted authority included. */
+    /** Does the slow part of the first connection, which may load a native library. */
+public void prepareEngines() { loadContexts().getEngineFactory(); }
+
+/** Returns when the first certificate of the chain expires, its trusted authority included. */
     public Instant loadExpiryTime() {
         KeyMaterial current = loader.get();
         List<X509Certificate> chain = Stream.of(current.identity().getCertificateChain())

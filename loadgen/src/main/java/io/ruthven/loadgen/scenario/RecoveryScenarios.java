@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 public final class RecoveryScenarios {
     private static final Duration REJOIN_TIMEOUT = Duration.ofMinutes(10);
 
-    /** The default of {@code server.checkpoint_commands}. */
+    /** The default of {@code server.checkpoint_commands}, which is the longest interval. */
     private static final long CHECKPOINT_COMMAND_COUNT = 8_000_000;
 
     private static final double WORST_PHASE = 0.98;

@@ -1,5 +1,6 @@
 package io.ruthven.server.process;
 
+import io.ruthven.client.config.TlsCredentials;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ReplicaAddress;
@@ -54,7 +55,12 @@ public final class ReplicaProcess {
         directory = DiskDirectory.open(dataDirectory);
 
         platform = config.openPlatform(this::onFatalError);
-        if (settings.pretouchBytes() > 0) {
+        TlsCredentials tls = config.getTlsCredentials();
+if (tls != null) {
+// Otherwise the sequencer does this after the log recovery, before it can connect to a peer.
+platform.startWorkerPool("tls-loader", 1).execute(tls::prepareEngines);
+}
+if (settings.pretouchBytes() > 0) {
             HeapPretouch.touchYoungGeneration();
             EventLoop pretouchLoop = platform.startEventLoop("pretouch", 0);
             pretouchLoop.execute(() -> {

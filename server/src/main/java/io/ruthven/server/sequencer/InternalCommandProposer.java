@@ -1,6 +1,8 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.ReplicatedLog;
+import io.ruthven.runtime.Platform;
+import io.ruthven.runtime.Clock;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Genesis;
@@ -15,30 +17,33 @@ final class InternalCommandProposer {
     private final ReplicatedLog raft;
     private final SegmentedLog log;
     private final Applier applier;
-    private final SequencerSettings settings;
+    private final CheckpointSchedule schedule;
+private final Clock clock;
     private final RandomGenerator random;
-    private long checkpointPosition;
+    
     private long checkpointIndex;
     private long proposedTerm;
     private long proposedIndex;
 
     InternalCommandProposer(
-            ReplicatedLog raft, SegmentedLog log, Applier applier, SequencerSettings settings, RandomGenerator random) {
+            ReplicatedLog raft, SegmentedLog log, Applier applier, SequencerSettings settings, Platform platform) {
         this.raft = raft;
         this.log = log;
         this.applier = applier;
-        this.settings = settings;
-        this.random = random;
+        schedule = new CheckpointSchedule(settings);
+clock = platform.getClock();
+random = platform.getRandom();
     }
 
     /** Records that the applied state is that of a checkpoint. */
     void recordCheckpoint() {
-        checkpointPosition = applier.getState().getPosition();
+        schedule.recordStart(applier.getState().getPosition(), clock.getMonotonicNs());
         checkpointIndex = raft.getAppliedIndex();
     }
 
-    long getCheckpointPosition() {
-        return checkpointPosition;
+    void recordDurableCheckpoint(long position) { schedule.recordCompletion(position, clock.getMonotonicNs()); }
+
+long getCheckpointPosition() { return schedule.getPosition();
     }
 
     /** {@code commonVersion} is the highest state machine version that every voter accepts. */
@@ -49,8 +54,7 @@ final class InternalCommandProposer {
         }
         if (!applier.isReadyToLead() || commonVersion > applier.getState().getVersion()) {
             proposeGenesis(commonVersion);
-        } else if (applier.getWatermark().position() - checkpointPosition >= settings.checkpointCommandCount()
-                || log.getBytesAfter(checkpointIndex) >= settings.checkpointLogBytes()
+        } else if (schedule.isDue(applier.getWatermark().position(), log.getBytesAfter(checkpointIndex), clock.getMonotonicNs())
                 || applier.getState().isCheckpointDue()) {
             proposeCommands(new Checkpoint());
         }

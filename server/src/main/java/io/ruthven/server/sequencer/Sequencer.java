@@ -132,7 +132,7 @@ public final class Sequencer {
         barriers = new ReadBarriers(raft, applier, clock);
         admission = new Admission(raft, applier, barriers, proposals, this::checkResources);
         internalCommands =
-                new InternalCommandProposer(raft, environment.log, applier, settings.sequencer(), platform.getRandom());
+                new InternalCommandProposer(raft, environment.log, applier, settings.sequencer(), platform);
         audit = new ChecksumAudit(raft, applier, environment.loop);
         Executor queryWorkers = platform.startWorkerPool("query", 2);
         marksRestorer = new MarksRestorer(raft, applier, store, environment.loop);
@@ -288,6 +288,7 @@ public final class Sequencer {
         }
         if (current.isServing() != notice.isServing()) {
             role.onServingChanged();
+LOG.info("{} serving at position {}", current.isServing() ? "Started" : "Stopped", applier.getWatermark().position());
         }
         notice = current;
     }
@@ -318,6 +319,7 @@ public final class Sequencer {
     }
 
     private void reportCheckpoint(long position, String checksum) {
+internalCommands.recordDurableCheckpoint(position);
         audit.reportChecksum(
                 new ChecksumReport(Subject.CHECKPOINT, position, environment.replicaId, 0, checksum), null);
     }
@@ -356,8 +358,8 @@ public final class Sequencer {
         private void onStateLoaded(LoadedState state) {
             state.stateMachine().setListener(this);
             onVersionActivated(state.stateMachine().getVersion());
-            applier.installState(state);
-
+            LOG.info("Loaded the state at position {}", state.stateMachine().getPosition());
+applier.installState(state);
             internalCommands.recordCheckpoint();
             if (!state.checksum().isEmpty()) {
                 reportCheckpoint(state.stateMachine().getPosition(), state.checksum());

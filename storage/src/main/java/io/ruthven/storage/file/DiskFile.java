@@ -11,6 +11,9 @@ import java.util.function.Consumer;
 final class DiskFile implements DataFile {
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
     private static final int MAX_READ_BYTES = 2 * IoPacer.STEP_BYTES;
+
+/** Only the recovery of the log reads this much at once, and no log sync can queue behind it. */
+private static final int MIN_RECOVERY_READ_BYTES = 16 << 20;
     private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER = ThreadLocal.withInitial(
             () -> ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
 
@@ -51,9 +54,8 @@ final class DiskFile implements DataFile {
 
     private void readFully(long fileOffset, byte[] target, int offset, int length) {
         ByteBuffer buffer = ALIGNED_BUFFER.get();
-        try {
-            for (int done = 0; done < length; ) {
-                buffer.clear().limit(Math.min(length - done, MAX_READ_BYTES));
+        int maxBytes = length < MIN_RECOVERY_READ_BYTES ? MAX_READ_BYTES : MAX_TRANSFER_BYTES;
+try { for (int done = 0; done < length; ) { buffer.clear().limit(Math.min(length - done, maxBytes));
                 int byteCount = channel.read(buffer, fileOffset + done);
                 if (byteCount <= 0 || byteCount % BLOCK_BYTES != 0) {
                     throw new CorruptFileException(name, "is shorter than " + (fileOffset + length) + " bytes");

@@ -1,5 +1,9 @@
 package io.ruthven.storage.log;
 
+import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.EntryType;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.log.BlockBuffer.StoredBatch;
 import io.ruthven.storage.sealed.SealedFileNames;
@@ -17,7 +21,8 @@ final class LogRecovery {
     private final List<Segment> segments = new ArrayList<>();
     private final List<@Nullable BlockHeader> firstHeaders = new ArrayList<>();
     private final BlockBuffer buffer = new BlockBuffer();
-    private final TermIndex termIndex;
+    private final NavigableSet<Long> joinIndexes = new TreeSet<>();
+private final TermIndex termIndex;
     private final ExtentIndex extentIndex;
 
     /** The log consists of the elements of {@code segments} from {@code liveStart} up to {@code liveEnd}. */
@@ -69,7 +74,10 @@ final class LogRecovery {
         return liveEnd > liveStart ? segments.get(liveEnd - 1) : null;
     }
 
-    int getTailBlockCount() {
+    /** Includes the JOINs that a later batch has replaced. */
+NavigableSet<Long> getJoinIndexes() { return joinIndexes; }
+
+int getTailBlockCount() {
         return tailBlockCount;
     }
 
@@ -144,7 +152,8 @@ final class LogRecovery {
                 break;
             }
             termIndex.truncateAfter(batch.previousIndex());
-            batch.entries().forEach(entry -> termIndex.appendTerm(entry.term()));
+            for (LogEntry entry : batch.entries()) { termIndex.appendTerm(entry.term());
+if (entry.type() == EntryType.JOIN) { joinIndexes.add(entry.index()); } }
             blockCount = stored.endBlock();
             extentIndex.addBatch(segment, batch, blockCount);
         }

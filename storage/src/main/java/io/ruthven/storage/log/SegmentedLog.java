@@ -1,5 +1,7 @@
 package io.ruthven.storage.log;
 
+import java.util.Objects;
+import java.util.NavigableSet;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.LogEntry;
@@ -29,6 +31,7 @@ public final class SegmentedLog implements RaftLog {
     private final HardStateFile hardStateFile;
     private final LogWriter writer;
     private final ColdReader coldReader;
+private final NavigableSet<Long> recoveredJoinIndexes;
     private TailCache tailCache;
     private volatile @Nullable HardState hardState;
     private int formatVersion;
@@ -53,7 +56,8 @@ public final class SegmentedLog implements RaftLog {
         hardStateFile = new HardStateFile(directory);
         LogRecovery recovery = new LogRecovery(directory, termIndex, extentIndex);
         verifyBase(recovery, checkpoints);
-        hardState = hardStateFile.getHardState();
+        recoveredJoinIndexes = recovery.getJoinIndexes();
+hardState = hardStateFile.getHardState();
         formatVersion = hardStateFile.getFormatVersion();
         if (hardState != null && recovery.getCorruption() != null) {
             LOG.error(
@@ -121,8 +125,9 @@ public final class SegmentedLog implements RaftLog {
         return writer.getProgress().operationCount() >= lastHardStateOperation;
     }
 
-    @Override
-    public long getBaseIndex() {
+    @Override public long findJoinCandidate(long firstIndex) { return Objects.requireNonNullElse(recoveredJoinIndexes.ceiling(firstIndex), Long.MAX_VALUE); }
+
+@Override public long getBaseIndex() {
         return baseIndex;
     }
 

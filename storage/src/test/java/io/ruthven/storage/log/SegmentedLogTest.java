@@ -1,5 +1,7 @@
 package io.ruthven.storage.log;
 
+import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.EntryType;
 import static io.ruthven.storage.log.LogFixture.createEntry;
 import static io.ruthven.storage.log.LogFixture.createHardState;
 import static io.ruthven.storage.log.LogFixture.createWithEntries;
@@ -47,7 +49,20 @@ class SegmentedLogTest {
     }
 
     @Test
-    void savesHardStateWithOneWriteAndOneSync() {
+void findsRecoveredJoinsWithoutReading() {
+LogFixture fixture = createWithEntries(1, 20);
+for (long index : List.of(21L, 42L)) {
+fixture.log.append(new LogEntry(index, 1, EntryType.JOIN, new byte[20]));
+fixture.appendDurably(20);
+}
+
+fixture.reopenLog();
+
+assertThat(List.of(1L, 21L, 22L, 42L, 43L)).map(fixture.log::findJoinCandidate).containsExactly(21L, 21L, 42L, 42L, Long.MAX_VALUE);
+}
+
+@Test
+void savesHardStateWithOneWriteAndOneSync() {
         LogFixture fixture = createWithEntries(1, 1);
         long mutationCount = fixture.directory.getMutationCount();
         fixture.log.saveHardState(createHardState(2));
