@@ -117,7 +117,12 @@ final class CommandSender {
     }
 
     void checkTimeouts(long nowNs) {
-        router.checkTimeouts(nowNs, (inFlight.isEmpty() || isDraining) ? 0 : queue.getPendingCommandCount());
+        checkRoute(nowNs);
+long remainingNs = router.getRemainingNs(nowNs);
+if (remainingNs > 0 && remainingNs < RuthvenClient.TICK_INTERVAL_NS) {
+// A change of route takes two timeouts, and waiting for the next tick would lengthen each.
+loop.schedule(remainingNs, () -> checkRoute(clock.getMonotonicNs()));
+}
         onSessionsChanged();
         queue.drainBatches(unsent, nowNs);
         Failure refusal = sessions.findPermanentFailure();
@@ -133,7 +138,11 @@ final class CommandSender {
         sendBatches();
     }
 
-    void close() {
+    private void checkRoute(long nowNs) {
+router.checkTimeouts(nowNs, (inFlight.isEmpty() || isDraining) ? 0 : queue.getPendingCommandCount());
+}
+
+void close() {
         queue.drainBatches(unsent, clock.getMonotonicNs());
         abandonBatches(Reason.CLIENT_CLOSED, batch -> true);
     }

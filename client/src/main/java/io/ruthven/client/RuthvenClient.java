@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * always completes normally; other futures fail with {@link RequestFailedException}.
  */
 public final class RuthvenClient implements AutoCloseable {
-    private static final long TICK_INTERVAL_NS = 25_000_000;
+    static final long TICK_INTERVAL_NS = 25_000_000;
 
     private final Platform platform;
     private final boolean ownsPlatform;

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ForwardingScenarioTest extends ThreeReplicaFixture {
     @ParameterizedTest
     @CsvSource({"true,true", "true,false", "false,true"})
-    void unreachableLeaderCostsLessThan200Ms(boolean dropsRequests, boolean dropsResponses) {
+    void unreachableLeaderCostsLessThan140Ms(boolean dropsRequests, boolean dropsResponses) {
         scenario.commitFills(5);
         long term = a.getLeaderTerm();
         long startNs = cluster.getScheduler().getNowNs();
@@ -30,8 +30,8 @@ class ForwardingScenarioTest extends ThreeReplicaFixture {
         scenario.commitFills(1);
 
         assertThat(Duration.ofNanos(cluster.getScheduler().getNowNs() - startNs))
-                .isLessThan(Duration.ofMillis(200));
-        assertThat(a.getLeaderTerm()).isEqualTo(term);
+                .isLessThan(Duration.ofMillis(140));
+assertThat(a.getLeaderTerm()).isEqualTo(term);
     }
 
     @Test
