@@ -39,6 +39,7 @@ FAULTS = {
     "follower-link": {1: Step(Machine.limit_link)},
     "follower-disk": {1: Step(Machine.limit_disk)},
     "follower-cpu": {1: Step(Machine.limit_cpu)},
+    "follower-kill": {1: Step(Machine.kill_replica, end_s=0.2)},
     "follower-stop": {1: Step(Machine.terminate_replica, end_s=2)},
     "resume": {1: Step(Machine.kill_replica, -1, 9), 0: Step(Machine.kill_replica, 0, 0.2)},
     "replace": {1: Step(Machine.lose_machine, -1, 1), 2: Step(Machine.lose_power, 0, 1)},

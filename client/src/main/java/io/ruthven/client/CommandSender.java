@@ -71,7 +71,13 @@ final class CommandSender {
     private long attempt;
     private long lastProgressNs;
 
-    /** Not zero after a refusal; then only one batch is in flight, which spares an overloaded leader. */
+    /**
+     * Until a retry has its first result, only one batch is in flight. That spares an overloaded leader, and after a failover
+     * no client's oldest commands queue behind another client's whole backlog.
+     */
+    private boolean isProbing;
+
+    /** Not zero after a refusal. */
     private long retryDelayNs;
 
     private boolean isBackingOff;
@@ -118,11 +124,11 @@ final class CommandSender {
 
     void checkTimeouts(long nowNs) {
         checkRoute(nowNs);
-long remainingNs = router.getRemainingNs(nowNs);
-if (remainingNs > 0 && remainingNs < RuthvenClient.TICK_INTERVAL_NS) {
-// A change of route takes two timeouts, and waiting for the next tick would lengthen each.
-loop.schedule(remainingNs, () -> checkRoute(clock.getMonotonicNs()));
-}
+        long remainingNs = router.getRemainingNs(nowNs);
+        if (remainingNs > 0 && remainingNs < RuthvenClient.TICK_INTERVAL_NS) {
+            // A change of route takes two timeouts, and waiting for the next tick would lengthen each.
+            loop.schedule(remainingNs, () -> checkRoute(clock.getMonotonicNs()));
+        }
         onSessionsChanged();
         queue.drainBatches(unsent, nowNs);
         Failure refusal = sessions.findPermanentFailure();
@@ -139,17 +145,17 @@ loop.schedule(remainingNs, () -> checkRoute(clock.getMonotonicNs()));
     }
 
     private void checkRoute(long nowNs) {
-router.checkTimeouts(nowNs, (inFlight.isEmpty() || isDraining) ? 0 : queue.getPendingCommandCount());
-}
+        router.checkTimeouts(nowNs, (inFlight.isEmpty() || isDraining) ? 0 : queue.getPendingCommandCount());
+    }
 
-void close() {
+    void close() {
         queue.drainBatches(unsent, clock.getMonotonicNs());
         abandonBatches(Reason.CLIENT_CLOSED, batch -> true);
     }
 
     /** Without a leader, commands stay in the queue, where they merge into large batches for the retry burst. */
     private void sendBatches() {
-        if (target == null || isDraining || isBackingOff || (retryDelayNs > 0 && !inFlight.isEmpty())) {
+        if (target == null || isDraining || isBackingOff || (isProbing && !inFlight.isEmpty())) {
             return;
         }
         long nowNs = clock.getMonotonicNs();
@@ -159,7 +165,7 @@ void close() {
             return;
         }
         queue.drainBatches(unsent, nowNs);
-        while (!unsent.isEmpty() && (retryDelayNs == 0 || inFlight.isEmpty())) {
+        while (!unsent.isEmpty() && (!isProbing || inFlight.isEmpty())) {
             CommandBatch batch = unsent.remove();
             if (batch.wasSent() && retryDelayNs == 0) {
                 mergeFollowingBatches(batch);
@@ -250,7 +256,8 @@ void close() {
         if (isDraining) {
             onSessionsChanged();
         }
-        if (retryDelayNs > 0 || isSendScheduled) {
+        if (isProbing || isSendScheduled) {
+            isProbing = false;
             retryDelayNs = 0;
             sendBatches();
         }
@@ -275,6 +282,7 @@ void close() {
         while (!inFlight.isEmpty()) {
             unsent.addFirst(inFlight.removeLast());
         }
+        isProbing = !unsent.isEmpty();
     }
 
     private void abandonBatches(Reason reason, Predicate<CommandBatch> filter) {

@@ -122,12 +122,14 @@ final class SubmissionRouter {
     }
 
     /** Returns the time until {@link #checkTimeouts} would probe or change route; not positive if neither is pending. */
-long getRemainingNs(long nowNs) {
-if (silence == null) { return 0; }
-return (silence.alternative == null ? silence.startNs + silence.timeoutNs : silence.switchNs) - nowNs;
-}
+    long getRemainingNs(long nowNs) {
+        if (silence == null) {
+            return 0;
+        }
+        return (silence.alternative == null ? silence.startNs + silence.timeoutNs : silence.switchNs) - nowNs;
+    }
 
-private void probeFollowers(Silence current, long sentNs) {
+    private void probeFollowers(Silence current, long sentNs) {
         for (ReplicaSession session : sessions.getSessions()) {
             if (current.route == null || current.route.session != session) {
                 session.confirmLeader(() -> {

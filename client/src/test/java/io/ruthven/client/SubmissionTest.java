@@ -52,6 +52,9 @@ class SubmissionTest {
         Call retry = successor.takeCall();
         assertThat(retry.getSubmit().term()).isEqualTo(2);
         assertThat(retry.decodeCommands()).containsExactly(createFill("a"));
+        assertThat(successor.hasCall())
+                .as("a second batch before the first result")
+                .isFalse();
         retry.sendResults(7, Result.ofDuplicate(5));
         stale.sendResults(5, Result.ofApplied(5));
         assertThat(first).isCompletedWithValue(Result.ofDuplicate(5));

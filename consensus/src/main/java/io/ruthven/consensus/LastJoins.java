@@ -44,9 +44,10 @@ final class LastJoins {
         while (isScanNeeded && !isKnown() && firstUnreadIndex > startIndex) {
             startIndex = firstUnreadIndex;
             firstUnreadIndex = log.findJoinCandidate(startIndex);
-if (firstUnreadIndex <= lastUnreadIndex) {
-log.getEntries(firstUnreadIndex, lastUnreadIndex, SCAN_BATCH_BYTES).forEach(this::onEntryRead);
-}
+            if (firstUnreadIndex <= lastUnreadIndex) {
+                log.getEntries(firstUnreadIndex, lastUnreadIndex, SCAN_BATCH_BYTES)
+                        .forEach(this::onEntryRead);
+            }
         }
     }
 

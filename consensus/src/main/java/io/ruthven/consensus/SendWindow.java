@@ -12,6 +12,9 @@ final class SendWindow {
     private static final int MAX_MESSAGES = 1024;
     private static final int MIN_TRANSIT_BYTES = 128 << 10;
 
+    /** A new leader begins with its clients' backlog, and has measured no link yet. */
+    private static final int INITIAL_TRANSIT_BYTES = 1 << 20;
+
     private record SentMessage(long lastIndex, int byteCount) {}
 
     private final RaftSettings settings;
@@ -20,7 +23,7 @@ final class SendWindow {
     private long transitBytes;
     private long undurableBytes;
     private long periodStartNs;
-    private long periodBytes;
+    private long periodBytes = INITIAL_TRANSIT_BYTES;
     private long previousPeriodBytes;
 
     SendWindow(RaftSettings settings) {

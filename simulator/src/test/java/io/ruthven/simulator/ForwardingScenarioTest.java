@@ -31,7 +31,7 @@ class ForwardingScenarioTest extends ThreeReplicaFixture {
 
         assertThat(Duration.ofNanos(cluster.getScheduler().getNowNs() - startNs))
                 .isLessThan(Duration.ofMillis(140));
-assertThat(a.getLeaderTerm()).isEqualTo(term);
+        assertThat(a.getLeaderTerm()).isEqualTo(term);
     }
 
     @Test

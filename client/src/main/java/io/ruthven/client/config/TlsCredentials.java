@@ -47,9 +47,11 @@ public final class TlsCredentials implements TlsEngineFactory {
     }
 
     /** Does the slow part of the first connection, which may load a native library. */
-public void prepareEngines() { loadContexts().getEngineFactory(); }
+    public void prepareEngines() {
+        loadContexts().getEngineFactory();
+    }
 
-/** Returns when the first certificate of the chain expires, its trusted authority included. */
+    /** Returns when the first certificate of the chain expires, its trusted authority included. */
     public Instant loadExpiryTime() {
         KeyMaterial current = loader.get();
         List<X509Certificate> chain = Stream.of(current.identity().getCertificateChain())

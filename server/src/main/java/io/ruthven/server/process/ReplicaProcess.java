@@ -1,9 +1,9 @@
 package io.ruthven.server.process;
 
-import io.ruthven.client.config.TlsCredentials;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.client.config.TlsCredentials;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
@@ -56,11 +56,11 @@ public final class ReplicaProcess {
 
         platform = config.openPlatform(this::onFatalError);
         TlsCredentials tls = config.getTlsCredentials();
-if (tls != null) {
-// Otherwise the sequencer does this after the log recovery, before it can connect to a peer.
-platform.startWorkerPool("tls-loader", 1).execute(tls::prepareEngines);
-}
-if (settings.pretouchBytes() > 0) {
+        if (tls != null) {
+            // Otherwise the sequencer does this after the log recovery, before it can connect to a peer.
+            platform.startWorkerPool("tls-loader", 1).execute(tls::prepareEngines);
+        }
+        if (settings.pretouchBytes() > 0) {
             HeapPretouch.touchYoungGeneration();
             EventLoop pretouchLoop = platform.startEventLoop("pretouch", 0);
             pretouchLoop.execute(() -> {

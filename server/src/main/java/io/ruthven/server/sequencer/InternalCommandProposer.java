@@ -1,11 +1,11 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.ReplicatedLog;
-import io.ruthven.runtime.Platform;
-import io.ruthven.runtime.Clock;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Genesis;
+import io.ruthven.runtime.Clock;
+import io.ruthven.runtime.Platform;
 import io.ruthven.server.settings.SequencerSettings;
 import io.ruthven.state.StateMachine;
 import io.ruthven.storage.log.SegmentedLog;
@@ -18,9 +18,9 @@ final class InternalCommandProposer {
     private final SegmentedLog log;
     private final Applier applier;
     private final CheckpointSchedule schedule;
-private final Clock clock;
+    private final Clock clock;
     private final RandomGenerator random;
-    
+
     private long checkpointIndex;
     private long proposedTerm;
     private long proposedIndex;
@@ -31,8 +31,8 @@ private final Clock clock;
         this.log = log;
         this.applier = applier;
         schedule = new CheckpointSchedule(settings);
-clock = platform.getClock();
-random = platform.getRandom();
+        clock = platform.getClock();
+        random = platform.getRandom();
     }
 
     /** Records that the applied state is that of a checkpoint. */
@@ -41,9 +41,12 @@ random = platform.getRandom();
         checkpointIndex = raft.getAppliedIndex();
     }
 
-    void recordDurableCheckpoint(long position) { schedule.recordCompletion(position, clock.getMonotonicNs()); }
+    void recordDurableCheckpoint(long position) {
+        schedule.recordCompletion(position, clock.getMonotonicNs());
+    }
 
-long getCheckpointPosition() { return schedule.getPosition();
+    long getCheckpointPosition() {
+        return schedule.getPosition();
     }
 
     /** {@code commonVersion} is the highest state machine version that every voter accepts. */
@@ -54,7 +57,8 @@ long getCheckpointPosition() { return schedule.getPosition();
         }
         if (!applier.isReadyToLead() || commonVersion > applier.getState().getVersion()) {
             proposeGenesis(commonVersion);
-        } else if (schedule.isDue(applier.getWatermark().position(), log.getBytesAfter(checkpointIndex), clock.getMonotonicNs())
+        } else if (schedule.isDue(
+                        applier.getWatermark().position(), log.getBytesAfter(checkpointIndex), clock.getMonotonicNs())
                 || applier.getState().isCheckpointDue()) {
             proposeCommands(new Checkpoint());
         }

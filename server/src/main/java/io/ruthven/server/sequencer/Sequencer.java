@@ -131,8 +131,7 @@ public final class Sequencer {
                 store::getUnwrittenCheckpointCount);
         barriers = new ReadBarriers(raft, applier, clock);
         admission = new Admission(raft, applier, barriers, proposals, this::checkResources);
-        internalCommands =
-                new InternalCommandProposer(raft, environment.log, applier, settings.sequencer(), platform);
+        internalCommands = new InternalCommandProposer(raft, environment.log, applier, settings.sequencer(), platform);
         audit = new ChecksumAudit(raft, applier, environment.loop);
         Executor queryWorkers = platform.startWorkerPool("query", 2);
         marksRestorer = new MarksRestorer(raft, applier, store, environment.loop);
@@ -288,7 +287,10 @@ public final class Sequencer {
         }
         if (current.isServing() != notice.isServing()) {
             role.onServingChanged();
-LOG.info("{} serving at position {}", current.isServing() ? "Started" : "Stopped", applier.getWatermark().position());
+            LOG.info(
+                    "{} serving at position {}",
+                    current.isServing() ? "Started" : "Stopped",
+                    applier.getWatermark().position());
         }
         notice = current;
     }
@@ -319,7 +321,7 @@ LOG.info("{} serving at position {}", current.isServing() ? "Started" : "Stopped
     }
 
     private void reportCheckpoint(long position, String checksum) {
-internalCommands.recordDurableCheckpoint(position);
+        internalCommands.recordDurableCheckpoint(position);
         audit.reportChecksum(
                 new ChecksumReport(Subject.CHECKPOINT, position, environment.replicaId, 0, checksum), null);
     }
@@ -359,7 +361,7 @@ internalCommands.recordDurableCheckpoint(position);
             state.stateMachine().setListener(this);
             onVersionActivated(state.stateMachine().getVersion());
             LOG.info("Loaded the state at position {}", state.stateMachine().getPosition());
-applier.installState(state);
+            applier.installState(state);
             internalCommands.recordCheckpoint();
             if (!state.checksum().isEmpty()) {
                 reportCheckpoint(state.stateMachine().getPosition(), state.checksum());

@@ -22,9 +22,11 @@ class CheckpointScheduleTest {
         "16000000, 250, 500, 4000000",
         "1000, 1, 0, 1000"
     })
-    void intervalGrowsWithRateAndWriteDuration(int maxCommandCount, int commandsPerMs, int writeMs, long expectedCount) {
+    void intervalGrowsWithRateAndWriteDuration(
+            int maxCommandCount, int commandsPerMs, int writeMs, long expectedCount) {
         Map<String, String> entries = Map.of("checkpoint_commands", String.valueOf(maxCommandCount));
-        var schedule = new CheckpointSchedule(ReplicaSettings.parse(entries, 8, false).sequencer());
+        var schedule =
+                new CheckpointSchedule(ReplicaSettings.parse(entries, 8, false).sequencer());
         schedule.recordStart(POSITION, 0);
 
         long elapsedMs = 0;

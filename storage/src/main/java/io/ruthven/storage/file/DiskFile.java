@@ -12,8 +12,9 @@ final class DiskFile implements DataFile {
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
     private static final int MAX_READ_BYTES = 2 * IoPacer.STEP_BYTES;
 
-/** Only the recovery of the log reads this much at once, and no log sync can queue behind it. */
-private static final int MIN_RECOVERY_READ_BYTES = 16 << 20;
+    /** Only the recovery of the log reads this much at once, and no log sync can queue behind it. */
+    private static final int MIN_RECOVERY_READ_BYTES = 16 << 20;
+
     private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER = ThreadLocal.withInitial(
             () -> ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
 
@@ -55,7 +56,9 @@ private static final int MIN_RECOVERY_READ_BYTES = 16 << 20;
     private void readFully(long fileOffset, byte[] target, int offset, int length) {
         ByteBuffer buffer = ALIGNED_BUFFER.get();
         int maxBytes = length < MIN_RECOVERY_READ_BYTES ? MAX_READ_BYTES : MAX_TRANSFER_BYTES;
-try { for (int done = 0; done < length; ) { buffer.clear().limit(Math.min(length - done, maxBytes));
+        try {
+            for (int done = 0; done < length; ) {
+                buffer.clear().limit(Math.min(length - done, maxBytes));
                 int byteCount = channel.read(buffer, fileOffset + done);
                 if (byteCount <= 0 || byteCount % BLOCK_BYTES != 0) {
                     throw new CorruptFileException(name, "is shorter than " + (fileOffset + length) + " bytes");

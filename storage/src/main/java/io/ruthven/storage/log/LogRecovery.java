@@ -1,16 +1,16 @@
 package io.ruthven.storage.log;
 
-import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.EntryType;
-import java.util.TreeSet;
-import java.util.NavigableSet;
+import io.ruthven.consensus.LogEntry;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.log.BlockBuffer.StoredBatch;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,7 @@ final class LogRecovery {
     private final List<@Nullable BlockHeader> firstHeaders = new ArrayList<>();
     private final BlockBuffer buffer = new BlockBuffer();
     private final NavigableSet<Long> joinIndexes = new TreeSet<>();
-private final TermIndex termIndex;
+    private final TermIndex termIndex;
     private final ExtentIndex extentIndex;
 
     /** The log consists of the elements of {@code segments} from {@code liveStart} up to {@code liveEnd}. */
@@ -75,9 +75,11 @@ private final TermIndex termIndex;
     }
 
     /** Includes the JOINs that a later batch has replaced. */
-NavigableSet<Long> getJoinIndexes() { return joinIndexes; }
+    NavigableSet<Long> getJoinIndexes() {
+        return joinIndexes;
+    }
 
-int getTailBlockCount() {
+    int getTailBlockCount() {
         return tailBlockCount;
     }
 
@@ -152,8 +154,12 @@ int getTailBlockCount() {
                 break;
             }
             termIndex.truncateAfter(batch.previousIndex());
-            for (LogEntry entry : batch.entries()) { termIndex.appendTerm(entry.term());
-if (entry.type() == EntryType.JOIN) { joinIndexes.add(entry.index()); } }
+            for (LogEntry entry : batch.entries()) {
+                termIndex.appendTerm(entry.term());
+                if (entry.type() == EntryType.JOIN) {
+                    joinIndexes.add(entry.index());
+                }
+            }
             blockCount = stored.endBlock();
             extentIndex.addBatch(segment, batch, blockCount);
         }

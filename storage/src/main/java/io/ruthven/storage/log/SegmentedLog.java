@@ -1,7 +1,5 @@
 package io.ruthven.storage.log;
 
-import java.util.Objects;
-import java.util.NavigableSet;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.LogEntry;
@@ -12,6 +10,8 @@ import io.ruthven.storage.file.IoPacer;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ public final class SegmentedLog implements RaftLog {
     private final HardStateFile hardStateFile;
     private final LogWriter writer;
     private final ColdReader coldReader;
-private final NavigableSet<Long> recoveredJoinIndexes;
+    private final NavigableSet<Long> recoveredJoinIndexes;
     private TailCache tailCache;
     private volatile @Nullable HardState hardState;
     private int formatVersion;
@@ -57,7 +57,7 @@ private final NavigableSet<Long> recoveredJoinIndexes;
         LogRecovery recovery = new LogRecovery(directory, termIndex, extentIndex);
         verifyBase(recovery, checkpoints);
         recoveredJoinIndexes = recovery.getJoinIndexes();
-hardState = hardStateFile.getHardState();
+        hardState = hardStateFile.getHardState();
         formatVersion = hardStateFile.getFormatVersion();
         if (hardState != null && recovery.getCorruption() != null) {
             LOG.error(
@@ -125,9 +125,13 @@ hardState = hardStateFile.getHardState();
         return writer.getProgress().operationCount() >= lastHardStateOperation;
     }
 
-    @Override public long findJoinCandidate(long firstIndex) { return Objects.requireNonNullElse(recoveredJoinIndexes.ceiling(firstIndex), Long.MAX_VALUE); }
+    @Override
+    public long findJoinCandidate(long firstIndex) {
+        return Objects.requireNonNullElse(recoveredJoinIndexes.ceiling(firstIndex), Long.MAX_VALUE);
+    }
 
-@Override public long getBaseIndex() {
+    @Override
+    public long getBaseIndex() {
         return baseIndex;
     }
 

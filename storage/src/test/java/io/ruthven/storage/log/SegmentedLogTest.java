@@ -1,13 +1,13 @@
 package io.ruthven.storage.log;
 
-import io.ruthven.consensus.LogEntry;
-import io.ruthven.consensus.EntryType;
 import static io.ruthven.storage.log.LogFixture.createEntry;
 import static io.ruthven.storage.log.LogFixture.createHardState;
 import static io.ruthven.storage.log.LogFixture.createWithEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ruthven.consensus.EntryType;
+import io.ruthven.consensus.LogEntry;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.sealed.Blocks;
@@ -49,20 +49,22 @@ class SegmentedLogTest {
     }
 
     @Test
-void findsRecoveredJoinsWithoutReading() {
-LogFixture fixture = createWithEntries(1, 20);
-for (long index : List.of(21L, 42L)) {
-fixture.log.append(new LogEntry(index, 1, EntryType.JOIN, new byte[20]));
-fixture.appendDurably(20);
-}
+    void findsRecoveredJoinsWithoutReading() {
+        LogFixture fixture = createWithEntries(1, 20);
+        for (long index : List.of(21L, 42L)) {
+            fixture.log.append(new LogEntry(index, 1, EntryType.JOIN, new byte[20]));
+            fixture.appendDurably(20);
+        }
 
-fixture.reopenLog();
+        fixture.reopenLog();
 
-assertThat(List.of(1L, 21L, 22L, 42L, 43L)).map(fixture.log::findJoinCandidate).containsExactly(21L, 21L, 42L, 42L, Long.MAX_VALUE);
-}
+        assertThat(List.of(1L, 21L, 22L, 42L, 43L))
+                .map(fixture.log::findJoinCandidate)
+                .containsExactly(21L, 21L, 42L, 42L, Long.MAX_VALUE);
+    }
 
-@Test
-void savesHardStateWithOneWriteAndOneSync() {
+    @Test
+    void savesHardStateWithOneWriteAndOneSync() {
         LogFixture fixture = createWithEntries(1, 1);
         long mutationCount = fixture.directory.getMutationCount();
         fixture.log.saveHardState(createHardState(2));
