@@ -2,14 +2,16 @@
 
 import json
 import os
+import socket
 import time
 from collections.abc import Callable
 from http import HTTPStatus
-from http.client import HTTPConnection, HTTPException, HTTPMessage, HTTPSConnection
+from http.client import HTTPConnection, HTTPException, HTTPMessage
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 from ruthven._config import load_config
+from ruthven._sockets import connect_socket
 from ruthven.errors import CorruptCutError, RequestError, UnavailableError
 
 _FIRST_ATTEMPT_TIMEOUT_S = 1.0
@@ -107,13 +109,13 @@ class Transport:
         self.config = load_config(self._config_file)
         self.replica_index %= len(self.config.addresses)
         address = self.config.addresses[self.replica_index]
-        if self.config.tls_context is None:
-            self._connection = HTTPConnection(address, timeout=timeout_s)
-        else:
-            self._connection = HTTPSConnection(address, timeout=timeout_s, context=self.config.tls_context)
-            self._connection.connect()
-            _verify_common_name(self._connection.sock.getpeercert(), self.config.replica_names[address])
-        return self._connection
+        self._connection = connection = HTTPConnection(address)
+        connection.sock = connect_socket((connection.host, connection.port), timeout_s)
+        connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if self.config.tls_context is not None:
+            connection.sock = self.config.tls_context.wrap_socket(connection.sock, server_hostname=connection.host)
+            _verify_common_name(connection.sock.getpeercert(), self.config.replica_names[address])
+        return connection
 
 
 def _verify_common_name(certificate: Any, expected: str) -> None:

@@ -133,9 +133,12 @@ class Client:
         if after < 0 or (until is not None and until < after):
             raise ValueError(f"after={after} must be neither negative nor above until={until}")
         parameters = {"until": until, **_format_row_filter(account_id, instrument_id)}
+        process_id = os.getpid()
         with ThreadPoolExecutor(1) as executor:
             prefetch: Future[tuple[int, bytes]] | None = None
             while after != until:
+                if os.getpid() != process_id:
+                    raise RuntimeError("a fork does not copy a stream's thread; call stream_changes again in the child")
                 after, lines = prefetch.result() if prefetch else self._fetch_changes(after, parameters)
                 # A stream that is behind fetches the next batch while this one is parsed and used.
                 is_behind = after != until and after < self._watermark["min_position"]

@@ -39,6 +39,7 @@ public final class CsvField implements InputField {
             Pattern.compile("[-+(\u2212]?\\d{1,3}['\u2019-]([0-5]\\d|6[0-3])[\\d+]?[-)]?");
 
     private static final int MAX_KEYWORD_LENGTH = 24;
+private static final int CACHE_SIZE = 64;
 
     private final CsvInput input;
     private final ColumnSelection.Source source;
@@ -49,11 +50,17 @@ public final class CsvField implements InputField {
     private final String normalizedName;
     private final NumberParser numberParser;
     private @Nullable DateParser dateParser;
-    /** The last text that needed no normalization. A repeated value costs no allocation, validation or hashing. */
-    private String asciiText = "";
+    /** Recent ASCII values by {@link #getCacheSlot}. A column of few values then costs no allocation or validation. */
+    private @Nullable String @Nullable [] cachedTexts;
 
-    private String keyword = "";
-    private char[] keywordSource = {};
+    private @Nullable Keyword @Nullable [] cachedKeywords;
+
+    /** Several checks ask for the keyword of one row. */
+private String rowKeyword = "";
+
+private long keywordLineNumber = -1;
+
+private record Keyword(String value, String letters) {}
 
     CsvField(CsvInput input, ColumnSelection.Source source, CsvColumn.Type type, @Nullable CsvField synonym) {
         this.input = input;
@@ -104,16 +111,23 @@ public final class CsvField implements InputField {
 
     /** Returns the first letters of the value in lower case, up to its first digit: "Sold 5 ACME" gives "sold". */
     public String getKeyword() {
+if (keywordLineNumber != row.getLineNumber()) { keywordLineNumber = row.getLineNumber(); rowKeyword = findKeyword(); }
+return rowKeyword;
+}
+
+private String findKeyword() {
         if (isEmpty() || Character.isDigit(row.getCharacters()[row.getOffset(index)])) {
             return "";
         }
-        int start = row.getOffset(index);
-        int end = start + Math.min(MAX_KEYWORD_LENGTH, row.getLength(index));
-        if (!Arrays.equals(row.getCharacters(), start, end, keywordSource, 0, keywordSource.length)) {
-            keywordSource = Arrays.copyOfRange(row.getCharacters(), start, end);
-            keyword = extractKeyword(keywordSource);
-        }
-        return keyword;
+        if (cachedKeywords == null) { cachedKeywords = new Keyword[CACHE_SIZE]; }
+int slot = getCacheSlot();
+Keyword keyword = cachedKeywords[slot];
+if (keyword == null || !row.hasValue(index, keyword.value())) {
+ String value = row.getString(index);
+ keyword = new Keyword(value, extractKeyword(value));
+ cachedKeywords[slot] = keyword;
+}
+return keyword.letters();
     }
 
     /** Returns the fraction of the whole column's non-empty values that match. It scans once per {@code predicate} instance. */
@@ -151,9 +165,10 @@ public final class CsvField implements InputField {
     @Override
     public String getText() {
         requireValue();
-        if (row.hasValue(index, asciiText)) {
-            return asciiText;
-        }
+        if (cachedTexts == null) { cachedTexts = new String[CACHE_SIZE]; }
+int slot = getCacheSlot();
+String cached = cachedTexts[slot];
+if (cached != null && row.hasValue(index, cached)) { return cached; }
         String text = row.getString(index);
         boolean ascii = true;
         for (int i = 0; i < text.length(); i++) {
@@ -171,7 +186,7 @@ public final class CsvField implements InputField {
         if (!ascii) {
             return normalizeText(text);
         }
-        asciiText = text;
+        cachedTexts[slot] = text;
         return text;
     }
 
@@ -295,11 +310,19 @@ public final class CsvField implements InputField {
                 : input.getColumnNames().get(source.index());
     }
 
-    private static String extractKeyword(char[] characters) {
-        StringBuilder letters = new StringBuilder(characters.length);
-        for (int i = 0; i < characters.length && !Character.isDigit(characters[i]); i++) {
-            if (Character.isLetter(characters[i])) {
-                letters.append(Character.toLowerCase(characters[i]));
+    /** Requires a value that is not empty. */
+private int getCacheSlot() {
+ int offset = row.getOffset(index);
+ int length = row.getLength(index);
+ return (row.getCharacters()[offset] * 5 + row.getCharacters()[offset + length - 1] + length) & (CACHE_SIZE - 1);
+}
+
+private static String extractKeyword(String value) {
+int length = Math.min(MAX_KEYWORD_LENGTH, value.length());
+        StringBuilder letters = new StringBuilder(length);
+        for (int i = 0; i < length && !Character.isDigit(value.charAt(i)); i++) {
+            if (Character.isLetter(value.charAt(i))) {
+                letters.append(Character.toLowerCase(value.charAt(i)));
             }
         }
         return letters.toString();

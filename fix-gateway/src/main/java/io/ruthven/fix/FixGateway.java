@@ -35,7 +35,7 @@ public final class FixGateway {
     private final ReportBooker booker;
     private final GatewayStore store;
 
-    /** Fails if the cluster's history has changed. */
+    /** Fails if the cluster's history has changed, or if the refresh thread has failed. */
     private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
 
     /** Loads the cluster's account names and symbols. The session starts in {@link #run}. */
@@ -82,7 +82,7 @@ public final class FixGateway {
     }
 
     private void runSession(SequenceStore sequence, ReportPipeline pipeline) throws ConfigError, InterruptedException {
-        ReportFilter filter = new ReportFilter(pipeline::addReport);
+        ReportFilter filter = new ReportFilter(pipeline::addReport, settings.logonTimeoutSeconds);
         DropCopyApplication application = new DropCopyApplication(filter, sequence, settings.trustsGapFills);
         SessionConnector connector = settings.isAcceptor
                 ? new SocketAcceptor(
@@ -147,7 +147,10 @@ public final class FixGateway {
                     reports -> reports.stream().filter(this::isPending).toList());
         } catch (RuntimeException e) {
             LOG.warn("cannot refresh the state of the cluster: {}", e.getMessage());
-        }
+} catch (Error e) {
+// The executor would hide it, and never run this task again.
+stopRequest.completeExceptionally(e);
+}
     }
 
     /** Submits the amendment only once its original exists, which does not resolve a chain or a mismatching cancel. */

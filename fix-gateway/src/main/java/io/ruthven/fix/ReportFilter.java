@@ -1,5 +1,6 @@
 package io.ruthven.fix;
 
+import org.apache.mina.core.session.IdleStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,10 @@ final class ReportFilter extends IoFilterAdapter {
 
     private final Map<IoSession, Connection> connections = new ConcurrentHashMap<>();
     private final Consumer<ReceivedReport> reportConsumer;
+private final int logonTimeoutSeconds;
 
-    ReportFilter(Consumer<ReceivedReport> reportConsumer) {
+    ReportFilter(Consumer<ReceivedReport> reportConsumer, int logonTimeoutSeconds) {
+this.logonTimeoutSeconds = logonTimeoutSeconds;
         this.reportConsumer = reportConsumer;
     }
 
@@ -58,7 +61,22 @@ final class ReportFilter extends IoFilterAdapter {
     }
 
     @Override
-    public void sessionClosed(NextFilter next, IoSession session) {
+public void sessionOpened(NextFilter next, IoSession session) {
+ session.getConfig().setReaderIdleTime(logonTimeoutSeconds);
+ next.sessionOpened(session);
+}
+
+/** QuickFIX/J times a connection only from its Logon, so an abandoned one would keep its descriptor. */
+@Override
+public void sessionIdle(NextFilter next, IoSession session, IdleStatus status) {
+ if (!connections.containsKey(session)) {
+  LOG.warn("disconnecting {}: no Logon within {} s", session.getRemoteAddress(), logonTimeoutSeconds);
+  session.closeNow();
+ }
+}
+
+@Override
+public void sessionClosed(NextFilter next, IoSession session) {
         connections.remove(session);
         next.sessionClosed(session);
     }

@@ -1,5 +1,6 @@
 package io.ruthven.http;
 
+import io.ruthven.server.security.Acceptor;
 import io.ruthven.http.transport.Exchange;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.server.security.Credential;
@@ -14,7 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Authenticates every request anew, so a revocation also applies to a connection that is kept alive. */
-record HttpAuthenticator(Supplier<PrincipalRegistry> registry) {
+record HttpAuthenticator(Supplier<PrincipalRegistry> registry, Acceptor acceptor) {
     private static final Pattern AUTHORIZATION = Pattern.compile("(?i)(Bearer|Basic) +(\\S+)");
 
     Principal authenticateRequest(Exchange exchange) {
@@ -23,6 +24,7 @@ record HttpAuthenticator(Supplier<PrincipalRegistry> registry) {
                 ? registry.get().findCertificate(certificate)
                 : registry.get().findToken(new Token(extractSecret(exchange)).computeFingerprint());
         if (credential != null) {
+if (certificate != null) { acceptor.recordCertificate(credential.principal(), certificate); }
             return credential.principal();
         }
         if (certificate == null) {

@@ -99,22 +99,21 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     void startReplica(int id) {
+        processes.put(id, startProcess(id, createConfig(Principal.ofReplica(id)), disks.get(id)));
+    }
+
+    /** Starts a second process as replica {@code id}, with another address and an empty disk. The caller closes it. */
+    Platform startDuplicate(int id) {
+        Map<Integer, InetSocketAddress> ownAddresses = new TreeMap<>(addresses);
+        ownAddresses.put(id, FreeAddresses.findAddress());
+        Token token = new Token(Principal.ofReplica(id).name());
+        return startProcess(id, ClusterConfig.of(ownAddresses, token), new MemoryDirectory(id)).platform;
+    }
+
+    private RunningReplica startProcess(int id, ClusterConfig config, MemoryDirectory disk) {
         Platform platform = new NioPlatform(null, error -> fatalErrors.put(id, error));
-        ClusterConfig config = createConfig(Principal.ofReplica(id));
-        ReplicaSettings settings = settingsById.apply(id);
-        processes.put(
-                id,
-                new RunningReplica(
-                        platform,
-                        new Replica(
-                                id,
-                                config,
-                                settings,
-                                platform,
-                                disks.get(id),
-                                ByteBuffer.allocate(ResumeRecord.SIZE_BYTES),
-                                () -> principals,
-                                listener)));
+        ByteBuffer resumeMemory = ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
+        return new RunningReplica(platform, new Replica(id, config, settingsById.apply(id), platform, disk, resumeMemory, () -> principals, listener));
     }
 
     void stopReplica(int id) {

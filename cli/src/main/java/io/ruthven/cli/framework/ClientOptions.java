@@ -1,5 +1,11 @@
 package io.ruthven.cli.framework;
 
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
+import io.ruthven.client.HistoryToken;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
@@ -29,7 +35,13 @@ public final class ClientOptions {
     @Option(names = "--site", paramLabel = "NAME", description = "Use only the learners of this site.")
     private @Nullable String site;
 
-    public boolean hasConfigFile() {
+    @Option(names = "--history-file", paramLabel = "FILE", description = "Fail if a restore or rollback has undone what earlier commands with FILE saw.")
+private @Nullable Path historyFile;
+
+private final List<RuthvenClient> openedClients = new ArrayList<>();
+private @Nullable HistoryToken initialToken;
+
+public boolean hasConfigFile() {
         return configFile != null && !configFile.toString().isEmpty();
     }
 
@@ -54,14 +66,17 @@ public final class ClientOptions {
     /** Returns a client with its own threads, which connects in the background. */
     public RuthvenClient openClient() {
         ClusterConfig config = loadConfig();
-        return RuthvenClient.connect(config, createSettings(config));
+        RuthvenClient client = RuthvenClient.connect(config, createSettings(config));
+openedClients.add(client);
+return client;
     }
 
     public ClientSettings createSettings(ClusterConfig config) {
         if (site != null && replicaId != null) {
             throw new UsageException("--site cannot be combined with --replica");
         }
-        return ClientSettings.DEFAULT
+        initialToken = historyFile == null ? null : new HistoryFile(historyFile).readToken();
+return ClientSettings.DEFAULT.withHistoryToken(initialToken)
                 .withTimeout(getTimeout())
                 .withSite(site)
                 .withReplica(
@@ -69,6 +84,14 @@ public final class ClientOptions {
                                 ? replicaId
                                 : resolveReplicaId("--replica", replicaId, config));
     }
+
+/** Advances {@code --history-file} to the last position that a client has seen. */
+void saveHistory() throws IOException {
+ HistoryToken latest = openedClients.stream().map(RuthvenClient::getHistoryToken).filter(Objects::nonNull).max(Comparator.comparingLong(HistoryToken::position)).orElse(null);
+ if (historyFile != null && latest != null && (initialToken == null || latest.position() > initialToken.position())) {
+  new HistoryFile(historyFile).writeToken(latest);
+ }
+}
 
     /** Checks the replica ID given to an option; returns {@link ClientSettings#ANY_REPLICA} if it is absent. */
     public static int resolveReplicaId(String optionName, @Nullable Integer replicaId, ClusterConfig config) {

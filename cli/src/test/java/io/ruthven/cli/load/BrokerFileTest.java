@@ -104,6 +104,8 @@ class BrokerFileTest {
             fill_id,symbol,side,qty,price / a,ACME,-1,4,1 | | expected one of
             fill_id,symbol,qty,price,Unit / a,ACME,4,1,EUR | | --column currency='Unit'
             fill_id,symbol,qty,price,ccy / a,SAP,4,1,usd | | the currency of SAP is EUR
+            fill_id,symbol,qty,price,ccy / a,SAP,4,1,EUR / b,ACME,4,1,USD / c,SAP,4,1,EUR / d,SAP,4,1,USD | | line 5, field ccy
+            fill_id,qty,price / a,4,1 | --value symbol=SAP --value currency=USD | the currency of SAP is EUR
             fill_id,symbol,qty,price / a,SAP,4,$1 | | the currency $
             fill_id,symbol,qty,price / a,ACME,$400,1 | | not an amount of money
             fill_id,symbol,qty,price,multiplier / a,ACME,4,1,100 | | the multiplier of ACME is 1

@@ -15,6 +15,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.stream.IntStream;
 
 /**
@@ -27,9 +29,8 @@ public final class ColumnChecks {
     private static final Pattern OTHER_AMOUNT_HEADER = Pattern.compile("comm|fee|tax|settle|base|account|report");
     private static final Set<String> VOID_KEYWORDS = Set.of(
             "cancel canceled cancelled cxl canc bust busted void voided rejected delete deleted reversed".split(" "));
-    /** For a fill these mean an amendment. For a back-office booking they may describe its purpose. */
-    private static final Set<String> AMENDMENT_KEYWORDS = Set.of(
-            "cancellation tradecancel reversal correct corrected correction tradecorrect amend amended".split(" "));
+    /** The additional words may describe the purpose of a back-office booking, but not that of a fill. */
+    private static final Set<String> AMENDMENT_KEYWORDS = Stream.concat(VOID_KEYWORDS.stream(), Stream.of("cancellation tradecancel reversal correct corrected correction tradecorrect amend amended".split(" "))).collect(Collectors.toSet());
 
     private static final Pattern POWER_OF_TEN = Pattern.compile("10*([.,]0+)?");
     private static final Predicate<String> IS_NO_POWER_OF_TEN =
@@ -47,14 +48,16 @@ public final class ColumnChecks {
                 .get()
                 .map(found -> Currencies.isSignOf(sign, found.currency()))
                 .orElse(true));
-        createUnitsCheck(input::getField, instrumentField, instruments).ifPresent(input::addRowCheck);
-        if (input.getField(Columns.CURRENCY).getIndex() < 0) {
+        CsvField currency = input.getField(Columns.CURRENCY);
+CsvField multiplier = input.getField(Columns.MULTIPLIER);
+createUnitsCheck(input::getField, instrumentField, instruments).ifPresent(check -> input.addValueCheck(List.of(instrumentField, currency, multiplier), check));
+if (currency.getIndex() < 0) {
             checkCurrencies(input, () -> instrument.get().map(Instrument::currency));
         }
         BitSet contractHeaders = findHeaders(input, CONTRACT_HEADERS::contains);
         input.addIgnoredFieldCheck(field -> {
-            boolean namesContract = field.getKeyword().equals("put")
-                    || field.getKeyword().equals("call")
+            String keyword = field.getKeyword();
+boolean namesContract = keyword.equals("put") || keyword.equals("call")
                     || (contractHeaders.get(field.getIndex())
                             && NONZERO_DIGIT.matcher(field.getText()).find());
             if (namesContract
@@ -86,8 +89,7 @@ public final class ColumnChecks {
     /** Refuses a row without an {@code action} that an ignored column marks as cancelled or corrected. */
     public static void checkActions(CsvInput input, CsvField action) {
         input.addIgnoredFieldCheck(field -> {
-            String keyword = field.getKeyword();
-            if (action.isEmpty() && (VOID_KEYWORDS.contains(keyword) || AMENDMENT_KEYWORDS.contains(keyword))) {
+            if (action.isEmpty() && AMENDMENT_KEYWORDS.contains(field.getKeyword())) {
                 throw createRefusal(field, "cancels or corrections, which would be booked as new fills", "action");
             }
         });

@@ -1,5 +1,6 @@
 package io.ruthven.csv.booking;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,8 +17,8 @@ public final class NameIndex {
     private final String kind;
     private final Map<String, List<Entry>> entriesByLowerCaseName = new HashMap<>();
 
-    /** The names that are unique in any letter case: one probe, without a conversion to lower case. */
-    private final Map<String, OptionalInt> uniqueNumbers = new HashMap<>();
+    /** The names that are unique in any letter case, which need no conversion. Null until the first lookup. */
+    private volatile @Nullable NameTable uniqueNames;
 
     /** {@code kind} says what the numbers identify, such as "instrument". */
     public NameIndex(String kind) {
@@ -25,20 +26,13 @@ public final class NameIndex {
     }
 
     public void addName(String name, int number) {
-        List<Entry> entries =
-                entriesByLowerCaseName.computeIfAbsent(name.toLowerCase(Locale.ROOT), key -> new ArrayList<>(1));
-        if (entries.isEmpty()) {
-            uniqueNumbers.put(name, OptionalInt.of(number));
-        } else {
-            uniqueNumbers.remove(entries.get(0).name());
-        }
-        entries.add(new Entry(name, number));
+        entriesByLowerCaseName.computeIfAbsent(name.toLowerCase(Locale.ROOT), key -> new ArrayList<>(1)).add(new Entry(name, number));
+uniqueNames = null;
     }
 
     /** Throws {@link IllegalArgumentException} if several entries match equally well. */
     public OptionalInt findNumber(String name) {
-        OptionalInt unique = uniqueNumbers.get(name);
-        if (unique != null) {
+        OptionalInt unique = getUniqueNames().findNumber(name); if (unique.isPresent()) {
             return unique;
         }
         List<Entry> candidates = entriesByLowerCaseName.getOrDefault(name.toLowerCase(Locale.ROOT), List.of());
@@ -56,6 +50,21 @@ public final class NameIndex {
                             .limit(MAX_LISTED_NUMBERS)
                             .toList());
         }
-        return OptionalInt.of(exactMatches.get(0).number());
-    }
+        return OptionalInt.of(exactMatches.get(0).number()); }
+
+private NameTable getUniqueNames() {
+ NameTable table = uniqueNames;
+ return table != null ? table : buildUniqueNames();
+}
+
+private synchronized NameTable buildUniqueNames() {
+ if (uniqueNames == null) {
+  Map<String, Integer> numbersByName = new HashMap<>();
+  for (List<Entry> entries : entriesByLowerCaseName.values()) {
+   if (entries.size() == 1) { numbersByName.put(entries.get(0).name(), entries.get(0).number()); }
+  }
+  uniqueNames = new NameTable(numbersByName);
+ }
+ return uniqueNames;
+}
 }

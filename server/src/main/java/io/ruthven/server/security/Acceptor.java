@@ -104,7 +104,10 @@ public final class Acceptor {
         return connectionCount.get();
     }
 
-    /** Returns when the certificate of each principal that has connected expires. Thread-safe. */
+    /** Includes a certificate that was presented to the HTTP port in {@link #listCertificateExpiryTimes}. Thread-safe. */
+public void recordCertificate(Principal principal, X509Certificate certificate) { expiries.recordCertificate(principal, certificate); }
+
+/** Returns when the certificate of each principal that has connected expires. Thread-safe. */
     public Map<String, Instant> listCertificateExpiryTimes() {
         return expiries.listExpiryTimes(registry);
     }

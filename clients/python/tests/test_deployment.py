@@ -1,0 +1,95 @@
+"""Name lookups, forks and dropped connections, for the Python client and the command line."""
+
+import multiprocessing
+import os
+import socket
+from collections.abc import Iterator
+from threading import Event
+from typing import Any
+
+import pytest
+from local_cluster import LocalCluster, start_cluster
+
+from ruthven import Client, UnavailableError
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    """One TLS replica in which every name lookup blocks, because its hosts file has become a pipe without a writer."""
+    hosts_file = tmp_path_factory.mktemp("resolver") / "hosts"
+    hosts_file.write_text(f"127.0.0.1 localhost {socket.gethostname()}\n")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("RUTHVEN_JAVA_OPTIONS", f"-Djdk.net.hosts.file={hosts_file}", prepend=" ")
+        with start_cluster(tmp_path_factory.mktemp("cluster"), "--tls", "--replicas=1") as started:
+            patch.undo()
+            hosts_file.unlink()
+            os.mkfifo(hosts_file)
+            started.load_csv("accounts", "account_id,name", ["1,one"])
+            yield started
+
+
+def test_replica_makes_no_reverse_lookup(cluster: LocalCluster) -> None:
+    with Client(cluster.config_file) as client:
+        assert client.read_positions(1).rows == []
+    assert cluster.run_command("positions", "--account", 1)["rows"] == []
+
+
+def test_slow_lookup_ends_at_the_timeout(cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    released = Event()
+    lookups = []
+
+    def block_lookup(*arguments: object, **options: object) -> None:
+        lookups.append(arguments)
+        released.wait(60)
+        raise socket.gaierror
+
+    monkeypatch.setattr(socket, "getaddrinfo", block_lookup)
+    with Client(cluster.config_file, timeout=1.5) as client, pytest.raises(UnavailableError, match="lookup of"):
+        client.read_positions(1)
+    released.set()
+    assert len(lookups) == 1
+
+
+def test_tries_every_address_and_caches_none(cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    resolve_numeric = socket.getaddrinfo
+    answers = iter([["127.0.0.2"], ["127.0.0.2", "127.0.0.1"]])
+
+    def resolve_name(host: str, *arguments: Any, **options: Any) -> list[Any]:
+        hosts = next(answers, ["127.0.0.2", "127.0.0.1"]) if options else [host]
+        return [entry for numeric in hosts for entry in resolve_numeric(numeric, *arguments, **options)]
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_name)
+    with Client(cluster.config_file) as client, socket.socket() as refusing:
+        refusing.bind(("127.0.0.2", int(client._session.config.addresses[0].rpartition(":")[2])))
+        assert client.read_positions(1).rows == []
+    assert next(answers, None) is None
+
+
+def test_replaces_a_silently_dropped_connection(cluster: LocalCluster) -> None:
+    dropped, silent_peer = socket.socketpair()
+    with Client(cluster.config_file) as client, silent_peer:
+        position = client.create_cut().position
+        connection = client._bulk._connection
+        assert connection is not None
+        connection.sock.close()
+        connection.sock = dropped
+        assert client.get_cut(position).position == position
+        assert silent_peer.recv(3) == b"GET"
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_stream_names_a_fork(cluster: LocalCluster) -> None:
+    with Client(cluster.config_file) as client:
+        stream = client.stream_changes(0)
+        position = next(stream).position
+
+        def resume_stream() -> None:
+            with pytest.raises(RuntimeError, match="fork"):
+                next(stream)
+            assert next(client.stream_changes(position)).position >= position
+
+        child = multiprocessing.get_context("fork").Process(target=resume_stream, daemon=True)
+        child.start()
+        child.join(60)
+        assert child.exitcode == 0
+        assert next(stream).position >= position
