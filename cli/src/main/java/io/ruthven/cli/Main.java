@@ -31,7 +31,8 @@ import picocli.CommandLine.ScopeType;
 
 /** Parses the command line and runs one command. */
 public final class Main {
-    private static final List<String> SHARED_OPTIONS = List.of("--json", "--config", "--timeout", "--replica", "--history-file");
+    private static final List<String> SHARED_OPTIONS =
+            List.of("--json", "--config", "--timeout", "--replica", "--history-file");
 
     private Main() {}
 

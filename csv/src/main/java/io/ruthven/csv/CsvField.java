@@ -9,7 +9,6 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
-import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -39,7 +38,7 @@ public final class CsvField implements InputField {
             Pattern.compile("[-+(\u2212]?\\d{1,3}['\u2019-]([0-5]\\d|6[0-3])[\\d+]?[-)]?");
 
     private static final int MAX_KEYWORD_LENGTH = 24;
-private static final int CACHE_SIZE = 64;
+    private static final int CACHE_SIZE = 64;
 
     private final CsvInput input;
     private final ColumnSelection.Source source;
@@ -56,11 +55,11 @@ private static final int CACHE_SIZE = 64;
     private @Nullable Keyword @Nullable [] cachedKeywords;
 
     /** Several checks ask for the keyword of one row. */
-private String rowKeyword = "";
+    private String rowKeyword = "";
 
-private long keywordLineNumber = -1;
+    private long keywordLineNumber = -1;
 
-private record Keyword(String value, String letters) {}
+    private record Keyword(String value, String letters) {}
 
     CsvField(CsvInput input, ColumnSelection.Source source, CsvColumn.Type type, @Nullable CsvField synonym) {
         this.input = input;
@@ -111,23 +110,28 @@ private record Keyword(String value, String letters) {}
 
     /** Returns the first letters of the value in lower case, up to its first digit: "Sold 5 ACME" gives "sold". */
     public String getKeyword() {
-if (keywordLineNumber != row.getLineNumber()) { keywordLineNumber = row.getLineNumber(); rowKeyword = findKeyword(); }
-return rowKeyword;
-}
+        if (keywordLineNumber != row.getLineNumber()) {
+            keywordLineNumber = row.getLineNumber();
+            rowKeyword = findKeyword();
+        }
+        return rowKeyword;
+    }
 
-private String findKeyword() {
+    private String findKeyword() {
         if (isEmpty() || Character.isDigit(row.getCharacters()[row.getOffset(index)])) {
             return "";
         }
-        if (cachedKeywords == null) { cachedKeywords = new Keyword[CACHE_SIZE]; }
-int slot = getCacheSlot();
-Keyword keyword = cachedKeywords[slot];
-if (keyword == null || !row.hasValue(index, keyword.value())) {
- String value = row.getString(index);
- keyword = new Keyword(value, extractKeyword(value));
- cachedKeywords[slot] = keyword;
-}
-return keyword.letters();
+        if (cachedKeywords == null) {
+            cachedKeywords = new Keyword[CACHE_SIZE];
+        }
+        int slot = getCacheSlot();
+        Keyword keyword = cachedKeywords[slot];
+        if (keyword == null || !row.hasValue(index, keyword.value())) {
+            String value = row.getString(index);
+            keyword = new Keyword(value, extractKeyword(value));
+            cachedKeywords[slot] = keyword;
+        }
+        return keyword.letters();
     }
 
     /** Returns the fraction of the whole column's non-empty values that match. It scans once per {@code predicate} instance. */
@@ -165,10 +169,14 @@ return keyword.letters();
     @Override
     public String getText() {
         requireValue();
-        if (cachedTexts == null) { cachedTexts = new String[CACHE_SIZE]; }
-int slot = getCacheSlot();
-String cached = cachedTexts[slot];
-if (cached != null && row.hasValue(index, cached)) { return cached; }
+        if (cachedTexts == null) {
+            cachedTexts = new String[CACHE_SIZE];
+        }
+        int slot = getCacheSlot();
+        String cached = cachedTexts[slot];
+        if (cached != null && row.hasValue(index, cached)) {
+            return cached;
+        }
         String text = row.getString(index);
         boolean ascii = true;
         for (int i = 0; i < text.length(); i++) {
@@ -311,14 +319,14 @@ if (cached != null && row.hasValue(index, cached)) { return cached; }
     }
 
     /** Requires a value that is not empty. */
-private int getCacheSlot() {
- int offset = row.getOffset(index);
- int length = row.getLength(index);
- return (row.getCharacters()[offset] * 5 + row.getCharacters()[offset + length - 1] + length) & (CACHE_SIZE - 1);
-}
+    private int getCacheSlot() {
+        int offset = row.getOffset(index);
+        int length = row.getLength(index);
+        return (row.getCharacters()[offset] * 5 + row.getCharacters()[offset + length - 1] + length) & (CACHE_SIZE - 1);
+    }
 
-private static String extractKeyword(String value) {
-int length = Math.min(MAX_KEYWORD_LENGTH, value.length());
+    private static String extractKeyword(String value) {
+        int length = Math.min(MAX_KEYWORD_LENGTH, value.length());
         StringBuilder letters = new StringBuilder(length);
         for (int i = 0; i < length && !Character.isDigit(value.charAt(i)); i++) {
             if (Character.isLetter(value.charAt(i))) {

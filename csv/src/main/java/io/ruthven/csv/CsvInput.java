@@ -144,12 +144,16 @@ public final class CsvInput implements AutoCloseable {
     }
 
     /** Like {@link #addRowCheck}, for a check that depends only on {@code fields} and their synonyms. It may skip repeated values. */
-public void addValueCheck(List<CsvField> fields, Runnable check) {
- int[] indexes = fields.stream().flatMap(field -> Stream.concat(Stream.of(field), Stream.ofNullable(field.getSynonym()))).mapToInt(CsvField::getIndex).distinct().toArray();
- rowChecks.add(new ValueCheck(getRow(), indexes, check));
-}
+    public void addValueCheck(List<CsvField> fields, Runnable check) {
+        int[] indexes = fields.stream()
+                .flatMap(field -> Stream.concat(Stream.of(field), Stream.ofNullable(field.getSynonym())))
+                .mapToInt(CsvField::getIndex)
+                .distinct()
+                .toArray();
+        rowChecks.add(new ValueCheck(getRow(), indexes, check));
+    }
 
-/** Runs {@code check} on each non-empty field that is neither read nor named by {@code --ignore-column}. */
+    /** Runs {@code check} on each non-empty field that is neither read nor named by {@code --ignore-column}. */
     public void addIgnoredFieldCheck(Consumer<CsvField> check) {
         ignoredFieldChecks.add(check);
     }

@@ -147,10 +147,10 @@ public final class FixGateway {
                     reports -> reports.stream().filter(this::isPending).toList());
         } catch (RuntimeException e) {
             LOG.warn("cannot refresh the state of the cluster: {}", e.getMessage());
-} catch (Error e) {
-// The executor would hide it, and never run this task again.
-stopRequest.completeExceptionally(e);
-}
+        } catch (Error e) {
+            // The executor would hide it, and never run this task again.
+            stopRequest.completeExceptionally(e);
+        }
     }
 
     /** Submits the amendment only once its original exists, which does not resolve a chain or a mismatching cancel. */

@@ -28,7 +28,7 @@ import quickfix.SessionSettings;
 public final class GatewaySettings {
     private static final String PREFIX = "Ruthven";
     private static final int MAX_PORT = 65_535;
-private static final int DEFAULT_LOGON_TIMEOUT_SECONDS = 10;
+    private static final int DEFAULT_LOGON_TIMEOUT_SECONDS = 10;
 
     /** The values with which QuickFIX/J does not request missed reports, or accepts another counterparty's. */
     private static final Map<String, Boolean> UNSAFE_VALUES = Map.of(
@@ -49,7 +49,7 @@ private static final int DEFAULT_LOGON_TIMEOUT_SECONDS = 10;
     final SessionID sessionId;
     final boolean isAcceptor;
     final int logonTimeoutSeconds;
-final int source;
+    final int source;
     final List<Integer> fillIdTags;
     final int accountTag;
     final int executionIdLength;
@@ -85,8 +85,9 @@ final int source;
         isAcceptor =
                 readRequired(SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.ACCEPTOR_CONNECTION_TYPE::equals);
         storeDirectory = readRequired(FileStoreFactory.SETTING_FILE_STORE_PATH, file::resolveSibling);
-        logonTimeoutSeconds = readOptional(Session.SETTING_LOGON_TIMEOUT, text -> parseInteger(text, Integer.MAX_VALUE)).orElse(DEFAULT_LOGON_TIMEOUT_SECONDS);
-source = readRequired("RuthvenSource", text -> parseInteger(text, FillId.MAX_SOURCE));
+        logonTimeoutSeconds = readOptional(Session.SETTING_LOGON_TIMEOUT, text -> parseInteger(text, Integer.MAX_VALUE))
+                .orElse(DEFAULT_LOGON_TIMEOUT_SECONDS);
+        source = readRequired("RuthvenSource", text -> parseInteger(text, FillId.MAX_SOURCE));
         fillIdTags = readOptional("RuthvenFillIdTags", GatewaySettings::parseFillIdTags)
                 .orElse(List.of(Tags.EXEC_ID, Tags.SIDE));
         accountTag = readTag("RuthvenAccountTag", Tags.ACCOUNT);

@@ -1,6 +1,5 @@
 package io.ruthven.fix;
 
-import org.apache.mina.core.session.IdleStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.apache.mina.core.filterchain.IoFilterAdapter;
+import org.apache.mina.core.session.IdleStatus;
 import org.apache.mina.core.session.IoSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,10 +26,10 @@ final class ReportFilter extends IoFilterAdapter {
 
     private final Map<IoSession, Connection> connections = new ConcurrentHashMap<>();
     private final Consumer<ReceivedReport> reportConsumer;
-private final int logonTimeoutSeconds;
+    private final int logonTimeoutSeconds;
 
     ReportFilter(Consumer<ReceivedReport> reportConsumer, int logonTimeoutSeconds) {
-this.logonTimeoutSeconds = logonTimeoutSeconds;
+        this.logonTimeoutSeconds = logonTimeoutSeconds;
         this.reportConsumer = reportConsumer;
     }
 
@@ -61,22 +61,22 @@ this.logonTimeoutSeconds = logonTimeoutSeconds;
     }
 
     @Override
-public void sessionOpened(NextFilter next, IoSession session) {
- session.getConfig().setReaderIdleTime(logonTimeoutSeconds);
- next.sessionOpened(session);
-}
+    public void sessionOpened(NextFilter next, IoSession session) {
+        session.getConfig().setReaderIdleTime(logonTimeoutSeconds);
+        next.sessionOpened(session);
+    }
 
-/** QuickFIX/J times a connection only from its Logon, so an abandoned one would keep its descriptor. */
-@Override
-public void sessionIdle(NextFilter next, IoSession session, IdleStatus status) {
- if (!connections.containsKey(session)) {
-  LOG.warn("disconnecting {}: no Logon within {} s", session.getRemoteAddress(), logonTimeoutSeconds);
-  session.closeNow();
- }
-}
+    /** QuickFIX/J times a connection only from its Logon, so an abandoned one would keep its descriptor. */
+    @Override
+    public void sessionIdle(NextFilter next, IoSession session, IdleStatus status) {
+        if (!connections.containsKey(session)) {
+            LOG.warn("disconnecting {}: no Logon within {} s", session.getRemoteAddress(), logonTimeoutSeconds);
+            session.closeNow();
+        }
+    }
 
-@Override
-public void sessionClosed(NextFilter next, IoSession session) {
+    @Override
+    public void sessionClosed(NextFilter next, IoSession session) {
         connections.remove(session);
         next.sessionClosed(session);
     }

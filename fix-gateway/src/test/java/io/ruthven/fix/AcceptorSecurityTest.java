@@ -1,18 +1,18 @@
 package io.ruthven.fix;
 
-import org.junit.jupiter.api.Timeout;
-import java.net.ConnectException;
-import java.net.InetAddress;
-import java.net.Socket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.config.ConfigException;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,26 +37,26 @@ class AcceptorSecurityTest {
     }
 
     @Test
-@Timeout(60)
-void closesAConnectionWithoutALogon() throws Exception {
- int port = GatewayFixture.findFreePort();
- GatewaySettings settings = GatewayFixture.loadSettings(directory, "SocketAcceptPort=" + port, "LogonTimeout=1");
- RunningGateway gateway = RunningGateway.start(settings, new ModelCluster());
- try (gateway) {
-  GatewayFixture.waitUntil(() -> {
-   try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-    socket.setSoTimeout(30_000);
-    assertThat(socket.getInputStream().read()).isEqualTo(-1);
-    return true;
-   } catch (ConnectException e) {
-    return false;
-   }
-  });
- }
-}
+    @Timeout(60)
+    void closesAConnectionWithoutALogon() throws Exception {
+        int port = GatewayFixture.findFreePort();
+        GatewaySettings settings = GatewayFixture.loadSettings(directory, "SocketAcceptPort=" + port, "LogonTimeout=1");
+        RunningGateway gateway = RunningGateway.start(settings, new ModelCluster());
+        try (gateway) {
+            GatewayFixture.waitUntil(() -> {
+                try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                    socket.setSoTimeout(30_000);
+                    assertThat(socket.getInputStream().read()).isEqualTo(-1);
+                    return true;
+                } catch (ConnectException e) {
+                    return false;
+                }
+            });
+        }
+    }
 
-@Test
-void defaultsToTls13WithStoresBesideTheSettingsFile() throws Exception {
+    @Test
+    void defaultsToTls13WithStoresBesideTheSettingsFile() throws Exception {
         GatewaySettings settings = loadSettings(MUTUAL_TLS_LINES.stream());
         assertThat(getSetting(settings, "EnabledProtocols")).isEqualTo("TLSv1.3");
         assertThat(Path.of(getSetting(settings, "SocketKeyStore"))).isEqualTo(directory.resolve("gateway.p12"));

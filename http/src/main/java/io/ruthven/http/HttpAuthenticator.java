@@ -1,8 +1,8 @@
 package io.ruthven.http;
 
-import io.ruthven.server.security.Acceptor;
 import io.ruthven.http.transport.Exchange;
 import io.ruthven.protocol.handshake.Token;
+import io.ruthven.server.security.Acceptor;
 import io.ruthven.server.security.Credential;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalRegistry;
@@ -24,7 +24,9 @@ record HttpAuthenticator(Supplier<PrincipalRegistry> registry, Acceptor acceptor
                 ? registry.get().findCertificate(certificate)
                 : registry.get().findToken(new Token(extractSecret(exchange)).computeFingerprint());
         if (credential != null) {
-if (certificate != null) { acceptor.recordCertificate(credential.principal(), certificate); }
+            if (certificate != null) {
+                acceptor.recordCertificate(credential.principal(), certificate);
+            }
             return credential.principal();
         }
         if (certificate == null) {

@@ -45,7 +45,8 @@ final class Router {
     Router(ReplicaProcess process, Executor requestThreads) {
         this.requestThreads = requestThreads;
         this.process = process;
-        this.authenticator = new HttpAuthenticator(PrincipalFile.watch(process.getConfig()), process.getReplica().getAcceptor());
+        this.authenticator = new HttpAuthenticator(
+                PrincipalFile.watch(process.getConfig()), process.getReplica().getAcceptor());
     }
 
     Router addRoute(String method, String path, Endpoint endpoint, String... parameterNames) {

@@ -1,6 +1,5 @@
 package io.ruthven.http;
 
-import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.config.Pem;
@@ -10,6 +9,7 @@ import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.Role;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -59,22 +59,30 @@ class TlsClusterTest {
     }
 
     @Test
-void exportsTheExpiryOfEachClientCertificateUntilItIsRevoked() throws Exception {
- Curl reader = cluster.issueCredential(new Principal("expiring", Role.READER));
- String series = "ruthven_client_certificate_expiry_timestamp_seconds{principal=\"expiring\"} ";
- assertThat(administrator.sendRequest(1, "/metrics").body()).doesNotContain(series);
- reader.sendRequest(1, "/health").getJson();
+    void exportsTheExpiryOfEachClientCertificateUntilItIsRevoked() throws Exception {
+        Curl reader = cluster.issueCredential(new Principal("expiring", Role.READER));
+        String series = "ruthven_client_certificate_expiry_timestamp_seconds{principal=\"expiring\"} ";
+        assertThat(administrator.sendRequest(1, "/metrics").body()).doesNotContain(series);
+        reader.sendRequest(1, "/health").getJson();
 
- try (CredentialStore store = cluster.openCredentials()) {
-  long expectedSeconds = Pem.parseCertificates(Files.readString(store.getSecretFile("expiring"))).get(0).getNotAfter().toInstant().getEpochSecond();
-  assertThat(administrator.sendRequest(1, "/metrics").body().lines().filter(line -> line.startsWith(series)))
-    .map(line -> new BigDecimal(line.substring(series.length())).longValueExact()).containsExactly(expectedSeconds);
-  store.revokeCredentials("expiring", false); }
-while (administrator.sendRequest(1, "/metrics").body().contains(series)) { Thread.sleep(100); }
-}
+        try (CredentialStore store = cluster.openCredentials()) {
+            long expectedSeconds = Pem.parseCertificates(Files.readString(store.getSecretFile("expiring")))
+                    .get(0)
+                    .getNotAfter()
+                    .toInstant()
+                    .getEpochSecond();
+            assertThat(administrator.sendRequest(1, "/metrics").body().lines().filter(line -> line.startsWith(series)))
+                    .map(line -> new BigDecimal(line.substring(series.length())).longValueExact())
+                    .containsExactly(expectedSeconds);
+            store.revokeCredentials("expiring", false);
+        }
+        while (administrator.sendRequest(1, "/metrics").body().contains(series)) {
+            Thread.sleep(100);
+        }
+    }
 
-@Test
-void rotatesEveryReplicaCertificateWithoutRestart() throws Exception {
+    @Test
+    void rotatesEveryReplicaCertificateWithoutRestart() throws Exception {
         for (int id = 1; id <= 3; id++) {
             String name = "replica-" + id;
             Path identityFile;

@@ -31,7 +31,9 @@ class DuplicateReplicaTest {
     }
 
     private static long countWarnings(InProcessCluster cluster) {
-        return IntStream.of(2, 3).mapToObj(id -> cluster.getReplica(id).getStatus().join().waitingFor())
-                .filter(text -> text.contains("two live processes have the replica ID 1")).count();
+        return IntStream.of(2, 3)
+                .mapToObj(id -> cluster.getReplica(id).getStatus().join().waitingFor())
+                .filter(text -> text.contains("two live processes have the replica ID 1"))
+                .count();
     }
 }

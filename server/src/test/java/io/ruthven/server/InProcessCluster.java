@@ -113,7 +113,10 @@ final class InProcessCluster implements AutoCloseable {
     private RunningReplica startProcess(int id, ClusterConfig config, MemoryDirectory disk) {
         Platform platform = new NioPlatform(null, error -> fatalErrors.put(id, error));
         ByteBuffer resumeMemory = ByteBuffer.allocate(ResumeRecord.SIZE_BYTES);
-        return new RunningReplica(platform, new Replica(id, config, settingsById.apply(id), platform, disk, resumeMemory, () -> principals, listener));
+        return new RunningReplica(
+                platform,
+                new Replica(
+                        id, config, settingsById.apply(id), platform, disk, resumeMemory, () -> principals, listener));
     }
 
     void stopReplica(int id) {

@@ -1,8 +1,8 @@
 package io.ruthven.cli.framework;
 
-import java.util.concurrent.TimeUnit;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -14,22 +14,32 @@ import picocli.CommandLine.Spec;
 @Command(sortOptions = false, abbreviateSynopsis = true)
 public abstract class BaseCommand implements Callable<Integer> {
     /** How long a result waits for the messages that precede it on a terminal. */
-private static final long MESSAGE_TIMEOUT_MS = 100;
+    private static final long MESSAGE_TIMEOUT_MS = 100;
 
-@Spec private CommandSpec spec;
+    @Spec
+    private CommandSpec spec;
 
     @Option(names = "--json", description = "Print the result as one JSON object.")
     private boolean json;
 
-    private final MessageQueue messages = new MessageQueue(message -> getCommandLine().getErr().println(message));
-private boolean resultPrinted;
+    private final MessageQueue messages =
+            new MessageQueue(message -> getCommandLine().getErr().println(message));
+    private boolean resultPrinted;
 
     protected abstract ExitStatus runCommand() throws Exception;
 
     @Override
     public final Integer call() throws Exception {
-        try { return runCommand().getCode(); } finally { messages.flush().join();
-for (Object mixin : getCommandLine().getMixins().values()) { if (mixin instanceof ClientOptions options) { options.saveHistory(); } } }
+        try {
+            return runCommand().getCode();
+        } finally {
+            messages.flush().join();
+            for (Object mixin : getCommandLine().getMixins().values()) {
+                if (mixin instanceof ClientOptions options) {
+                    options.saveHistory();
+                }
+            }
+        }
     }
 
     /** Prints {@code result} as JSON with {@code --json}, else as aligned text. */
@@ -41,7 +51,10 @@ for (Object mixin : getCommandLine().getMixins().values()) { if (mixin instanceo
     protected final void printResult(JsonObject result, Consumer<PrintWriter> textPrinter) {
         PrintWriter out = getCommandLine().getOut();
         resultPrinted = true;
-messages.flush().thenApply(unused -> true).completeOnTimeout(false, MESSAGE_TIMEOUT_MS, TimeUnit.MILLISECONDS).join();
+        messages.flush()
+                .thenApply(unused -> true)
+                .completeOnTimeout(false, MESSAGE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .join();
         if (json) {
             result.writeJson(out);
         } else {
@@ -60,7 +73,9 @@ messages.flush().thenApply(unused -> true).completeOnTimeout(false, MESSAGE_TIME
     }
 
     /** Prints one line on standard error, without waiting for it. Thread-safe. */
-    protected final void printMessage(String message) { messages.addMessage(message); }
+    protected final void printMessage(String message) {
+        messages.addMessage(message);
+    }
 
     /** Starts a progress counter on standard error; {@code unit} names what it counts, such as "rows loaded". */
     protected final Progress startProgress(String unit) {

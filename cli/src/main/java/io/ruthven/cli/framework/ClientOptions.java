@@ -1,16 +1,16 @@
 package io.ruthven.cli.framework;
 
-import java.io.IOException;
-import java.util.Comparator;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
-import io.ruthven.client.HistoryToken;
 import io.ruthven.client.ClientSettings;
+import io.ruthven.client.HistoryToken;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -35,13 +35,16 @@ public final class ClientOptions {
     @Option(names = "--site", paramLabel = "NAME", description = "Use only the learners of this site.")
     private @Nullable String site;
 
-    @Option(names = "--history-file", paramLabel = "FILE", description = "Fail if a restore or rollback has undone what earlier commands with FILE saw.")
-private @Nullable Path historyFile;
+    @Option(
+            names = "--history-file",
+            paramLabel = "FILE",
+            description = "Fail if a restore or rollback has undone what earlier commands with FILE saw.")
+    private @Nullable Path historyFile;
 
-private final List<RuthvenClient> openedClients = new ArrayList<>();
-private @Nullable HistoryToken initialToken;
+    private final List<RuthvenClient> openedClients = new ArrayList<>();
+    private @Nullable HistoryToken initialToken;
 
-public boolean hasConfigFile() {
+    public boolean hasConfigFile() {
         return configFile != null && !configFile.toString().isEmpty();
     }
 
@@ -67,8 +70,8 @@ public boolean hasConfigFile() {
     public RuthvenClient openClient() {
         ClusterConfig config = loadConfig();
         RuthvenClient client = RuthvenClient.connect(config, createSettings(config));
-openedClients.add(client);
-return client;
+        openedClients.add(client);
+        return client;
     }
 
     public ClientSettings createSettings(ClusterConfig config) {
@@ -76,7 +79,8 @@ return client;
             throw new UsageException("--site cannot be combined with --replica");
         }
         initialToken = historyFile == null ? null : new HistoryFile(historyFile).readToken();
-return ClientSettings.DEFAULT.withHistoryToken(initialToken)
+        return ClientSettings.DEFAULT
+                .withHistoryToken(initialToken)
                 .withTimeout(getTimeout())
                 .withSite(site)
                 .withReplica(
@@ -85,13 +89,19 @@ return ClientSettings.DEFAULT.withHistoryToken(initialToken)
                                 : resolveReplicaId("--replica", replicaId, config));
     }
 
-/** Advances {@code --history-file} to the last position that a client has seen. */
-void saveHistory() throws IOException {
- HistoryToken latest = openedClients.stream().map(RuthvenClient::getHistoryToken).filter(Objects::nonNull).max(Comparator.comparingLong(HistoryToken::position)).orElse(null);
- if (historyFile != null && latest != null && (initialToken == null || latest.position() > initialToken.position())) {
-  new HistoryFile(historyFile).writeToken(latest);
- }
-}
+    /** Advances {@code --history-file} to the last position that a client has seen. */
+    void saveHistory() throws IOException {
+        HistoryToken latest = openedClients.stream()
+                .map(RuthvenClient::getHistoryToken)
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(HistoryToken::position))
+                .orElse(null);
+        if (historyFile != null
+                && latest != null
+                && (initialToken == null || latest.position() > initialToken.position())) {
+            new HistoryFile(historyFile).writeToken(latest);
+        }
+    }
 
     /** Checks the replica ID given to an option; returns {@link ClientSettings#ANY_REPLICA} if it is absent. */
     public static int resolveReplicaId(String optionName, @Nullable Integer replicaId, ClusterConfig config) {

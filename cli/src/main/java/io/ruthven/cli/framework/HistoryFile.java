@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** Carries a history token from one command to the next, as a long-lived client does between its calls. */
 record HistoryFile(Path path) {
     /** Returns null if the file does not exist yet. */
-    @Nullable HistoryToken readToken() {
+    @Nullable
+    HistoryToken readToken() {
         try {
             if (!Files.isDirectory(path.toAbsolutePath().resolveSibling(""))) {
                 throw new UsageException("--history-file " + path + ": its directory does not exist");

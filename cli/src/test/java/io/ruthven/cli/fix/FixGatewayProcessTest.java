@@ -97,8 +97,10 @@ class FixGatewayProcessTest {
                 fixture.getCluster().waitUntilActive();
             }
             startGateway(fixture, settings, venue);
-            assertThat(fixture.runCommand("fix-gateway", "--settings", settings, "--next-inbound", 1).err()).contains("locked by another gateway process");
-Map<Integer, String> unmapped = createFields(version, "unmapped", 5);
+            assertThat(fixture.runCommand("fix-gateway", "--settings", settings, "--next-inbound", 1)
+                            .err())
+                    .contains("locked by another gateway process");
+            Map<Integer, String> unmapped = createFields(version, "unmapped", 5);
             unmapped.put(55, "KO");
             venue.sendReport(unmapped, false);
             waitUntil(() -> fixture.runJson("fix-gateway", "--settings", settings, "--list-unbooked")

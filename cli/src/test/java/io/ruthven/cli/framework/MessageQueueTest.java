@@ -29,6 +29,9 @@ class MessageQueueTest {
 
         released.complete(true);
         queue.flush().get();
-        assertThat(printed).hasSize(MessageQueue.CAPACITY + 2).startsWith("first", "message 0").endsWith("2 messages were dropped while standard error was blocked");
+        assertThat(printed)
+                .hasSize(MessageQueue.CAPACITY + 2)
+                .startsWith("first", "message 0")
+                .endsWith("2 messages were dropped while standard error was blocked");
     }
 }

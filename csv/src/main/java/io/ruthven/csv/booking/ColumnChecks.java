@@ -16,8 +16,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Refuses a file in which a column that the reader does not use would change a row's meaning. A header cannot be relied
@@ -30,7 +30,12 @@ public final class ColumnChecks {
     private static final Set<String> VOID_KEYWORDS = Set.of(
             "cancel canceled cancelled cxl canc bust busted void voided rejected delete deleted reversed".split(" "));
     /** The additional words may describe the purpose of a back-office booking, but not that of a fill. */
-    private static final Set<String> AMENDMENT_KEYWORDS = Stream.concat(VOID_KEYWORDS.stream(), Stream.of("cancellation tradecancel reversal correct corrected correction tradecorrect amend amended".split(" "))).collect(Collectors.toSet());
+    private static final Set<String> AMENDMENT_KEYWORDS = Stream.concat(
+                    VOID_KEYWORDS.stream(),
+                    Stream.of(
+                            "cancellation tradecancel reversal correct corrected correction tradecorrect amend amended"
+                                    .split(" ")))
+            .collect(Collectors.toSet());
 
     private static final Pattern POWER_OF_TEN = Pattern.compile("10*([.,]0+)?");
     private static final Predicate<String> IS_NO_POWER_OF_TEN =
@@ -49,15 +54,17 @@ public final class ColumnChecks {
                 .map(found -> Currencies.isSignOf(sign, found.currency()))
                 .orElse(true));
         CsvField currency = input.getField(Columns.CURRENCY);
-CsvField multiplier = input.getField(Columns.MULTIPLIER);
-createUnitsCheck(input::getField, instrumentField, instruments).ifPresent(check -> input.addValueCheck(List.of(instrumentField, currency, multiplier), check));
-if (currency.getIndex() < 0) {
+        CsvField multiplier = input.getField(Columns.MULTIPLIER);
+        createUnitsCheck(input::getField, instrumentField, instruments)
+                .ifPresent(check -> input.addValueCheck(List.of(instrumentField, currency, multiplier), check));
+        if (currency.getIndex() < 0) {
             checkCurrencies(input, () -> instrument.get().map(Instrument::currency));
         }
         BitSet contractHeaders = findHeaders(input, CONTRACT_HEADERS::contains);
         input.addIgnoredFieldCheck(field -> {
             String keyword = field.getKeyword();
-boolean namesContract = keyword.equals("put") || keyword.equals("call")
+            boolean namesContract = keyword.equals("put")
+                    || keyword.equals("call")
                     || (contractHeaders.get(field.getIndex())
                             && NONZERO_DIGIT.matcher(field.getText()).find());
             if (namesContract

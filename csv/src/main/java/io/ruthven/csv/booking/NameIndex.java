@@ -1,12 +1,12 @@
 package io.ruthven.csv.booking;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /** Maps names to numbers. A name matches exactly or, failing that, without regard to letter case. */
 public final class NameIndex {
@@ -26,13 +26,16 @@ public final class NameIndex {
     }
 
     public void addName(String name, int number) {
-        entriesByLowerCaseName.computeIfAbsent(name.toLowerCase(Locale.ROOT), key -> new ArrayList<>(1)).add(new Entry(name, number));
-uniqueNames = null;
+        entriesByLowerCaseName
+                .computeIfAbsent(name.toLowerCase(Locale.ROOT), key -> new ArrayList<>(1))
+                .add(new Entry(name, number));
+        uniqueNames = null;
     }
 
     /** Throws {@link IllegalArgumentException} if several entries match equally well. */
     public OptionalInt findNumber(String name) {
-        OptionalInt unique = getUniqueNames().findNumber(name); if (unique.isPresent()) {
+        OptionalInt unique = getUniqueNames().findNumber(name);
+        if (unique.isPresent()) {
             return unique;
         }
         List<Entry> candidates = entriesByLowerCaseName.getOrDefault(name.toLowerCase(Locale.ROOT), List.of());
@@ -50,21 +53,24 @@ uniqueNames = null;
                             .limit(MAX_LISTED_NUMBERS)
                             .toList());
         }
-        return OptionalInt.of(exactMatches.get(0).number()); }
+        return OptionalInt.of(exactMatches.get(0).number());
+    }
 
-private NameTable getUniqueNames() {
- NameTable table = uniqueNames;
- return table != null ? table : buildUniqueNames();
-}
+    private NameTable getUniqueNames() {
+        NameTable table = uniqueNames;
+        return table != null ? table : buildUniqueNames();
+    }
 
-private synchronized NameTable buildUniqueNames() {
- if (uniqueNames == null) {
-  Map<String, Integer> numbersByName = new HashMap<>();
-  for (List<Entry> entries : entriesByLowerCaseName.values()) {
-   if (entries.size() == 1) { numbersByName.put(entries.get(0).name(), entries.get(0).number()); }
-  }
-  uniqueNames = new NameTable(numbersByName);
- }
- return uniqueNames;
-}
+    private synchronized NameTable buildUniqueNames() {
+        if (uniqueNames == null) {
+            Map<String, Integer> numbersByName = new HashMap<>();
+            for (List<Entry> entries : entriesByLowerCaseName.values()) {
+                if (entries.size() == 1) {
+                    numbersByName.put(entries.get(0).name(), entries.get(0).number());
+                }
+            }
+            uniqueNames = new NameTable(numbersByName);
+        }
+        return uniqueNames;
+    }
 }

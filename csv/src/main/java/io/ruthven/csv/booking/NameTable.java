@@ -16,7 +16,11 @@ final class NameTable {
 
     NameTable(Map<String, Integer> numbersByName) {
         offsets = new int[4 * Integer.highestOneBit(numbersByName.size() + 1)];
-        records = new int[1 + numbersByName.keySet().stream().mapToInt(name -> 2 + name.length()).sum()];
+        records = new int
+                [1
+                        + numbersByName.keySet().stream()
+                                .mapToInt(name -> 2 + name.length())
+                                .sum()];
         int end = EMPTY + 1;
         for (Map.Entry<String, Integer> entry : numbersByName.entrySet()) {
             String name = entry.getKey();

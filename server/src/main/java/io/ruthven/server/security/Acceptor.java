@@ -105,9 +105,11 @@ public final class Acceptor {
     }
 
     /** Includes a certificate that was presented to the HTTP port in {@link #listCertificateExpiryTimes}. Thread-safe. */
-public void recordCertificate(Principal principal, X509Certificate certificate) { expiries.recordCertificate(principal, certificate); }
+    public void recordCertificate(Principal principal, X509Certificate certificate) {
+        expiries.recordCertificate(principal, certificate);
+    }
 
-/** Returns when the certificate of each principal that has connected expires. Thread-safe. */
+    /** Returns when the certificate of each principal that has connected expires. Thread-safe. */
     public Map<String, Instant> listCertificateExpiryTimes() {
         return expiries.listExpiryTimes(registry);
     }
