@@ -76,9 +76,7 @@ class TlsClusterTest {
                     .containsExactly(expectedSeconds);
             store.revokeCredentials("expiring", false);
         }
-        while (administrator.sendRequest(1, "/metrics").body().contains(series)) {
-            Thread.sleep(100);
-        }
+        assertThat(administrator.sendRequest(1, "/metrics").body()).doesNotContain(series);
     }
 
     @Test

@@ -37,7 +37,7 @@ public final class SideCheck {
             .negate();
     private static final Predicate<String> IS_NEGATIVE =
             Pattern.compile("(?<![eE])[-(\u2212].*[1-9]|[1-9].*-$").asPredicate();
-    private static final Predicate<String> IS_NO_PURCHASE = value -> !isPurchase(CsvColumn.normalizeName(value));
+    private static final Predicate<String> IS_NO_PURCHASE = Predicate.not(SideCheck::isPurchase);
     private static final Predicate<String> MENTIONS_SIDE = SideCheck::mentionsSide;
 
     /** What a file's quantities are. */
@@ -75,9 +75,9 @@ public final class SideCheck {
         if (quantity.isEmpty()) {
             return;
         }
-        if (side != null && side.getIndex() >= 0
+        if ((side != null && side.getIndex() >= 0)
                 ? contradictsPositionSide(field, side.getKeyword())
-                : holdsSale(field) && quantity.getDecimal().signum() > 0) {
+                : (holdsSale(field) && quantity.getDecimal().signum() > 0)) {
             throw createRefusal(
                     field, "this column is not read but seems to hold sides, which decide the sign of a quantity", "");
         }
@@ -130,8 +130,8 @@ public final class SideCheck {
         return SignedQuantity.SIGNS_BY_KEYWORD.getOrDefault(keyword, 0) < 0 || OTHER_SALE_KEYWORDS.contains(keyword);
     }
 
-    private static boolean isPurchase(String keyword) {
-        return SignedQuantity.SIGNS_BY_KEYWORD.getOrDefault(keyword, 0) > 0;
+    private static boolean isPurchase(String value) {
+        return SignedQuantity.SIGNS_BY_KEYWORD.getOrDefault(CsvColumn.normalizeName(value), 0) > 0;
     }
 
     private static boolean holdsSale(CsvField field) {

@@ -111,7 +111,7 @@ public final class Acceptor {
 
     /** Returns when the certificate of each principal that has connected expires. Thread-safe. */
     public Map<String, Instant> listCertificateExpiryTimes() {
-        return expiries.listExpiryTimes(registry);
+        return expiries.listExpiryTimes(registrySource.get());
     }
 
     public long getRefusalCount() {
