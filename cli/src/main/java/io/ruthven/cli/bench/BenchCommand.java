@@ -148,7 +148,8 @@ public final class BenchCommand extends BenchmarkCommand {
             case ONE_AT_A_TIME -> LatencyScenarios.runOneAtATime(job);
             case AFTER_IDLE -> LatencyScenarios.runAfterIdle(job);
             case READS -> ReaderScenarios.runPositionReads(job, target);
-            case RISK_WATCH ->
+            case SUBSCRIBER -> ReaderScenarios.runSubscriber(job, target);
+case RISK_WATCH ->
                 RiskWatchScenario.runRiskWatch(
                         job, configFile, jobOptions.getParentDirectory(), () -> job.measurePeriod("risk watch"));
             case TRADING_DAYS -> TradingDaysScenario.runTradingDays(job, target, configFile, jobOptions);

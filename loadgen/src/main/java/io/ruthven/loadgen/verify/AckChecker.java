@@ -34,7 +34,7 @@ final class AckChecker {
     }
 
     /** Checks a batch of new acknowledgements, adds their fills to {@code buffer} and returns their number. */
-    int checkBatch(ReorderBuffer buffer) {
+    int checkBatch(ReorderBuffer buffer, FillObserver observer) {
         String failure = ring.getFailure();
         if (failure != null) {
             throw new VerificationException("source " + sourceId + ", " + failure);
@@ -51,6 +51,7 @@ final class AckChecker {
                 checkRetry(sequence);
             } else {
                 checkNewFill(sequence, buffer);
+observer.onFill(ring.getPosition(sequence), ring.getScheduledNs(sequence), ring.getQuantity(sequence));
             }
             long scheduledNs = ring.getScheduledNs(sequence);
             long ackNs = ring.getAcknowledgedNs(sequence);

@@ -64,6 +64,7 @@ public final class Verifier implements Agent {
     private final AtomicLong checkedObservationCount = new AtomicLong();
     private final AtomicLong checkedAckCount = new AtomicLong();
     private volatile long fillCount;
+private volatile FillObserver fillObserver = (position, scheduledNs, quantity) -> {};
     private long highestObservedPosition;
     private long fencedPosition;
     private long settledPosition;
@@ -96,7 +97,9 @@ public final class Verifier implements Agent {
         return hold;
     }
 
-    public void addObservation(Observation observation) {
+    public void setFillObserver(FillObserver observer) { fillObserver = observer; }
+
+public void addObservation(Observation observation) {
         inbox.add(observation);
     }
 
@@ -129,7 +132,7 @@ public final class Verifier implements Agent {
     public boolean poll() {
         int ackCount = 0;
         for (AckChecker checker : checkers) {
-            ackCount += checker.checkBatch(buffer);
+            ackCount += checker.checkBatch(buffer, fillObserver);
         }
         checkedAckCount.addAndGet(ackCount);
         fillCount = buffer.getFillCount();
