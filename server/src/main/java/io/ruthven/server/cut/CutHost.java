@@ -1,5 +1,6 @@
 package io.ruthven.server.cut;
 
+import org.jspecify.annotations.Nullable;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.cut.CutHeader;
@@ -21,7 +22,10 @@ public interface CutHost {
     /** Recomputes the state at a retained cut from a checkpoint and the fill history. */
     CompletionStage<CutSource> rebuildCut(CutInfo cut);
 
-    /** Returns the retained cuts without a confirmed checksum; none while the replica is not serving. */
+    /** Returns the applied state without logging a cut, or null unless the replica serves at {@code minPosition} or above. */
+@Nullable CutSource captureState(long minPosition);
+
+/** Returns the retained cuts without a confirmed checksum; none while the replica is not serving. */
     Collection<CutInfo> listUnconfirmedCuts();
 
     /** Proposes {@code report} until a checksum is confirmed, and stops the replica if that checksum differs. */

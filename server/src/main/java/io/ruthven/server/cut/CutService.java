@@ -42,6 +42,7 @@ public final class CutService {
     private final PartPool pool;
     private final CutRenderer renderer;
     private final CutCache cache;
+private final RenderWarmUp warmUp;
 
     /** Applied cuts that wait for memory, in position order. Each holds a snapshot, and counts as in progress. */
     private final Queue<DeferredRender> deferredRenders = new ArrayDeque<>();
@@ -69,6 +70,7 @@ public final class CutService {
                 platform::yieldCore);
         expectedCutBytes = settings.maxCacheBytes();
         cache = new CutCache(settings, clock);
+warmUp = new RenderWarmUp(host, settings, this::renderCut);
         sequencer.execute(() -> sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts));
     }
 
@@ -213,10 +215,7 @@ public final class CutService {
 
     private void startRender(CachedCut cut, CutSource source) {
         cache.evictCuts((cache.listCutsInProgress().size() - deferredRenders.size()) * expectedCutBytes);
-        // Two followers suffice to confirm and send a cut. The leader renders it only to check its own state.
-        CompletionStage<RenderedCut> render =
-                host.isLeader() ? renderer.renderCutInBackground(source) : renderer.renderCut(source);
-        render.thenAccept(rendered -> {
+        renderCut(source).thenAccept(rendered -> {
             if (cut.rendered.complete(rendered)) {
                 rendered.getManifest().thenAccept(manifest -> sequencer.execute(() -> onRendered(cut, manifest)));
             } else {
@@ -225,7 +224,10 @@ public final class CutService {
         });
     }
 
-    private void onRendered(CachedCut cut, CutManifest manifest) {
+    /** Two followers suffice to confirm and send a cut, so the leader uses one worker until a client asks it. */
+private CompletionStage<RenderedCut> renderCut(CutSource source) { return host.isLeader() ? renderer.renderCutInBackground(source) : renderer.renderCut(source); }
+
+private void onRendered(CachedCut cut, CutManifest manifest) {
         cut.localManifest = manifest;
         if (cut.position > newestRenderedPosition) {
             newestRenderedPosition = cut.position;
@@ -266,7 +268,8 @@ public final class CutService {
             checkConfirmation(cut);
         }
         startDeferredRenders();
-        sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts);
+if (cache.listCutsInProgress().isEmpty()) { warmUp.startNextRender(); }
+sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts);
     }
 
     /** Continues on the sequencer, outside the future, so that an exception in {@code action} is not swallowed. */

@@ -1,5 +1,10 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.StateMachine;
+import io.ruthven.protocol.command.CreateCut;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
@@ -64,7 +69,16 @@ record CutLookup(
     }
 
     @Override
-    public Collection<CutInfo> listUnconfirmedCuts() {
+public @Nullable CutSource captureState(long minPosition) {
+  if (!raft.isServing() || applier.getState().getPosition() < minPosition) { return null; }
+  StateMachine state = applier.getState();
+  ReferenceCatalog reference = state.getReferenceData();
+  String marksVersion = state.getMarks().resolveName("");
+  return new CutSource(new CutInfo(state.getPosition(), new UUID(0, 0), "", 0, CreateCut.FORMAT_VERSION, marksVersion, null, 0, ""),
+     0, state.getSourceStatistics(), reference.getInstruments(), reference.getAccounts(), state.getMarks().findCutMarks(marksVersion, reference), state.getPositions().takeSnapshot());
+}
+
+@Override public Collection<CutInfo> listUnconfirmedCuts() {
         return raft.isServing() ? applier.getState().getCuts().getUnconfirmedCuts() : List.of();
     }
 
