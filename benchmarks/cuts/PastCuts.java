@@ -39,7 +39,9 @@ final class PastCuts {
     private static double measurePastCut(RuthvenClient client, Cut later) {
         long position = later.getPosition() - DISTANCE - System.nanoTime() % DISTANCE;
         long startNs = System.nanoTime();
-        try (Cut past = client.getCutClient().createCutAt(PeriodicCuts.createRequestId(), position).join()) {
+        try (Cut past = client.getCutClient()
+                .createCutAt(PeriodicCuts.createRequestId(), position)
+                .join()) {
             double durationMs = (System.nanoTime() - startNs) / 1e6;
             if (hashQuantities(past) + hashChanges(client, position, later.getPosition()) != hashQuantities(later)) {
                 throw new IllegalStateException("cut " + position + " does not lead to cut " + later.getPosition());
@@ -58,14 +60,14 @@ final class PastCuts {
     }
 
     private static long hashChanges(RuthvenClient client, long afterPosition, long lastPosition) {
-        ChangeStream stream =
-                client.getHistoryClient().openChangeStream(ChangeSubscription.after(afterPosition).until(lastPosition));
+        ChangeStream stream = client.getHistoryClient()
+                .openChangeStream(ChangeSubscription.after(afterPosition).until(lastPosition));
         long hash = 0;
         while (!stream.isFinished()) {
             hash += stream.readBatch().join().events().stream()
                     .flatMap(event -> event.changes().stream())
-                    .mapToLong(change ->
-                            RowKey.pack(change.accountId(), change.instrumentId()) * change.quantity().longValueExact())
+                    .mapToLong(change -> RowKey.pack(change.accountId(), change.instrumentId())
+                            * change.quantity().longValueExact())
                     .sum();
         }
         return hash;

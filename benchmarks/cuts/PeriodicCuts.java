@@ -1,8 +1,8 @@
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.LiveBook;
-import io.ruthven.protocol.cut.Cut;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.protocol.cut.Cut;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +46,8 @@ final class PeriodicCuts {
         for (int index = 0; index < names.size(); index++) {
             printDurations(names.get(index).split("=")[0], durationsMs[index]);
         }
-        System.out.printf("all designs: %.1f MB received per interval%n", (countReadBytes() - startBytes) / 1e6 / cutCount);
+        System.out.printf(
+                "all designs: %.1f MB received per interval%n", (countReadBytes() - startBytes) / 1e6 / cutCount);
         System.exit(0);
     }
 
@@ -57,7 +58,8 @@ final class PeriodicCuts {
         }
         try (Cut first = cuts.createCut(createRequestId(), "").join()) {
             if (name.startsWith("raw=")) {
-                return new RawStreams(name.split("=")[1].split(","), first.getManifest().getFileLength());
+                return new RawStreams(
+                        name.split("=")[1].split(","), first.getManifest().getFileLength());
             }
             if (!name.equals("live-book")) {
                 throw new IllegalArgumentException("unknown design " + name);
@@ -88,7 +90,8 @@ final class PeriodicCuts {
                 name,
                 sorted[sorted.length / 2],
                 sorted[sorted.length - 1],
-                Arrays.toString(Arrays.stream(durationsMs).mapToLong(Math::round).toArray()));
+                Arrays.toString(
+                        Arrays.stream(durationsMs).mapToLong(Math::round).toArray()));
     }
 
     private static double[][] measureCuts(List<Design> designs, int cutCount, long stepNs) throws Exception {
@@ -108,6 +111,7 @@ final class PeriodicCuts {
     }
 
     private static long countReadBytes() throws IOException {
-        return Long.parseLong(Files.readAllLines(Path.of("/proc/self/io")).get(0).split(" ")[1]);
+        return Long.parseLong(
+                Files.readAllLines(Path.of("/proc/self/io")).get(0).split(" ")[1]);
     }
 }

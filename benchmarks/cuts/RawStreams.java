@@ -21,7 +21,8 @@ final class RawStreams implements PeriodicCuts.Design {
         for (int index = 0; index < STREAM_COUNT; index++) {
             Socket socket = openSocket(addresses[index % addresses.length]);
             byte[] buffer = new byte[(int) (byteCount / STREAM_COUNT)];
-            byte[] request = ByteBuffer.allocate(Integer.BYTES).putInt(buffer.length).array();
+            byte[] request =
+                    ByteBuffer.allocate(Integer.BYTES).putInt(buffer.length).array();
             transfers.add(() -> {
                 socket.getOutputStream().write(request);
                 new DataInputStream(socket.getInputStream()).readFully(buffer);

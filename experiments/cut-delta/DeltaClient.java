@@ -66,7 +66,8 @@ final class DeltaClient implements PeriodicCuts.Design {
                 .mapToObj(index -> CompletableFuture.runAsync(() -> receiveRanges(index, position), receivers))
                 .toList()
                 .forEach(CompletableFuture::join);
-        int rowCount = ranges.stream().mapToInt(range -> range.merged.getRowCount()).sum();
+        int rowCount =
+                ranges.stream().mapToInt(range -> range.merged.getRowCount()).sum();
         List<CutPart> chunks = IntStream.range(0, CutSection.ROWS.countParts(rowCount))
                 .parallel()
                 .mapToObj(index -> renderChunk(index, CutSection.ROWS.countEntries(index, rowCount)))
@@ -101,7 +102,10 @@ final class DeltaClient implements PeriodicCuts.Design {
         for (int index = streamIndex; index < ranges.size(); index += STREAM_COUNT) {
             requests.putLong(basePosition).putLong(position);
             requests.putLong(index == 0 ? 0 : ranges.get(index).base.getKey(0));
-            requests.putLong(index + 1 == ranges.size() ? Long.MAX_VALUE : ranges.get(index + 1).base.getKey(0));
+            requests.putLong(
+                    index + 1 == ranges.size()
+                            ? Long.MAX_VALUE
+                            : ranges.get(index + 1).base.getKey(0));
         }
         List<CompletableFuture<Void>> merges = new ArrayList<>();
         try {
@@ -113,7 +117,8 @@ final class DeltaClient implements PeriodicCuts.Design {
                 input.readFully(bytes);
                 receivedBytes.addAndGet(bytes.length);
                 Range range = ranges.get(index);
-                merges.add(CompletableFuture.runAsync(() -> mergeRange(range.base, new ByteReader(bytes), range.merged)));
+                merges.add(
+                        CompletableFuture.runAsync(() -> mergeRange(range.base, new ByteReader(bytes), range.merged)));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -4,13 +4,13 @@ import io.ruthven.client.changes.ChangeBatch;
 import io.ruthven.client.changes.ChangeEvent;
 import io.ruthven.client.changes.ChangeStream;
 import io.ruthven.client.changes.ChangeSubscription;
+import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowCodec;
 import io.ruthven.protocol.history.RowChange;
-import io.ruthven.client.config.ClusterConfig;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -72,7 +72,10 @@ final class DeltaServer {
         if (streamPosition == 0) {
             streamPosition = basePosition;
             client.listInstruments().join().value().forEach(instrument -> instruments.put(instrument.id(), instrument));
-            accountIds = client.listAccounts().join().value().stream().mapToInt(Account::id).sorted().toArray();
+            accountIds = client.listAccounts().join().value().stream()
+                    .mapToInt(Account::id)
+                    .sorted()
+                    .toArray();
             openDelta = new NetChanges(instruments, accountIds);
             followStream(ChangeSubscription.after(basePosition).until(position));
             new Thread(() -> followStream(ChangeSubscription.after(position))).start();

@@ -29,9 +29,11 @@ final class NetChanges {
         int offset = findOrInsertRow(accountIndex, change.instrumentId());
         long[] rows = accountRows[accountIndex];
         Instrument instrument = instruments.get(change.instrumentId());
-        Int128 cash = Int128.valueOf(change.cash().setScale(instrument.getCashScale()).unscaledValue())
+        Int128 cash = Int128.valueOf(
+                        change.cash().setScale(instrument.getCashScale()).unscaledValue())
                 .addExact(new Int128(rows[offset + 2], rows[offset + 3]));
-        rows[offset + 1] += change.quantity().movePointRight(instrument.quantityScale()).longValueExact();
+        rows[offset + 1] +=
+                change.quantity().movePointRight(instrument.quantityScale()).longValueExact();
         rows[offset + 2] = cash.high();
         rows[offset + 3] = cash.low();
     }

@@ -51,6 +51,14 @@ def test_book_removes_rows_and_detects_a_wrong_change(cluster: LocalCluster, mon
         assert book.read_positions(1).rows == []
 
 
+def test_book_refuses_a_cut_with_another_checksum_than_the_log(cluster: LocalCluster) -> None:
+    with Client(cluster.config_file) as client:
+        cut = client.create_cut()
+        cut.checksum = "0" * 64
+        with pytest.raises(DivergenceError, match="another history"):
+            LiveBook(client, cut)
+
+
 def test_book_equals_a_cut_after_failover(cluster: LocalCluster) -> None:
     with Client(cluster.config_file) as client:
         first_cut = client.create_cut()

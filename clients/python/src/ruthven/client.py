@@ -118,6 +118,11 @@ class Client:
         with self._lock:
             return self._bulk.send_request(self._format_url(f"/v1/cuts/{position:d}", {}), None, verify_cut)
 
+    def is_cut_retained(self, cut: Cut) -> bool:
+        """Returns whether the log records the checksum of ``cut`` at its position."""
+        page = self._request_json("/v1/cuts", {"limit": 1, "max_position": cut.position})
+        return any(logged["checksum"] == cut.checksum for logged in page["cuts"])
+
     def stream_changes(
         self,
         after: int,

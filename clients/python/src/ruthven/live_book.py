@@ -28,8 +28,16 @@ class LiveBook:
         self.reload(cut)
 
     def reload(self, cut: Cut) -> None:
-        """Replaces all rows by those of ``cut``, unless the book is already beyond it."""
+        """Replaces all rows by those of ``cut``, unless the book is already beyond it.
+
+        The cluster must retain ``cut``, because a cut file may be from a history that was rolled back.
+        """
         self._check_cluster_id(cut.cluster_id)
+        if not self._client.is_cut_retained(cut):
+            raise DivergenceError(
+                f"the cluster retains no cut at position {cut.position} with checksum {cut.checksum};"
+                " it was released, or belongs to another history"
+            )
         if cut.position >= self.position:
             self._rows, self.position = _convert_cut(cut), cut.position
             self._pending: list[pa.Table] = []

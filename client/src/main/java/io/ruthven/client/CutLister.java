@@ -3,6 +3,7 @@ package io.ruthven.client;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.CutPage;
+import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -68,6 +69,22 @@ public record CutLister(RuthvenClient client, Awaiter awaiter) {
                                                 isDescending)
                                         .cuts())
                 .flatMap(List::stream);
+    }
+
+    /** Throws {@link RequestFailedException} unless the log records the checksum of {@code cut} at its position. */
+    public void requireRetainedCut(Cut cut) {
+        List<CutInfo> cuts;
+        try {
+            cuts = readPage(cut.getPosition(), 1, false).cuts();
+        } catch (CompletionException e) {
+            throw RequestFailedException.fromCause(e);
+        }
+        if (cuts.stream().noneMatch(logged -> logged.checksum().equals(cut.getChecksum()))) {
+            throw new RequestFailedException(
+                    ErrorCode.CUT_NOT_FOUND,
+                    "the cluster retains no cut at position " + cut.getPosition() + " with checksum "
+                            + cut.getChecksum() + "; it was released, or belongs to another history");
+        }
     }
 
     /** Returns the newest retained end-of-day cut of {@code tradeDate}. */

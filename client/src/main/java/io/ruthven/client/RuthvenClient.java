@@ -209,10 +209,10 @@ public final class RuthvenClient implements AutoCloseable {
         return cutClient;
     }
 
-    /** Returns a client for the booking history, which decodes on two threads that stop with this client. */
+    /** Returns a client for the booking history, which decodes and renders on eight threads that stop with this client. */
     public synchronized HistoryClient getHistoryClient() {
         if (historyClient == null) {
-            historyClient = new HistoryClient(this, getPlatform().startWorkerPool("history-decoder", 2));
+            historyClient = new HistoryClient(this, getPlatform().startWorkerPool("history-decoder", 8));
         }
         return historyClient;
     }

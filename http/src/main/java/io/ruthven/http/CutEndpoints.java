@@ -37,7 +37,7 @@ final class CutEndpoints {
     record CreatedBody(
             UUID clusterId, long position, String requestId, long rowCount, String checksum, long byteCount) {}
 
-    record ListBody(UUID clusterId, long position, long retainedCount, List<CutBody> cuts) {}
+    record ListBody(UUID clusterId, long position, long term, long retainedCount, List<CutBody> cuts) {}
 
     record CutBody(
             long position,
@@ -122,7 +122,12 @@ final class CutEndpoints {
         Response.Answer answer = call.runQuery(new Query.Cuts(maxPosition, (int) limit, true));
         CutPage page = CutPage.decode(new ByteReader(answer.fragment()));
         List<CutBody> cuts = page.cuts().stream().map(CutBody::new).toList();
-        call.sendJson(new ListBody(call.getClusterId(), answer.watermark().position(), page.retainedCount(), cuts));
+        call.sendJson(new ListBody(
+                call.getClusterId(),
+                answer.watermark().position(),
+                answer.watermark().term(),
+                page.retainedCount(),
+                cuts));
     }
 
     /** Holds one part at a time, so a slow reader costs little memory. */

@@ -73,7 +73,8 @@ public final class HttpService implements AutoCloseable {
                         "sequence",
                         "min_position",
                         "min_term")
-                .addRoute("GET", "/v1/cuts", CutEndpoints::listCuts, "limit", "max_position")
+                .addRoute(
+                        "GET", "/v1/cuts", CutEndpoints::listCuts, "limit", "max_position", "min_position", "min_term")
                 .addRoute("POST", "/v1/cuts", CutEndpoints::createCut, "min_position", "min_term")
                 .addRoute("GET", "/v1/cuts/{position}", cuts::downloadCut, "min_position", "min_term");
         server = bindServer(address, config.getTlsCredentials(), router);

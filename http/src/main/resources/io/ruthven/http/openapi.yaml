@@ -138,6 +138,8 @@ paths:
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
         - {name: max_position, in: query, description: Omits later cuts., schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/MinPosition"
+        - $ref: "#/components/parameters/MinTerm"
         - $ref: "#/components/parameters/ClusterId"
       responses:
         "200":
@@ -362,6 +364,7 @@ components:
       properties:
         cluster_id: {$ref: "#/components/schemas/ClusterId"}
         position: {$ref: "#/components/schemas/Count"}
+        term: {type: integer}
         retained_count: {$ref: "#/components/schemas/Count"}
         cuts:
           type: array

@@ -9,10 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.HistoryToken;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.changes.ChangeSubscription;
+import io.ruthven.client.history.HistoryClient;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.server.sequencer.ReplicaListener;
@@ -57,6 +60,28 @@ class HistoryIdentityTest {
         HistoryToken current = fresh.getHistoryToken();
         fresh.verifyHistory(current).join();
         assertConflict(fresh.verifyHistory(new HistoryToken(new UUID(1, 1), current.position(), current.term())));
+    }
+
+    /** F40. */
+    @Test
+    void rollbackFailsStreamsAndLiveBooksAlsoOnceTheLogPassesThem() {
+        REPLICA_IDS.forEach(cluster::stopReplica);
+        List<MemoryDirectory> oldDisks =
+                REPLICA_IDS.stream().map(cluster::getDisk).toList();
+        RuthvenClient writer = restartFrom(oldDisks);
+        writer.submit(cluster.createFill(1)).join();
+        Cut lost = writer.getCutClient().createCut("lost", "").join();
+        HistoryToken token = writer.getHistoryToken();
+        ChangeSubscription subscription =
+                ChangeSubscription.after(lost.getPosition()).withHistory(token);
+
+        RuthvenClient fresh = restartFrom(oldDisks);
+
+        do {
+            HistoryClient history = cluster.openClient(READER).getHistoryClient();
+            assertConflict(history.openChangeStream(subscription).readBatch());
+            assertThatThrownBy(() -> history.startLiveBook(lost)).hasMessageContaining("another history");
+        } while (fresh.submit(cluster.createFill(1)).join().position() <= token.position() + 1);
     }
 
     @Test

@@ -23,11 +23,14 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import io.ruthven.simulator.cluster.SimulatedSubscriber;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The promises of the change stream. A leads at first. */
@@ -57,6 +60,59 @@ class ChangeStreamScenarioTest extends ThreeReplicaFixture {
         assertThat(cluster.awaitResult(
                         openStream(ChangeSubscription.after(position)).readBatch()))
                 .isEqualTo(new ChangeBatch(List.of(), position));
+    }
+
+    /** F39: the first page is larger than any socket buffer, and takes longer than the interval of progress reports. */
+    @Test
+    void progressWaitsBehindAFullSocket() {
+        for (int group = 0; group < 17; group++) {
+            scenario.submitCommand(new Group(IntStream.range(1000 * group, 1000 * group + 1000)
+                    .mapToObj(index -> createFill("behind-" + index, 1, Integer.MAX_VALUE - index))
+                    .toList()));
+        }
+        cluster.getReplicas().forEach(replica -> cluster.getNetwork().limitBandwidth(replica.getHost(), 1_000_000));
+
+        CompletableFuture<ChangeBatch> read =
+                openStream(ChangeSubscription.after(0)).readBatch();
+        cluster.runFor(Duration.ofMillis(200));
+        assertThat(read).isNotDone();
+        scenario.commitFills(3);
+        ChangeBatch batch = cluster.awaitResult(read);
+        cluster.getReplicas().forEach(replica -> cluster.getNetwork().removeBandwidthLimit(replica.getHost()));
+
+        List<ChangeEvent> events = new ArrayList<>(batch.events());
+        events.addAll(readEvents(ChangeSubscription.after(batch.position())));
+        assertThat(events).hasSize(20);
+        checkEvents(events.toArray(ChangeEvent[]::new));
+    }
+
+    /** F40. */
+    @Test
+    void subscriberKeepsItsPositionAtAReplicaThatIsBehind() {
+        cluster.isolateReplicas(List.of(c));
+        scenario.commitFills(2 * Scenario.CHECKPOINT_COMMAND_COUNT);
+        ChangeSubscription subscription = ChangeSubscription.after(client.getHighestPosition());
+        scenario.commitFills(Scenario.CHECKPOINT_COMMAND_COUNT);
+        List<ChangeStream> moved = Stream.of(subscription, subscription.withHistory(client.getHistoryToken()))
+                .map(resumed -> new ChangeStream(
+                        cluster.startClient(ClientSettings.DEFAULT.withReplica(c.getId()))
+                                .getUncheckedClient(),
+                        Runnable::run,
+                        resumed))
+                .toList();
+        for (ChangeStream stream : moved) {
+            assertThat(awaitFailure(stream).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+            assertThat(stream.getPosition()).isEqualTo(subscription.afterPosition());
+        }
+
+        cluster.getNetwork().healPartition();
+
+        for (ChangeStream stream : moved) {
+            assertThat(cluster.awaitResult(stream.readBatch()).events())
+                    .isNotEmpty()
+                    .satisfies(events -> assertThat(readEvents(subscription).subList(0, events.size()))
+                            .isEqualTo(events));
+        }
     }
 
     /** F40. */

@@ -1,10 +1,14 @@
 package io.ruthven.simulator;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.changes.ChangeBatch;
+import io.ruthven.client.changes.ChangeSubscription;
 import io.ruthven.client.changes.LiveBook;
+import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
@@ -14,6 +18,10 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.protocol.cut.CutManifest;
+import io.ruthven.protocol.cut.CutPart;
+import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.fault.FaultInjector;
 import io.ruthven.simulator.model.Row;
@@ -24,6 +32,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,8 +41,9 @@ class LiveBookScenarioTest extends ThreeReplicaFixture implements LiveBook.Liste
     private final List<Long> reloadPositions = new ArrayList<>();
     private final Cut firstCut = takeCut("first");
     private final SimulatedClient reader = cluster.startClient(ClientSettings.DEFAULT);
-    private final LiveBook book = LiveBook.start(
-            reader.getUncheckedClient(), firstCut, reader.getProcess().startWorkerPool("book", 2), this);
+    private final Executor workers = reader.getProcess().startWorkerPool("book", 2);
+    private CompletableFuture<Boolean> workersResumed = CompletableFuture.completedFuture(true);
+    private final LiveBook book = startBook(firstCut, this);
     private long lastPosition;
     private long receivedByteCount;
 
@@ -96,14 +106,14 @@ class LiveBookScenarioTest extends ThreeReplicaFixture implements LiveBook.Liste
     @Test
     void discardsAnOlderCutAndTheChangesBelowAnInstalledOne() {
         scenario.commitFills(3);
-        disconnectReader();
+        workersResumed = new CompletableFuture<>();
         scenario.commitFills(3);
         Cut older = takeCut("older");
         scenario.commitFills(3);
         Cut newer = takeCut("newer");
         book.reload(newer);
         book.reload(older);
-        cluster.getNetwork().healPartition();
+        workersResumed.complete(true);
         commitAndAwaitFills();
         assertThat(reloadPositions).containsExactly(newer.getPosition());
         assertThat(cluster.awaitResult(book.createCut("older", "")).getChecksum())
@@ -122,6 +132,74 @@ class LiveBookScenarioTest extends ThreeReplicaFixture implements LiveBook.Liste
         assertThat(reloadPositions).hasSize(1);
     }
 
+    /** A cut file of a history that was rolled back has the cluster's ID, and possibly the position of a new cut. */
+    @Test
+    void refusesACutThatTheLogDoesNotRecord() {
+        CutHeader logged = firstCut.getHeader();
+        for (long position : List.of(logged.position() - 1, logged.position(), logged.position() + 1_000_000)) {
+            CutHeader header = new CutHeader(
+                    logged.clusterId(),
+                    position,
+                    logged.timestampMicros() + 1,
+                    0,
+                    logged.marksVersion(),
+                    logged.entryCounts());
+            List<CutPart> parts = IntStream.range(0, header.getPartCount())
+                    .mapToObj(index -> index == 0 ? header.toPart() : firstCut.copyPart(index))
+                    .toList();
+            Cut foreign = new Cut(CutManifest.of(header, parts), parts, null);
+
+            assertThatThrownBy(() -> startBook(foreign, this)).hasMessageContaining("another history");
+            assertThatThrownBy(() -> book.reload(foreign)).hasMessageContaining("another history");
+        }
+        commitAndAwaitFills();
+    }
+
+    @Test
+    void downloadsACutWhileTheStreamIsStalled() {
+        scenario.commitFills(3);
+        String changesQuery = new String(encodeQuerySuffix(), ISO_8859_1);
+        cluster.getNetwork().setInterceptor((frame, socket) -> {
+            if (!new String(frame.bytes(), ISO_8859_1).endsWith(changesQuery)) {
+                socket.accept(frame.bytes());
+            }
+        });
+        cluster.runFor(Duration.ofMillis(200));
+        scenario.commitFills(3);
+        long startNs = cluster.getScheduler().getNowNs();
+
+        Cut cut = cluster.awaitResult(book.createCut("stalled", ""));
+
+        assertThat(Duration.ofNanos(cluster.getScheduler().getNowNs() - startNs))
+                .isLessThan(Duration.ofSeconds(1));
+        assertThat(book.getPosition()).isLessThan(cut.getPosition());
+        cluster.getNetwork().setInterceptor(FrameInterceptor.NONE);
+        commitAndAwaitFills();
+    }
+
+    @Test
+    void listenerThatThrowsStopsTheBook() {
+        LiveBook failsOnChanges = startBook(firstCut, new LiveBook.Listener() {
+            @Override
+            public void onChanges(ChangeBatch batch) {
+                throw new AssertionError("onChanges failed");
+            }
+        });
+        LiveBook failsOnReload = startBook(firstCut, new LiveBook.Listener() {
+            @Override
+            public void onReload(long position) {
+                throw new AssertionError("onReload failed");
+            }
+        });
+        workersResumed = new CompletableFuture<>();
+        failsOnReload.reload(takeCut("second"));
+        workersResumed.complete(true);
+        commitAndAwaitFills();
+
+        assertThatThrownBy(failsOnChanges::getPosition).hasMessageContaining("onChanges failed");
+        assertThatThrownBy(failsOnReload::getPosition).hasMessageContaining("onReload failed");
+    }
+
     /** A failed assertion stops the book, whose next read throws it. */
     @Override
     public void onChanges(ChangeBatch batch) {
@@ -137,6 +215,20 @@ class LiveBookScenarioTest extends ThreeReplicaFixture implements LiveBook.Liste
     public void onReload(long position) {
         reloadPositions.add(position);
         onChanges(new ChangeBatch(List.of(), position));
+    }
+
+    private LiveBook startBook(Cut cut, LiveBook.Listener listener) {
+        Executor executor = task -> {
+            var unused = workersResumed.thenRun(() -> workers.execute(task));
+        };
+        return LiveBook.start(reader.getUncheckedClient(), cut, executor, listener, cluster::awaitResult);
+    }
+
+    /** Returns the bytes that end each query of an unbounded, unfiltered stream. */
+    private static byte[] encodeQuerySuffix() {
+        ByteWriter suffix = new ByteWriter().writeVarLong(ChangeSubscription.UNBOUNDED);
+        HistoryFilter.ofRows(0, 0, true).encode(suffix);
+        return suffix.toByteArray();
     }
 
     private void disconnectReader() {

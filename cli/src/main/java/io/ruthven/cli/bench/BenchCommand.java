@@ -149,7 +149,7 @@ public final class BenchCommand extends BenchmarkCommand {
             case AFTER_IDLE -> LatencyScenarios.runAfterIdle(job);
             case READS -> ReaderScenarios.runPositionReads(job, target);
             case SUBSCRIBER -> ReaderScenarios.runSubscriber(job, target);
-case RISK_WATCH ->
+            case RISK_WATCH ->
                 RiskWatchScenario.runRiskWatch(
                         job, configFile, jobOptions.getParentDirectory(), () -> job.measurePeriod("risk watch"));
             case TRADING_DAYS -> TradingDaysScenario.runTradingDays(job, target, configFile, jobOptions);

@@ -1,14 +1,13 @@
 package io.ruthven.client.changes;
 
-import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.history.ChangePage;
 import io.ruthven.protocol.history.HistoryFilter;
-import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.wire.Query;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Internal: turns history pages, which may end within a position, into whole events. It does no I/O. */
+/** Internal: turns pages, which may end within a position, into whole events. It does no I/O. */
 public final class ChangeCursor {
     private final HistoryFilter filter;
     private final long lastPosition;
@@ -38,8 +37,7 @@ public final class ChangeCursor {
 
     /** Advances past {@code answer}, which answers the latest {@link #createQuery}. */
     public ChangeBatch acceptPage(byte[] answer) {
-        HistoryPage page = HistoryPage.decode(answer);
-        page.entries().forEach(this::addEntry);
+        ChangePage page = ChangePage.decode(answer, this::addChange);
         List<ChangeEvent> complete = events;
         events = new ArrayList<>();
         if (endsAt(complete, page.nextPosition())) {
@@ -55,15 +53,11 @@ public final class ChangeCursor {
         return nextRecordIndex > 0;
     }
 
-    private void addEntry(HistoryEntry entry) {
-        for (RowChange change : entry.changes()) {
-            if (filter.matchesChange(change)) {
-                if (!endsAt(events, entry.position())) {
-                    events.add(new ChangeEvent(entry.position(), entry.timestampMicros(), new ArrayList<>(1)));
-                }
-                events.get(events.size() - 1).changes().add(change);
-            }
+    private void addChange(long changePosition, long timestampMicros, RowChange change) {
+        if (!endsAt(events, changePosition)) {
+            events.add(new ChangeEvent(changePosition, timestampMicros, new ArrayList<>(1)));
         }
+        events.get(events.size() - 1).changes().add(change);
     }
 
     private static boolean endsAt(List<ChangeEvent> events, long position) {

@@ -1,18 +1,22 @@
 package io.ruthven.client.changes;
 
-import io.ruthven.client.HistoryToken;
+import io.ruthven.client.Awaiter;
+import io.ruthven.client.CutLister;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
+import io.ruthven.client.cut.KnownParts;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutManifest;
 import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.CutSection;
+import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.runtime.Clock;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -29,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 public final class LiveBook implements AutoCloseable {
     private static final long RETRY_DELAY_NS = 500_000_000;
 
+    /** A cut is downloaded if the book does not reach it within this time plus twice the latency of its command. */
+    private static final long CATCH_UP_TIMEOUT_NS = 50_000_000;
+
+    /** Loading a cut is faster than applying this many changes more than the cut has rows. */
+    private static final long MIN_RELOAD_LAG = 100_000;
+
     /** Runs on the book's executor while the book is locked, so a read shows the position that it is told. */
     public interface Listener {
         /** The book has applied {@code batch}. */
@@ -41,13 +51,14 @@ public final class LiveBook implements AutoCloseable {
     private final RuthvenClient client;
     private final Executor executor;
     private final Listener listener;
-    private final UUID clusterId;
+    private final CutLister cutLister;
 
     private RowTable rows;
 
     /** The parts of the last cut that precede its rows. Most of them recur in the next cut. */
     private List<CutPart> referenceParts = List.of();
 
+    private String referenceMarksVersion = "";
     private ChangeStream stream;
     private long position;
     private long verifiedPosition;
@@ -62,17 +73,28 @@ public final class LiveBook implements AutoCloseable {
     private CompletableFuture<Boolean> maxPositionReached = new CompletableFuture<>();
     private CompletableFuture<?> lastCut = CompletableFuture.completedFuture(true);
 
-    private LiveBook(RuthvenClient client, Cut cut, Executor executor, Listener listener) {
+    private LiveBook(RuthvenClient client, Cut cut, Executor executor, Listener listener, Awaiter awaiter) {
         this.client = client;
         this.executor = executor;
         this.listener = listener;
-        clusterId = cut.getHeader().clusterId();
-        loadCut(cut);
+        cutLister = new CutLister(client, awaiter);
+        cutLister.requireRetainedCut(cut);
+        loadCut(cut, new RowTable(cut));
     }
 
-    /** Starts from {@code cut}, which the caller may then close. {@code executor} applies changes and renders cuts. */
+    /**
+     * Starts from {@code cut}, which the caller may then close. {@code executor} applies changes and renders cuts. Blocks
+     * until the cluster has confirmed the cut's checksum, because a cut file may be from a history that was rolled back.
+     *
+     * @throws RequestFailedException unless the cluster retains this cut
+     */
     public static LiveBook start(RuthvenClient client, Cut cut, Executor executor, Listener listener) {
-        LiveBook book = new LiveBook(client, cut, executor, listener);
+        return start(client, cut, executor, listener, Awaiter.BLOCKING);
+    }
+
+    /** Does the same, but this call and {@link #reload} block in {@code awaiter}. */
+    public static LiveBook start(RuthvenClient client, Cut cut, Executor executor, Listener listener, Awaiter awaiter) {
+        LiveBook book = new LiveBook(client, cut, executor, listener, awaiter);
         book.readNextBatch(book.stream);
         return book;
     }
@@ -107,34 +129,21 @@ public final class LiveBook implements AutoCloseable {
     /**
      * Returns the same cut as {@link io.ruthven.client.cut.CutClient#createCut}, but renders its rows from this book and
      * downloads only the parts that the logged checksum shows to be missing. That also proves the book equal to the cut,
-     * or else the book reloads from it. Concurrent calls run one after another.
+     * or else the book reloads from it. A book that is behind downloads the whole cut. Concurrent calls run one after
+     * another.
      */
     public synchronized CompletableFuture<Cut> createCut(String requestId, String marksVersion) {
-        CompletableFuture<Cut> cut = lastCut.thenComposeAsync(unused -> placeCut(requestId, marksVersion), executor)
-                .thenComposeAsync(
-                        cutPosition -> advanceTo(cutPosition)
-                                .thenComposeAsync(
-                                        isReached -> isReached
-                                                ? completeCut(cutPosition)
-                                                : client.getCutClient().getCut(cutPosition),
-                                        executor),
-                        executor);
+        CompletableFuture<Cut> cut = lastCut.thenComposeAsync(unused -> takeCut(requestId, marksVersion), executor);
         lastCut = cut.handle((result, cause) -> ChangeSubscription.UNBOUNDED)
                 .thenAcceptAsync(this::setMaxPosition, executor);
         return cut.copy();
     }
 
-    /** Replaces all rows by those of {@code cut}, unless the book is already beyond it. */
-    public synchronized void reload(Cut cut) {
-        if (!cut.getHeader().clusterId().equals(clusterId)) {
-            throw new IllegalArgumentException(
-                    "the cut belongs to cluster " + cut.getHeader().clusterId() + ", not " + clusterId);
-        }
+    /** Replaces all rows by those of {@code cut}, unless the book is beyond it. Blocks and throws like {@link #start}. */
+    public void reload(Cut cut) {
+        cutLister.requireRetainedCut(cut);
         if (cut.getPosition() >= getPosition()) {
-            loadCut(cut);
-            maxPositionReached.complete(false);
-            listener.onReload(position);
-            readNextBatch(stream);
+            replaceRows(cut, new RowTable(cut));
         }
     }
 
@@ -149,19 +158,22 @@ public final class LiveBook implements AutoCloseable {
         maxPositionReached.complete(false);
     }
 
-    private void loadCut(Cut cut) {
-        rows = new RowTable(cut);
+    private void loadCut(Cut cut, RowTable cutRows) {
+        rows = cutRows;
         position = cut.getPosition();
         deferredBatch = null;
-        stream = new ChangeStream(
-                client, executor, ChangeSubscription.after(position).withHistory(new HistoryToken(clusterId, 0, 0)));
+        stream = new ChangeStream(client, executor, ChangeSubscription.after(position));
         recordVerifiedCut(cut);
     }
 
     private void recordVerifiedCut(Cut cut) {
         verifiedPosition = cut.getPosition();
+        referenceMarksVersion = cut.getHeader().marksVersion();
+        List<CutPart> previous = referenceParts;
         referenceParts = IntStream.range(0, cut.getHeader().getFirstPartIndex(CutSection.ROWS))
-                .mapToObj(cut::copyPart)
+                .mapToObj(index -> index < previous.size() && cut.getManifest().matchesPart(index, previous.get(index))
+                        ? previous.get(index)
+                        : cut.copyPart(index))
                 .toList();
     }
 
@@ -202,13 +214,17 @@ public final class LiveBook implements AutoCloseable {
 
     private void reloadAndClose(Cut cut) {
         try (cut) {
-            reload(cut);
+            replaceRows(cut, new RowTable(cut));
         }
     }
 
     /** The result is ignored if a reload has replaced {@code source}. */
     private void scheduleRetry(ChangeStream source) {
-        client.getLoop().execute(() -> client.getLoop().schedule(RETRY_DELAY_NS, () -> readNextBatch(source)));
+        scheduleTask(RETRY_DELAY_NS, () -> readNextBatch(source));
+    }
+
+    private void scheduleTask(long delayNs, Runnable task) {
+        client.getLoop().execute(() -> client.getLoop().schedule(delayNs, task));
     }
 
     private void applyDeferredBatch() {
@@ -236,12 +252,27 @@ public final class LiveBook implements AutoCloseable {
     }
 
     private void applyBatch(ChangeBatch batch) {
-        try {
-            batch.events().forEach(event -> event.changes().forEach(rows::applyChange));
+        runUpdate(() -> {
+            rows.applyEvents(batch.events());
             position = batch.position();
             listener.onChanges(batch);
+        });
+    }
+
+    private synchronized void replaceRows(Cut cut, RowTable cutRows) {
+        if (failure == null && cut.getPosition() >= position) {
+            loadCut(cut, cutRows);
+            maxPositionReached.complete(false);
+            runUpdate(() -> listener.onReload(position));
+            readNextBatch(stream);
+        }
+    }
+
+    /** Stops the book if {@code update} throws. A future would hide that, and the rows may be between two positions. */
+    private void runUpdate(Runnable update) {
+        try {
+            update.run();
         } catch (RuntimeException | Error e) {
-            // A future would hide the failure, and the rows may be between two positions.
             RequestFailedException error = new RequestFailedException(
                     ErrorCode.FAILED_PRECONDITION,
                     "the live book or its listener failed at position " + position + ": " + e);
@@ -250,21 +281,55 @@ public final class LiveBook implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<Long> placeCut(String requestId, String marksVersion) {
+    private CompletableFuture<Cut> takeCut(String requestId, String marksVersion) {
         synchronized (this) {
             maxPosition = position;
         }
-        return client.getCutClient().placeCut(requestId, marksVersion);
+        Clock clock = client.getPlatform().getClock();
+        long startNs = clock.getMonotonicNs();
+        return client.getCutClient()
+                .placeCut(requestId, marksVersion)
+                .thenComposeAsync(
+                        cutPosition ->
+                                fetchCut(cutPosition, CATCH_UP_TIMEOUT_NS + 2 * (clock.getMonotonicNs() - startNs)),
+                        executor);
     }
 
-    /** Completes with whether the book has stopped at exactly {@code targetPosition}. */
-    private synchronized CompletableFuture<Boolean> advanceTo(long targetPosition) {
-        if (failure != null) {
-            return CompletableFuture.completedFuture(false);
+    /** Renders the cut if the book stops at exactly {@code cutPosition} within {@code timeoutNs}. */
+    private synchronized CompletableFuture<Cut> fetchCut(long cutPosition, long timeoutNs) {
+        if (position > cutPosition) {
+            return client.getCutClient().getCut(cutPosition);
         }
-        maxPositionReached = new CompletableFuture<>();
-        setMaxPosition(targetPosition);
-        return maxPositionReached;
+        if (failure != null) {
+            return downloadCut(cutPosition);
+        }
+        CompletableFuture<Boolean> reached = new CompletableFuture<>();
+        maxPositionReached = reached;
+        scheduleTask(timeoutNs, () -> reached.complete(false));
+        setMaxPosition(cutPosition);
+        return reached.thenComposeAsync(
+                isReached -> isReached ? completeCut(cutPosition) : downloadCut(cutPosition), executor);
+    }
+
+    private CompletableFuture<Cut> downloadCut(long cutPosition) {
+        return client.getCutClient()
+                .completeCut(cutPosition, KnownParts.NONE)
+                .thenApplyAsync(this::onDownload, executor);
+    }
+
+    private synchronized Cut onDownload(Cut cut) {
+        if (failure == null && cut.getPosition() - position > cut.getRowCount() + MIN_RELOAD_LAG) {
+            // The caller may close its cut, and does not wait for the reload.
+            CutManifest manifest = cut.getManifest();
+            Cut copy = new Cut(
+                    manifest,
+                    IntStream.range(0, manifest.getPartCount())
+                            .mapToObj(cut::copyPart)
+                            .toList(),
+                    null);
+            executor.execute(() -> reloadAndClose(copy));
+        }
+        return cut;
     }
 
     private synchronized void setMaxPosition(long targetPosition) {
@@ -273,15 +338,16 @@ public final class LiveBook implements AutoCloseable {
     }
 
     private synchronized CompletableFuture<Cut> completeCut(long cutPosition) {
-        List<CompletableFuture<CutPart>> rendering = rows.createRenderTasks().stream()
-                .map(task -> CompletableFuture.supplyAsync(task, executor))
-                .toList();
-        List<CutPart> knownParts = new ArrayList<>(referenceParts);
+        List<CompletableFuture<CutPart>> rendering =
+                rows.createRenderTasks(client.getCutClient().getPartPool()).stream()
+                        .map(task -> CompletableFuture.supplyAsync(task, executor))
+                        .toList();
+        KnownParts knownParts = new KnownParts(new ArrayList<>(referenceParts), referenceMarksVersion);
         return CompletableFuture.allOf(rendering.toArray(CompletableFuture<?>[]::new))
                 .thenCompose(unused -> {
                     List<CutPart> chunks =
                             rendering.stream().map(CompletableFuture::join).toList();
-                    knownParts.addAll(chunks);
+                    knownParts.parts().addAll(chunks);
                     return client.getCutClient()
                             .completeCut(cutPosition, knownParts)
                             .thenApplyAsync(cut -> verifyRows(cut, chunks), executor);
@@ -295,8 +361,11 @@ public final class LiveBook implements AutoCloseable {
         if (!matchesChunks(cut, chunks)) {
             rows.setInstruments(cut.decodeInstruments());
             if (!matchesChunks(
-                    cut, rows.createRenderTasks().stream().map(Supplier::get).toList())) {
-                reload(cut);
+                    cut,
+                    rows.createRenderTasks(new PartPool(0)).stream()
+                            .map(Supplier::get)
+                            .toList())) {
+                replaceRows(cut, new RowTable(cut));
             }
         }
         recordVerifiedCut(cut);

@@ -1,11 +1,14 @@
 package io.ruthven.client.changes;
 
+import io.ruthven.client.changes.RowPage.Amounts;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.ChunkWriter;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.CutSection;
+import io.ruthven.protocol.cut.PartPool;
+import io.ruthven.protocol.cut.RowCodec;
 import io.ruthven.protocol.cut.RowCursor;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.history.RowChange;
@@ -14,242 +17,244 @@ import io.ruthven.protocol.number.Int128;
 import io.ruthven.protocol.wire.PositionRow;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * The rows of a live book, in sorted pages of primitives. Any number of threads may read it while none writes.
+ * The rows of a live book, in sorted pages. Any number of threads may read it while none writes.
  *
  * <p>The stream carries no reference data, so the row of an instrument that is newer than the last cut has the scales
  * that its amounts need, until {@link #setInstruments} supplies the instrument's own.
  */
 final class RowTable {
-    private static final int PAGE_ROW_COUNT = 256;
-    private static final int TYPICAL_ROW_BYTES = 12;
+    private static final Amounts UNKNOWN_ZERO = new Amounts(0, 0, 0, 0, 0);
 
-    private static final int KEY = 0;
-    private static final int QUANTITY = 1;
-    private static final int CASH_HIGH = 2;
-    private static final int CASH_LOW = 3;
-    private static final int SCALES = 4;
-    private static final int FIELD_COUNT = 5;
+    private static final int GROUP_SIZE = 64;
 
-    private static final class Page {
-        final long[] fields = new long[PAGE_ROW_COUNT * FIELD_COUNT];
-        int length;
+    /** In key order. Only the first page can be empty. */
+    private final List<RowPage> pages = new ArrayList<>(List.of(new RowPage()));
 
-        /** Returns the offset of the first row whose key is at least {@code key}. */
-        int findOffset(long key) {
-            int low = 0;
-            int high = length / FIELD_COUNT;
-            while (low < high) {
-                int middle = (low + high) >>> 1;
-                if (fields[middle * FIELD_COUNT + KEY] < key) {
-                    low = middle + 1;
-                } else {
-                    high = middle;
-                }
-            }
-            return low * FIELD_COUNT;
-        }
+    /** The lowest key that each page may hold. */
+    private long[] lowerBounds = {0};
 
-        void moveTail(int fromOffset, int toOffset) {
-            System.arraycopy(fields, fromOffset, fields, toOffset, length - fromOffset);
-            length += toOffset - fromOffset;
-        }
+    /** An empty row of each instrument, which has the instrument's scales. */
+    private final Map<Integer, Amounts> zerosByInstrumentId = new HashMap<>();
 
-        BigDecimal getQuantity(int offset) {
-            return BigDecimal.valueOf(fields[offset + QUANTITY], getQuantityScale(fields[offset + SCALES]));
-        }
+    /** Each render task borrows one buffer, which stays in the processor's cache. */
+    private final Queue<ByteWriter> idleWriters = new ConcurrentLinkedQueue<>();
 
-        /** May keep trailing zeros, because removing them costs a division each. */
-        BigDecimal getCash(int offset) {
-            long low = fields[offset + CASH_LOW];
-            if (fields[offset + CASH_HIGH] == low >> 63) {
-                return BigDecimal.valueOf(low, getCashScale(fields[offset + SCALES]));
-            }
-            return new Int128(fields[offset + CASH_HIGH], fields[offset + CASH_LOW])
-                    .toBigDecimal(getCashScale(fields[offset + SCALES]));
-        }
-
-        void setAmounts(int offset, BigDecimal quantity, BigDecimal cash, long minScales) {
-            int quantityScale = computeScale(quantity, getQuantityScale(minScales));
-            int cashScale = computeScale(cash, getCashScale(minScales));
-            setFields(
-                    offset,
-                    quantity.movePointRight(quantityScale).longValueExact(),
-                    Int128.valueOf(cash.setScale(cashScale).unscaledValue()),
-                    packScales(quantityScale, cashScale));
-        }
-
-        void setFields(int offset, long quantity, Int128 cash, long scales) {
-            fields[offset + QUANTITY] = quantity;
-            fields[offset + CASH_HIGH] = cash.high();
-            fields[offset + CASH_LOW] = cash.low();
-            fields[offset + SCALES] = scales;
-        }
-    }
-
-    /** By the lowest key that a page may hold. Only the first page can be empty. */
-    private final NavigableMap<Long, Page> pages = new TreeMap<>(Map.of(0L, new Page()));
-
-    private final Map<Integer, Long> scalesByInstrumentId = new HashMap<>();
+    /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSum;
 
     RowTable(Cut cut) {
         setInstruments(cut.decodeInstruments());
-        Page page = findPage(0).getValue();
-        for (RowCursor cursor = cut.openCursor(); cursor.advance(); page.length += FIELD_COUNT) {
+        RowPage page = pages.get(0);
+        for (RowCursor cursor = cut.openCursor(); cursor.advance(); ) {
             // The spare capacity keeps the first new rows from splitting every page.
-            if (page.length >= page.fields.length * 7 / 8) {
-                page = new Page();
-                pages.put(cursor.getKey(), page);
+            if (page.getRowCount() >= RowPage.ROW_CAPACITY * 7 / 8) {
+                page = new RowPage();
+                insertPage(pages.size(), cursor.getKey(), page);
             }
-            page.fields[page.length + KEY] = cursor.getKey();
-            page.setFields(page.length, cursor.getQuantity(), cursor.getCash(), getScales(cursor.getKey()));
+            Amounts zero = getZero(cursor.getKey());
+            Int128 cash = cursor.getCash();
+            page.insertRow(
+                    page.getRowCount(),
+                    cursor.getKey(),
+                    new Amounts(cursor.getQuantity(), cash.high(), cash.low(), zero.quantityScale(), zero.cashScale()));
         }
     }
 
     /** Converts every row to the scales of its instrument. */
     void setInstruments(List<Instrument> instruments) {
-        scalesByInstrumentId.clear();
-        instruments.forEach(instrument -> scalesByInstrumentId.put(
-                instrument.id(), packScales(instrument.quantityScale(), instrument.getCashScale())));
-        for (Page page : pages.values()) {
-            for (int offset = 0; offset < page.length; offset += FIELD_COUNT) {
-                long scales = getScales(page.fields[offset + KEY]);
-                if (scales != page.fields[offset + SCALES]) {
-                    page.setAmounts(offset, page.getQuantity(offset), page.getCash(offset), scales);
+        zerosByInstrumentId.clear();
+        instruments.forEach(instrument -> zerosByInstrumentId.put(
+                instrument.id(), new Amounts(0, 0, 0, instrument.quantityScale(), instrument.getCashScale())));
+        for (RowPage page : pages) {
+            for (int slot = 0; slot < page.getRowCount(); slot++) {
+                Amounts zero = getZero(page.getKey(slot));
+                if (!page.hasScales(slot, zero)) {
+                    Amounts amounts = page.getAmounts(slot);
+                    page.setAmounts(slot, toAmounts(getQuantity(amounts), getCash(amounts), zero));
                 }
             }
         }
     }
 
-    void applyChange(RowChange change) {
+    void applyEvents(List<ChangeEvent> events) {
+        List<RowChange> changes = new ArrayList<>(events.size());
+        events.forEach(event -> event.changes().forEach(changes::add));
+        for (int start = 0; start < changes.size(); start += GROUP_SIZE) {
+            List<RowChange> group = changes.subList(start, Math.min(changes.size(), start + GROUP_SIZE));
+            prefetchRows(group);
+            group.forEach(this::applyChange);
+        }
+    }
+
+    /** Runs each step of the search for all rows before the next step, so that their cache misses overlap. */
+    private void prefetchRows(List<RowChange> group) {
+        long[] keys = new long[group.size()];
+        RowPage[] groupPages = new RowPage[keys.length];
+        int[] slots = new int[keys.length];
+        for (int index = 0; index < keys.length; index++) {
+            keys[index] =
+                    RowKey.pack(group.get(index).accountId(), group.get(index).instrumentId());
+            groupPages[index] = pages.get(findPageIndex(keys[index]));
+        }
+        for (int step = RowPage.ROW_CAPACITY / 2; step > 0; step /= 2) {
+            for (int index = 0; index < keys.length; index++) {
+                slots[index] = groupPages[index].advanceSearch(keys[index], slots[index], step);
+            }
+        }
+        for (int index = 0; index < keys.length; index++) {
+            prefetchSum += groupPages[index].touchRow(slots[index]);
+        }
+    }
+
+    private void applyChange(RowChange change) {
         long key = RowKey.pack(change.accountId(), change.instrumentId());
-        Map.Entry<Long, Page> entry = findPage(key);
-        Page page = entry.getValue();
-        int offset = page.findOffset(key);
-        if (offset == page.length || page.fields[offset + KEY] != key) {
-            page.moveTail(offset, offset + FIELD_COUNT);
-            page.fields[offset + KEY] = key;
-            page.setFields(offset, 0, Int128.ZERO, getScales(key));
+        int pageIndex = findPageIndex(key);
+        RowPage page = pages.get(pageIndex);
+        int slot = page.findSlot(key);
+        if (slot == page.getRowCount() || page.getKey(slot) != key) {
+            page.insertRow(slot, key, getZero(key));
         }
         if (change.removed()) {
-            page.moveTail(offset + FIELD_COUNT, offset);
+            page.removeRow(slot);
         } else {
+            Amounts old = page.getAmounts(slot);
             page.setAmounts(
-                    offset,
-                    page.getQuantity(offset).add(change.quantity()),
-                    page.getCash(offset).add(change.cash()),
-                    page.fields[offset + SCALES]);
+                    slot,
+                    toAmounts(
+                            getQuantity(old).add(change.quantity()),
+                            getCash(old).add(change.cash()),
+                            old));
         }
-        if (page.length == page.fields.length) {
-            splitPage(page);
-        } else if (page.length == 0 && entry.getKey() != 0) {
-            pages.remove(entry.getKey());
+        if (page.getRowCount() == RowPage.ROW_CAPACITY) {
+            RowPage upper = page.split();
+            insertPage(pageIndex + 1, upper.getKey(0), upper);
+        } else if (page.getRowCount() == 0 && pageIndex > 0) {
+            pages.remove(pageIndex);
+            System.arraycopy(lowerBounds, pageIndex + 1, lowerBounds, pageIndex, pages.size() - pageIndex);
         }
     }
 
     /** Visits the rows of an inclusive range of keys, in key order. */
     void forEachRow(long firstKey, long lastKey, Consumer<PositionRow> consumer) {
-        for (Page page :
-                pages.subMap(findPage(firstKey).getKey(), true, lastKey, true).values()) {
-            for (int offset = page.findOffset(firstKey);
-                    offset < page.length && page.fields[offset + KEY] <= lastKey;
-                    offset += FIELD_COUNT) {
-                long key = page.fields[offset + KEY];
+        for (RowPage page : pages.subList(findPageIndex(firstKey), findPageIndex(lastKey) + 1)) {
+            for (int slot = page.findSlot(firstKey);
+                    slot < page.getRowCount() && page.getKey(slot) <= lastKey;
+                    slot++) {
+                Amounts amounts = page.getAmounts(slot);
                 consumer.accept(new PositionRow(
-                        RowKey.getAccountId(key),
-                        RowKey.getInstrumentId(key),
-                        Decimals.normalize(page.getQuantity(offset)),
-                        Decimals.normalize(page.getCash(offset))));
+                        RowKey.getAccountId(page.getKey(slot)),
+                        RowKey.getInstrumentId(page.getKey(slot)),
+                        Decimals.normalize(getQuantity(amounts)),
+                        Decimals.normalize(getCash(amounts))));
             }
         }
     }
 
-    /** Returns one task for each chunk of the cut format. They may run in parallel. */
-    List<Supplier<CutPart>> createRenderTasks() {
-        long rowCount = pages.values().stream()
-                .mapToLong(page -> page.length / FIELD_COUNT)
-                .sum();
+    /** Returns one task for each chunk of the cut format, which stores it in {@code pool}. They may run in parallel. */
+    List<Supplier<CutPart>> createRenderTasks(PartPool pool) {
         List<Supplier<CutPart>> tasks = new ArrayList<>();
-        int offset = 0;
-        for (Page page : pages.values()) {
-            if (offset < page.length) {
-                long firstKey = page.fields[offset + KEY];
-                int chunkRowCount = CutSection.ROWS.countEntries(tasks.size(), rowCount);
-                tasks.add(() -> renderChunk(firstKey, chunkRowCount));
-                offset += chunkRowCount * FIELD_COUNT;
+        int slot = 0;
+        for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
+            int rowCount = pages.get(pageIndex).getRowCount();
+            if (slot < rowCount) {
+                int firstPageIndex = pageIndex;
+                int firstSlot = slot;
+                tasks.add(() -> renderChunk(firstPageIndex, firstSlot, pool));
+                slot += RowCodec.CHUNK_ROW_COUNT;
             }
-            offset -= page.length;
+            slot -= rowCount;
         }
         return tasks;
     }
 
-    private CutPart renderChunk(long firstKey, int rowCount) {
-        ByteWriter writer = new ByteWriter(rowCount * TYPICAL_ROW_BYTES);
+    private CutPart renderChunk(int firstPageIndex, int firstSlot, PartPool pool) {
+        int rowCount = countChunkRows(firstPageIndex, firstSlot);
+        ByteWriter writer = Objects.requireNonNullElseGet(idleWriters.poll(), ByteWriter::new);
+        writer.clear();
         CutSection.ROWS.writePrefix(writer, rowCount);
         ChunkWriter chunk = new ChunkWriter(writer, rowCount);
         long previousKey = 0;
-        int remainingCount = rowCount;
-        for (Page page : pages.tailMap(findPage(firstKey).getKey()).values()) {
-            long[] fields = page.fields;
-            for (int offset = page.findOffset(firstKey);
-                    offset < page.length && remainingCount > 0;
-                    offset += FIELD_COUNT) {
-                chunk.encodeRow(
-                        previousKey,
-                        fields[offset + KEY],
-                        fields[offset + QUANTITY],
-                        fields[offset + CASH_HIGH],
-                        fields[offset + CASH_LOW]);
-                previousKey = fields[offset + KEY];
-                remainingCount--;
-            }
-            if (remainingCount == 0) {
-                break;
-            }
+        for (int pageIndex = firstPageIndex, remainingCount = rowCount; remainingCount > 0; pageIndex++) {
+            RowPage page = pages.get(pageIndex);
+            int startSlot = pageIndex == firstPageIndex ? firstSlot : 0;
+            int endSlot = Math.min(page.getRowCount(), startSlot + remainingCount);
+            page.writeRows(startSlot, endSlot, previousKey, chunk);
+            previousKey = page.getKey(endSlot - 1);
+            remainingCount -= endSlot - startSlot;
         }
-        return CutPart.of(writer.toByteArray());
+        CutPart part = pool.copyPart(writer.getArray(), 0, writer.getLength());
+        idleWriters.add(writer);
+        return part;
     }
 
-    private Map.Entry<Long, Page> findPage(long key) {
-        return Objects.requireNonNull(pages.floorEntry(key));
+    private int countChunkRows(int firstPageIndex, int firstSlot) {
+        int rowCount = -firstSlot;
+        for (int index = firstPageIndex; index < pages.size() && rowCount < RowCodec.CHUNK_ROW_COUNT; index++) {
+            rowCount += pages.get(index).getRowCount();
+        }
+        return Math.min(rowCount, RowCodec.CHUNK_ROW_COUNT);
     }
 
-    private void splitPage(Page lower) {
-        Page upper = new Page();
-        lower.length /= 2;
-        upper.length = lower.length;
-        System.arraycopy(lower.fields, lower.length, upper.fields, 0, upper.length);
-        pages.put(upper.fields[KEY], upper);
+    private int findPageIndex(long key) {
+        int index = 0;
+        for (int count = pages.size(); count > 1; count -= count / 2) {
+            index += (count / 2) & ~(int) ((key - lowerBounds[index + count / 2]) >> 63);
+        }
+        return index;
     }
 
-    private long getScales(long key) {
-        return scalesByInstrumentId.getOrDefault(RowKey.getInstrumentId(key), 0L);
+    private void insertPage(int index, long lowerBound, RowPage page) {
+        if (pages.size() == lowerBounds.length) {
+            lowerBounds = Arrays.copyOf(lowerBounds, 2 * pages.size());
+        }
+        System.arraycopy(lowerBounds, index, lowerBounds, index + 1, pages.size() - index);
+        lowerBounds[index] = lowerBound;
+        pages.add(index, page);
+    }
+
+    private Amounts getZero(long key) {
+        return zerosByInstrumentId.getOrDefault(RowKey.getInstrumentId(key), UNKNOWN_ZERO);
+    }
+
+    private static BigDecimal getQuantity(Amounts amounts) {
+        return BigDecimal.valueOf(amounts.quantity(), amounts.quantityScale());
+    }
+
+    /** May keep trailing zeros, because removing them costs a division each. */
+    private static BigDecimal getCash(Amounts amounts) {
+        return amounts.cashHigh() == amounts.cashLow() >> 63
+                ? BigDecimal.valueOf(amounts.cashLow(), amounts.cashScale())
+                : new Int128(amounts.cashHigh(), amounts.cashLow()).toBigDecimal(amounts.cashScale());
+    }
+
+    /** The result has at least the scales of {@code template}. */
+    private static Amounts toAmounts(BigDecimal quantity, BigDecimal cash, Amounts template) {
+        int quantityScale = computeScale(quantity, template.quantityScale());
+        int cashScale = computeScale(cash, template.cashScale());
+        Int128 unscaledCash = Int128.valueOf(cash.setScale(cashScale).unscaledValue());
+        return new Amounts(
+                quantity.movePointRight(quantityScale).longValueExact(),
+                unscaledCash.high(),
+                unscaledCash.low(),
+                quantityScale,
+                cashScale);
     }
 
     private static int computeScale(BigDecimal amount, int minScale) {
         return amount.scale() <= minScale
                 ? minScale
                 : Math.max(minScale, amount.stripTrailingZeros().scale());
-    }
-
-    private static long packScales(int quantityScale, int cashScale) {
-        return (long) quantityScale << Integer.SIZE | cashScale;
-    }
-
-    private static int getQuantityScale(long scales) {
-        return (int) (scales >>> Integer.SIZE);
-    }
-
-    private static int getCashScale(long scales) {
-        return (int) scales;
     }
 }

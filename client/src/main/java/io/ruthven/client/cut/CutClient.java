@@ -10,7 +10,6 @@ import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
@@ -113,14 +112,22 @@ public final class CutClient implements AutoCloseable {
     }
 
     /** Internal: downloads a new cut, except for those of {@code knownParts} that its manifest lists. */
-    public CompletableFuture<Cut> completeCut(long position, List<CutPart> knownParts) {
-        return startDownload(position, countFastFollowers(), NEW_CUT_ROUND_TIMEOUT_NS, knownParts);
+    public CompletableFuture<Cut> completeCut(long position, KnownParts knownParts) {
+        // A request makes the leader render on all its workers. It then confirms with the faster follower, and answers
+        // first.
+        int leaderCount = knownParts.parts().isEmpty() ? 0 : 1;
+        return startDownload(position, countFastFollowers() + leaderCount, NEW_CUT_ROUND_TIMEOUT_NS, knownParts);
+    }
+
+    /** Internal: returns the pool to which this client's cuts return their parts when they close. */
+    public PartPool getPartPool() {
+        return pool;
     }
 
     private CompletableFuture<Cut> requestCut(String requestId, Command command) {
         return submitCommand(requestId, command)
                 .thenCompose(result -> result.status() == Status.APPLIED
-                        ? completeCut(result.position(), List.of())
+                        ? completeCut(result.position(), KnownParts.NONE)
                         : getCut(result.position()));
     }
 
@@ -135,7 +142,7 @@ public final class CutClient implements AutoCloseable {
 
     /** Downloads the retained cut at {@code position}. */
     public CompletableFuture<Cut> getCut(long position) {
-        return startDownload(position, 1, OLD_CUT_ROUND_TIMEOUT_NS, List.of());
+        return startDownload(position, 1, OLD_CUT_ROUND_TIMEOUT_NS, KnownParts.NONE);
     }
 
     /** Fails the downloads in progress and closes the connections. Cuts already delivered stay valid. */
@@ -156,7 +163,7 @@ public final class CutClient implements AutoCloseable {
     }
 
     private CompletableFuture<Cut> startDownload(
-            long position, int replicaCount, long roundTimeoutNs, List<CutPart> knownParts) {
+            long position, int replicaCount, long roundTimeoutNs, KnownParts knownParts) {
         CutDownload download = new CutDownload(
                 position,
                 orderReplicas(position),

@@ -90,7 +90,7 @@ final class CutDownload {
                 replicas.stream().flatMap(replica -> replica.streams.stream()).toList());
     }
 
-    synchronized void setKnownParts(List<CutPart> parts) {
+    synchronized void setKnownParts(KnownParts parts) {
         received.setKnownParts(parts);
     }
 
@@ -222,7 +222,9 @@ final class CutDownload {
             openIndexes.clear(partIndex);
         }
         if (partIndex == CutHeader.PART_INDEX) {
-            attempt.partCount = CutHeader.decode(part).getPartCount();
+            CutHeader header = CutHeader.decode(part);
+            received.deferKnownSections(header);
+            attempt.partCount = header.getPartCount();
             totalPartCount = attempt.partCount;
         }
         if (!received.addPart(partIndex, part, attempt.replica.id)) {
@@ -289,9 +291,6 @@ final class CutDownload {
 
     /** Deals the lowest missing indexes to the streams in turn, because replicas render in index order. */
     private void fillWindows() {
-        if (received.needsManifest()) {
-            return;
-        }
         int partIndex = findUnrequestedIndex(0);
         for (int depth = 1; depth <= WINDOW; depth++) {
             for (Attempt attempt : attempts.values()) {
@@ -326,7 +325,9 @@ final class CutDownload {
 
     private int findUnrequestedIndex(int fromIndex) {
         int index = received.findMissingIndex(fromIndex);
-        while (openIndexes.get(index) || (link.isSlow() && unansweredIndexes.get(index))) {
+        while (openIndexes.get(index)
+                || received.isDeferred(index)
+                || (link.isSlow() && unansweredIndexes.get(index))) {
             index = received.findMissingIndex(index + 1);
         }
         return index;

@@ -1,16 +1,19 @@
 package io.ruthven.client.cut;
 
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.cut.CutManifest;
 import io.ruthven.protocol.cut.CutPart;
+import io.ruthven.protocol.cut.CutSection;
 import io.ruthven.protocol.cut.PartPool;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of one download. Those that arrive before the manifest are checked when it arrives. Not thread-safe. */
@@ -23,7 +26,10 @@ final class ReceivedParts {
     private final SortedMap<Integer, Entry> entries = new TreeMap<>();
     private final BitSet presentIndexes = new BitSet();
     private @Nullable CutManifest manifest;
-    private Map<Integer, List<CutPart>> knownPartsByLength = Map.of();
+    private KnownParts knownParts = KnownParts.NONE;
+
+    /** The parts of which only the manifest can tell whether they are known. */
+    private final BitSet deferredIndexes = new BitSet();
 
     ReceivedParts(PartPool pool) {
         this.pool = pool;
@@ -34,14 +40,21 @@ final class ReceivedParts {
         return manifest;
     }
 
-    /** Sets parts that the client already holds, of which the cut may contain any. */
-    void setKnownParts(List<CutPart> parts) {
-        knownPartsByLength = parts.stream().collect(Collectors.groupingBy(CutPart::length));
+    void setKnownParts(KnownParts parts) {
+        knownParts = parts;
     }
 
-    /** Returns whether only the manifest can tell which parts are missing. */
-    boolean needsManifest() {
-        return manifest == null && !knownPartsByLength.isEmpty();
+    void deferKnownSections(CutHeader header) {
+        for (CutSection section : CutSection.values()) {
+            if (knownParts.mayContainSection(section, header)) {
+                int firstIndex = header.getFirstPartIndex(section);
+                deferredIndexes.set(firstIndex, firstIndex + header.countParts(section));
+            }
+        }
+    }
+
+    boolean isDeferred(int index) {
+        return manifest == null && deferredIndexes.get(index);
     }
 
     /** Counts the parts and the manifest. */
@@ -84,12 +97,20 @@ final class ReceivedParts {
                 faultyReplicaIds.add(entry.replicaId);
             }
         });
-        for (int index = 0; index < confirmed.getPartCount(); index++) {
-            for (CutPart part : knownPartsByLength.getOrDefault(confirmed.getPartLength(index), List.of())) {
+        addKnownParts(confirmed);
+        return faultyReplicaIds;
+    }
+
+    private void addKnownParts(CutManifest confirmed) {
+        Map<ByteBuffer, CutPart> partsByDigest = new HashMap<>();
+        knownParts.parts().forEach(part -> partsByDigest.put(ByteBuffer.wrap(part.digest()), part));
+        for (int index = 0; index < confirmed.getPartCount() && !partsByDigest.isEmpty(); index++) {
+            CutPart part = partsByDigest.remove(confirmed.getPartDigest(index));
+            if (part != null) {
                 addPart(index, part, NO_REPLICA);
             }
         }
-        return faultyReplicaIds;
+        partsByDigest.values().forEach(pool::recyclePart);
     }
 
     /** Returns the verified cut, which then owns the parts, or null if anything is missing. */

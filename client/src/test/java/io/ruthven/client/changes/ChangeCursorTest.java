@@ -3,15 +3,10 @@ package io.ruthven.client.changes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.command.FillId;
-import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.Split;
-import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.history.ChangePage;
 import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.history.RowChange;
-import io.ruthven.protocol.number.Decimals;
 import java.math.BigDecimal;
-import java.time.LocalDate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,14 +30,8 @@ class ChangeCursorTest {
 
     /** Returns a page with one change of a split at position 7. */
     private static byte[] createPage(int accountId, long nextPosition, int nextRecordIndex) {
-        Split split = new Split(FillId.ofBackOffice(LocalDate.of(2027, 1, 4), "split"), 1, 2, 1, "test");
-        ByteWriter value = new ByteWriter();
-        HistoryEntry.writeHead(value, 0, "admin", split, Result.ofApplied(7));
-        Decimals.writeDecimal(value.writeVarLong(1).writeVarLong(accountId).writeVarLong(1), BigDecimal.TEN);
-        Decimals.writeCash(value, BigDecimal.ZERO);
-        value.writeBoolean(accountId > 1);
         ByteWriter page = new ByteWriter();
-        HistoryPage.writeRecord(page, 7, value.getArray(), 0, 0, value.getLength());
+        new ChangePage.Encoder(page).writeChange(7, 0, new RowChange(accountId, 1, BigDecimal.TEN, BigDecimal.ZERO));
         HistoryPage.writeEnd(page, nextPosition, nextRecordIndex);
         return page.toByteArray();
     }

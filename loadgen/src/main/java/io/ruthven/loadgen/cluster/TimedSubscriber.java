@@ -1,18 +1,19 @@
 package io.ruthven.loadgen.cluster;
 
-import io.ruthven.loadgen.verify.FillObserver;
-import io.ruthven.client.changes.ChangeEvent;
-import io.ruthven.loadgen.verify.VerificationException;
-import io.ruthven.client.changes.ChangeStream;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.ChangeBatch;
-import java.util.Arrays;
+import io.ruthven.client.changes.ChangeEvent;
+import io.ruthven.client.changes.ChangeStream;
 import io.ruthven.client.changes.ChangeSubscription;
-import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.measure.Timeline;
 import io.ruthven.loadgen.run.Generator;
-import java.util.stream.LongStream;
+import io.ruthven.loadgen.run.MainJob;
+import io.ruthven.loadgen.verify.FillObserver;
+import io.ruthven.loadgen.verify.VerificationException;
 import io.ruthven.protocol.history.RowChange;
-import io.ruthven.client.RuthvenClient;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
 /** Follows the change stream, and times every 16th position from its fill's scheduled send to its decoded batch. */
 public final class TimedSubscriber implements FillObserver {
     private static final int SAMPLE_INTERVAL = 16;
@@ -38,7 +39,9 @@ public final class TimedSubscriber implements FillObserver {
         this.job = job;
         Generator generator = job.getGenerator();
         RuthvenClient client = target.openClient(generator.getPlatform(), generator.startEventLoop("subscriber"));
-        stream = client.getHistoryClient().openChangeStream(ChangeSubscription.after(client.getSummary().join().position()));
+        stream = client.getHistoryClient()
+                .openChangeStream(
+                        ChangeSubscription.after(client.getSummary().join().position()));
         generator.getVerifier().setFillObserver(this);
         reader = job.getSupervisor().startTask("stream-reader", this::readBatches);
     }

@@ -1,15 +1,15 @@
 package io.ruthven.loadgen.scenario;
 
-import io.ruthven.loadgen.run.RiskClient;
-import io.ruthven.loadgen.measure.Timeline;
-import io.ruthven.loadgen.cluster.TimedSubscriber;
 import io.ruthven.loadgen.cluster.PositionReader;
 import io.ruthven.loadgen.cluster.RuthvenTarget;
 import io.ruthven.loadgen.cluster.StalledReader;
+import io.ruthven.loadgen.cluster.TimedSubscriber;
 import io.ruthven.loadgen.measure.Interval;
+import io.ruthven.loadgen.measure.Timeline;
 import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.run.Period;
+import io.ruthven.loadgen.run.RiskClient;
 import io.ruthven.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
@@ -50,16 +50,16 @@ public final class ReaderScenarios {
     }
 
     public static BenchmarkResults runSubscriber(MainJob job, RuthvenTarget target) {
- TimedSubscriber subscriber = new TimedSubscriber(job, target);
- job.warmUp();
- Period period = job.measurePeriod("a subscriber beside the main job");
- BenchmarkResults figures = job.finishRun(period);
- List<RiskClient.Sample> cuts = job.getRiskClient().getSamples();
- Timeline changes = subscriber.finishAt(cuts.get(cuts.size() - 1).position());
- return figures.put("change_ms", BenchmarkResults.ofLatency(changes.getLatency(period.interval())));
-}
+        TimedSubscriber subscriber = new TimedSubscriber(job, target);
+        job.warmUp();
+        Period period = job.measurePeriod("a subscriber beside the main job");
+        BenchmarkResults figures = job.finishRun(period);
+        List<RiskClient.Sample> cuts = job.getRiskClient().getSamples();
+        Timeline changes = subscriber.finishAt(cuts.get(cuts.size() - 1).position());
+        return figures.put("change_ms", BenchmarkResults.ofLatency(changes.getLatency(period.interval())));
+    }
 
-/** Every 3 seconds, one more reader per replica requests a new cut and never reads it. */
+    /** Every 3 seconds, one more reader per replica requests a new cut and never reads it. */
     public static BenchmarkResults runStalledReaders(MainJob job, RuthvenTarget target) {
         EventLoop loop = job.getGenerator().startEventLoop("stalled-readers");
         StalledReader reader = new StalledReader(job.getGenerator().getPlatform(), loop, target);

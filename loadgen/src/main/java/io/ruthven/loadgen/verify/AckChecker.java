@@ -51,7 +51,7 @@ final class AckChecker {
                 checkRetry(sequence);
             } else {
                 checkNewFill(sequence, buffer);
-observer.onFill(ring.getPosition(sequence), ring.getScheduledNs(sequence), ring.getQuantity(sequence));
+                observer.onFill(ring.getPosition(sequence), ring.getScheduledNs(sequence), ring.getQuantity(sequence));
             }
             long scheduledNs = ring.getScheduledNs(sequence);
             long ackNs = ring.getAcknowledgedNs(sequence);

@@ -64,7 +64,7 @@ public final class Verifier implements Agent {
     private final AtomicLong checkedObservationCount = new AtomicLong();
     private final AtomicLong checkedAckCount = new AtomicLong();
     private volatile long fillCount;
-private volatile FillObserver fillObserver = (position, scheduledNs, quantity) -> {};
+    private volatile FillObserver fillObserver = (position, scheduledNs, quantity) -> {};
     private long highestObservedPosition;
     private long fencedPosition;
     private long settledPosition;
@@ -97,9 +97,11 @@ private volatile FillObserver fillObserver = (position, scheduledNs, quantity) -
         return hold;
     }
 
-    public void setFillObserver(FillObserver observer) { fillObserver = observer; }
+    public void setFillObserver(FillObserver observer) {
+        fillObserver = observer;
+    }
 
-public void addObservation(Observation observation) {
+    public void addObservation(Observation observation) {
         inbox.add(observation);
     }
 

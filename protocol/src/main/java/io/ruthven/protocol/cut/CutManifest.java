@@ -6,6 +6,7 @@ import io.ruthven.protocol.Bytes;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.command.CreateCut;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -108,6 +109,11 @@ public final class CutManifest {
 
     public int getPartLength(int index) {
         return Bytes.getInt(bytes, getEntryOffset(index));
+    }
+
+    public ByteBuffer getPartDigest(int index) {
+        return ByteBuffer.wrap(bytes, getEntryOffset(index) + Integer.BYTES, Sha256.DIGEST_BYTES)
+                .asReadOnlyBuffer();
     }
 
     /** Returns the length of the cut file: this manifest and all parts. */

@@ -51,6 +51,20 @@ public record RowChange(int accountId, int instrumentId, BigDecimal quantity, Bi
         Decimals.writeCash(writer, cash);
     }
 
+    /** Writes the layout of {@link #encode} from primitives. The amounts may have trailing zeros. */
+    static void encodeUnscaled(
+            ByteWriter writer,
+            int accountId,
+            int instrumentId,
+            long quantity,
+            int quantityScale,
+            long cash,
+            int cashScale) {
+        writer.writeVarLong(accountId).writeVarLong(instrumentId);
+        writer.writeByte(quantityScale).writeSignedVarLong(quantity);
+        writer.writeByte(cashScale).writeSignedVarLong(cash).writeSignedVarLong(0);
+    }
+
     static RowChange decode(ByteReader reader) {
         int tagOrAccountId = reader.readVarInt(Integer.MAX_VALUE);
         boolean removed = tagOrAccountId == REMOVAL_TAG;

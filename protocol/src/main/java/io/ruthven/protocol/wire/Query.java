@@ -127,7 +127,7 @@ public sealed interface Query {
 
     /**
      * Like {@link History}, but {@code toPosition} may be beyond the log. If {@code fromPosition} is the next position, the
-     * replica waits briefly for it, and otherwise answers with an empty page.
+     * replica waits briefly for it, and otherwise answers with an empty page. The answer is a {@code ChangePage}.
      */
     record Changes(long fromPosition, int fromRecordIndex, long toPosition, HistoryFilter filter) implements Query {
         private static final int TYPE = 15;

@@ -1,6 +1,5 @@
 package io.ruthven.server.cut;
 
-import org.jspecify.annotations.Nullable;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.cut.CutHeader;
@@ -8,6 +7,7 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.state.cut.CutSource;
 import java.util.Collection;
 import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link CutService} needs from its replica. Called on the sequencer; the stages may complete on any thread. */
 public interface CutHost {
@@ -23,9 +23,10 @@ public interface CutHost {
     CompletionStage<CutSource> rebuildCut(CutInfo cut);
 
     /** Returns the applied state without logging a cut, or null unless the replica serves at {@code minPosition} or above. */
-@Nullable CutSource captureState(long minPosition);
+    @Nullable
+    CutSource captureState(long minPosition);
 
-/** Returns the retained cuts without a confirmed checksum; none while the replica is not serving. */
+    /** Returns the retained cuts without a confirmed checksum; none while the replica is not serving. */
     Collection<CutInfo> listUnconfirmedCuts();
 
     /** Proposes {@code report} until a checksum is confirmed, and stops the replica if that checksum differs. */

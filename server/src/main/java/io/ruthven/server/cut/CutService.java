@@ -42,7 +42,7 @@ public final class CutService {
     private final PartPool pool;
     private final CutRenderer renderer;
     private final CutCache cache;
-private final RenderWarmUp warmUp;
+    private final RenderWarmUp warmUp;
 
     /** Applied cuts that wait for memory, in position order. Each holds a snapshot, and counts as in progress. */
     private final Queue<DeferredRender> deferredRenders = new ArrayDeque<>();
@@ -70,7 +70,7 @@ private final RenderWarmUp warmUp;
                 platform::yieldCore);
         expectedCutBytes = settings.maxCacheBytes();
         cache = new CutCache(settings, clock);
-warmUp = new RenderWarmUp(host, settings, this::renderCut);
+        warmUp = new RenderWarmUp(host, settings, this::renderCut);
         sequencer.execute(() -> sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts));
     }
 
@@ -225,9 +225,11 @@ warmUp = new RenderWarmUp(host, settings, this::renderCut);
     }
 
     /** Two followers suffice to confirm and send a cut, so the leader uses one worker until a client asks it. */
-private CompletionStage<RenderedCut> renderCut(CutSource source) { return host.isLeader() ? renderer.renderCutInBackground(source) : renderer.renderCut(source); }
+    private CompletionStage<RenderedCut> renderCut(CutSource source) {
+        return host.isLeader() ? renderer.renderCutInBackground(source) : renderer.renderCut(source);
+    }
 
-private void onRendered(CachedCut cut, CutManifest manifest) {
+    private void onRendered(CachedCut cut, CutManifest manifest) {
         cut.localManifest = manifest;
         if (cut.position > newestRenderedPosition) {
             newestRenderedPosition = cut.position;
@@ -268,8 +270,10 @@ private void onRendered(CachedCut cut, CutManifest manifest) {
             checkConfirmation(cut);
         }
         startDeferredRenders();
-if (cache.listCutsInProgress().isEmpty()) { warmUp.startNextRender(); }
-sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts);
+        if (cache.listCutsInProgress().isEmpty()) {
+            warmUp.startNextRender();
+        }
+        sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts);
     }
 
     /** Continues on the sequencer, outside the future, so that an exception in {@code action} is not swallowed. */

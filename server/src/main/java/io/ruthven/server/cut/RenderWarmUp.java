@@ -53,9 +53,10 @@ final class RenderWarmUp {
             isRendering = false;
             return;
         }
-        renderer.apply(source).thenAccept(cut -> cut.getManifest().thenRun(() -> {
-            cut.release();
-            isRendering = false;
-        }));
+        renderer.apply(source)
+                .thenAccept(cut -> cut.getManifest().thenRun(() -> {
+                    cut.release();
+                    isRendering = false;
+                }));
     }
 }

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 
-/** Answers {@link Query.Fill}, {@link Query.History} and {@link Query.Changes} with a {@link HistoryPage}. */
+/** Answers {@link Query.Fill}, {@link Query.History} and {@link Query.Changes} with one page each. */
 public final class HistoryService {
     private static final int SCAN_THREAD_COUNT = 2;
     private static final int MAX_PENDING_SCANS = 32;
@@ -36,9 +36,13 @@ public final class HistoryService {
         if (query instanceof Query.Changes changes) {
             return scanChanges(changes, state, history);
         }
-        return query instanceof Query.Fill fill
-                ? findFill(fill, state, history)
-                : startScan((Query.History) query, state, history);
+        return query instanceof Query.History range
+                ? startScan(range, createRecordEncoder(range.protocolVersion(), state), state, history)
+                : findFill((Query.Fill) query, state, history);
+    }
+
+    private static PageEncoder createRecordEncoder(int protocolVersion, StateMachine state) {
+        return new PageEncoder.Records(protocolVersion, state.getReferenceData().getPrincipals());
     }
 
     private static CompletableFuture<byte[]> findFill(Query.Fill query, StateMachine state, FillHistory history) {
@@ -51,10 +55,9 @@ public final class HistoryService {
                 .thenApply(record -> {
                     PageBuilder page = new PageBuilder(
                             HistoryFilter.ofRows(0, 0, false),
-                            query.protocolVersion(),
+                            createRecordEncoder(query.protocolVersion(), state),
                             0,
-                            false,
-                            state.getReferenceData().getPrincipals());
+                            false);
                     record.ifPresent(page::offerRecord);
                     return page.finishPage(appliedPosition + 1);
                 });
@@ -68,10 +71,15 @@ public final class HistoryService {
         }
         Query.History range = new Query.History(
                 query.fromPosition(), Math.min(query.toPosition(), state.getPosition()), query.filter());
-        return startScan(range.resumeAt(query.fromPosition(), query.fromRecordIndex()), state, history);
+        return startScan(
+                range.resumeAt(query.fromPosition(), query.fromRecordIndex()),
+                PageEncoder.Changes.of(query.filter()),
+                state,
+                history);
     }
 
-    private CompletableFuture<byte[]> startScan(Query.History query, StateMachine state, FillHistory history) {
+    private CompletableFuture<byte[]> startScan(
+            Query.History query, PageEncoder encoder, StateMachine state, FillHistory history) {
         long appliedPosition = state.getPosition();
         if (query.fromPosition() < 1
                 || query.fromPosition() > query.toPosition()
@@ -86,12 +94,7 @@ public final class HistoryService {
         }
         // Under version 1 the next page may come from a replica that cannot resume within a position.
         boolean splitsPositions = query.protocolVersion() >= 2 && state.getVersion() >= 2;
-        PageBuilder page = new PageBuilder(
-                query.filter(),
-                query.protocolVersion(),
-                query.fromRecordIndex(),
-                splitsPositions,
-                state.getReferenceData().getPrincipals());
+        PageBuilder page = new PageBuilder(query.filter(), encoder, query.fromRecordIndex(), splitsPositions);
         return CompletableFuture.completedFuture(page)
                 .thenComposeAsync(builder -> scanPage(query, builder, state, history, appliedPosition), scanners)
                 .whenComplete((answer, failure) -> scanPermits.release());

@@ -11,8 +11,6 @@ import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.history.RecordKind;
 import io.ruthven.state.booking.HistoryRecorder;
 import io.ruthven.state.history.HistoryRecord;
-import io.ruthven.state.history.PrincipalExpander;
-import java.util.List;
 
 /** Filters records into one page of bounded size and scan time. It allocates nothing for a fill. */
 final class PageBuilder {
@@ -23,11 +21,10 @@ final class PageBuilder {
     private static final int MAX_CHANGE_COUNT = 1 << 15;
 
     private final HistoryFilter filter;
-    private final int protocolVersion;
+    private final PageEncoder encoder;
     private final int skippedRecordCount;
     private final boolean splitsPositions;
-    private final PrincipalExpander expander;
-    private final ByteWriter page = new ByteWriter();
+    private final ByteWriter page;
     private final ByteReader value = new ByteReader(new byte[0]);
     private int offeredCount;
     private int changeCount;
@@ -36,15 +33,10 @@ final class PageBuilder {
     private boolean areDatesClosed;
 
     /** Ignores the first {@code skippedRecordCount} records, which earlier pages have covered. */
-    PageBuilder(
-            HistoryFilter filter,
-            int protocolVersion,
-            int skippedRecordCount,
-            boolean splitsPositions,
-            List<String> principals) {
-        this.expander = new PrincipalExpander(principals);
+    PageBuilder(HistoryFilter filter, PageEncoder encoder, int skippedRecordCount, boolean splitsPositions) {
         this.filter = filter;
-        this.protocolVersion = protocolVersion;
+        this.encoder = encoder;
+        this.page = encoder.page();
         this.skippedRecordCount = skippedRecordCount;
         this.splitsPositions = splitsPositions;
     }
@@ -74,7 +66,7 @@ final class PageBuilder {
             offerEntry(record, matchesDate);
         } else if (matchesDate
                 && filter.matchesRow(value.readVarInt(Integer.MAX_VALUE), value.readVarInt(Integer.MAX_VALUE))) {
-            copyRecord(expander.expandRecord(record));
+            encoder.writeFill(record);
         }
     }
 
@@ -95,21 +87,7 @@ final class PageBuilder {
                 && close.tradeDate().toEpochDay() > filter.lastEpochDay();
         if (matchesDate && filter.matchesEntry(entry)) {
             changeCount += entry.changes().size();
-            if (protocolVersion == 1) {
-                Version1Records.writeRecord(page, entry);
-            } else {
-                copyRecord(record);
-            }
+            encoder.writeEntry(record, entry);
         }
-    }
-
-    private void copyRecord(HistoryRecord record) {
-        HistoryPage.writeRecord(
-                page,
-                lastPosition,
-                record.getBuffer(),
-                record.getKeyOffset(),
-                record.getKeyLength(),
-                record.getValueLength());
     }
 }

@@ -1,12 +1,8 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.state.catalog.ReferenceCatalog;
-import io.ruthven.state.StateMachine;
-import io.ruthven.protocol.command.CreateCut;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.protocol.cut.CutHeader;
@@ -16,14 +12,18 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.cut.CutHost;
 import io.ruthven.server.store.StateStore;
+import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.CutCatalog;
+import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.storage.file.CorruptFileException;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the cut service its view of the log. */
 record CutLookup(
@@ -69,16 +69,34 @@ record CutLookup(
     }
 
     @Override
-public @Nullable CutSource captureState(long minPosition) {
-  if (!raft.isServing() || applier.getState().getPosition() < minPosition) { return null; }
-  StateMachine state = applier.getState();
-  ReferenceCatalog reference = state.getReferenceData();
-  String marksVersion = state.getMarks().resolveName("");
-  return new CutSource(new CutInfo(state.getPosition(), new UUID(0, 0), "", 0, CreateCut.FORMAT_VERSION, marksVersion, null, 0, ""),
-     0, state.getSourceStatistics(), reference.getInstruments(), reference.getAccounts(), state.getMarks().findCutMarks(marksVersion, reference), state.getPositions().takeSnapshot());
-}
+    public @Nullable CutSource captureState(long minPosition) {
+        if (!raft.isServing() || applier.getState().getPosition() < minPosition) {
+            return null;
+        }
+        StateMachine state = applier.getState();
+        ReferenceCatalog reference = state.getReferenceData();
+        String marksVersion = state.getMarks().resolveName("");
+        return new CutSource(
+                new CutInfo(
+                        state.getPosition(),
+                        new UUID(0, 0),
+                        "",
+                        0,
+                        CreateCut.FORMAT_VERSION,
+                        marksVersion,
+                        null,
+                        0,
+                        ""),
+                0,
+                state.getSourceStatistics(),
+                reference.getInstruments(),
+                reference.getAccounts(),
+                state.getMarks().findCutMarks(marksVersion, reference),
+                state.getPositions().takeSnapshot());
+    }
 
-@Override public Collection<CutInfo> listUnconfirmedCuts() {
+    @Override
+    public Collection<CutInfo> listUnconfirmedCuts() {
         return raft.isServing() ? applier.getState().getCuts().getUnconfirmedCuts() : List.of();
     }
 

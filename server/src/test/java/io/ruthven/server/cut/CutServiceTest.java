@@ -186,7 +186,11 @@ class CutServiceTest {
     }
 
     private final class Host implements CutHost {
-@Override public CutSource captureState(long minPosition) { return null; }
+        @Override
+        public CutSource captureState(long minPosition) {
+            return null;
+        }
+
         @Override
         public boolean isLeader() {
             return true;

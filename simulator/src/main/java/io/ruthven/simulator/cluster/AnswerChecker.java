@@ -121,6 +121,7 @@ final class AnswerChecker {
     /** The row changes in the history must explain the difference between the portfolios at its two ends. */
     void checkHistory(long firstPosition, HistoryPage page) {
         List<RowChange> changes = page.entries().stream()
+                .filter(entry -> entry.position() != page.nextPosition() || page.nextRecordIndex() == 0)
                 .flatMap(entry -> entry.changes().stream())
                 .toList();
         checkRows(

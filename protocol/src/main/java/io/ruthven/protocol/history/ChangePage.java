@@ -1,0 +1,97 @@
+package io.ruthven.protocol.history;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.FillView;
+import io.ruthven.protocol.number.Decimals;
+import java.math.BigDecimal;
+
+/**
+ * The answer to a query of the change stream: row changes, followed by the end of a {@link HistoryPage}. Each change
+ * starts with a varint, {@code 1 + 2 * positionDelta + hasTime}, and the signed time delta if {@code hasTime} is 1. The
+ * deltas of the first change are relative to 0. The components are those of {@link HistoryPage}.
+ */
+public record ChangePage(long nextPosition, int nextRecordIndex) {
+    /** Receives the changes of a page in log order. */
+    @FunctionalInterface
+    public interface ChangeConsumer {
+        void acceptChange(long position, long timestampMicros, RowChange change);
+    }
+
+    /** Passes each change to {@code consumer}, and returns where the next page starts. */
+    public static ChangePage decode(byte[] bytes, ChangeConsumer consumer) {
+        ByteReader reader = new ByteReader(bytes);
+        long position = 0;
+        long timestampMicros = 0;
+        for (long head = reader.readVarLong() - 1; head != -1; head = reader.readVarLong() - 1) {
+            position += head >>> 1;
+            timestampMicros += (head & 1) == 0 ? 0 : reader.readSignedVarLong();
+            consumer.acceptChange(position, timestampMicros, RowChange.decode(reader));
+        }
+        ChangePage page =
+                new ChangePage(reader.readVarLong(), reader.hasRemaining() ? reader.readVarInt(Integer.MAX_VALUE) : 0);
+        reader.requireEnd();
+        return page;
+    }
+
+    /** Appends changes to an empty page. */
+    public static final class Encoder {
+        private final ByteWriter page;
+        private final FillView fill = new FillView();
+        private long lastPosition;
+        private long lastTimestampMicros;
+
+        public Encoder(ByteWriter page) {
+            this.page = page;
+        }
+
+        public void writeChange(long position, long timestampMicros, RowChange change) {
+            writeHead(position, timestampMicros);
+            change.encode(page);
+        }
+
+        /** Writes the change of a {@link RecordKind#FILL} record. It allocates only if the cash exceeds 64 bits. */
+        public void writeFill(long position, ByteReader record) {
+            fill.readBody(record);
+            int multiplierScale = record.readVarInt(Decimals.MAX_SCALE);
+            long multiplier = record.readSignedVarLong();
+            writeHead(position, FillStamp.getTimestampMicros(record.readLong()));
+            long quantity = fill.getUnscaledQuantity();
+            long price = fill.getUnscaledPrice();
+            int cashScale = fill.getQuantityScale() + fill.getPriceScale() + multiplierScale;
+            if (countBits(quantity) + countBits(price) + countBits(multiplier) < Long.SIZE
+                    && cashScale <= Decimals.MAX_CASH_SCALE) {
+                RowChange.encodeUnscaled(
+                        page,
+                        fill.getAccountId(),
+                        fill.getInstrumentId(),
+                        quantity,
+                        fill.getQuantityScale(),
+                        -quantity * price * multiplier,
+                        cashScale);
+            } else {
+                RowChange.ofPurchase(
+                                fill.getAccountId(),
+                                fill.getInstrumentId(),
+                                BigDecimal.valueOf(quantity, fill.getQuantityScale()),
+                                BigDecimal.valueOf(price, fill.getPriceScale()),
+                                BigDecimal.valueOf(multiplier, multiplierScale))
+                        .encode(page);
+            }
+        }
+
+        private void writeHead(long position, long timestampMicros) {
+            boolean hasTime = timestampMicros != lastTimestampMicros;
+            page.writeVarLong(1 + 2 * (position - lastPosition) + (hasTime ? 1 : 0));
+            if (hasTime) {
+                page.writeSignedVarLong(timestampMicros - lastTimestampMicros);
+            }
+            lastPosition = position;
+            lastTimestampMicros = timestampMicros;
+        }
+
+        private static int countBits(long value) {
+            return Long.SIZE - Long.numberOfLeadingZeros(Math.abs(value));
+        }
+    }
+}

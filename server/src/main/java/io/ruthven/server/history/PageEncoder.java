@@ -1,0 +1,76 @@
+package io.ruthven.server.history;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.history.ChangePage;
+import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.history.HistoryFilter;
+import io.ruthven.protocol.history.HistoryPage;
+import io.ruthven.protocol.history.RowChange;
+import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.PrincipalExpander;
+import java.util.List;
+
+/** Writes the records that a {@link PageBuilder} selects. */
+sealed interface PageEncoder {
+    ByteWriter page();
+
+    void writeFill(HistoryRecord record);
+
+    void writeEntry(HistoryRecord record, HistoryEntry entry);
+
+    /** Writes a {@link HistoryPage} for a reader of {@code protocolVersion}. */
+    record Records(ByteWriter page, int protocolVersion, PrincipalExpander expander) implements PageEncoder {
+        Records(int protocolVersion, List<String> principals) {
+            this(new ByteWriter(), protocolVersion, new PrincipalExpander(principals));
+        }
+
+        @Override
+        public void writeFill(HistoryRecord record) {
+            copyRecord(record.getPosition(), expander.expandRecord(record));
+        }
+
+        @Override
+        public void writeEntry(HistoryRecord record, HistoryEntry entry) {
+            if (protocolVersion == 1) {
+                Version1Records.writeRecord(page, entry);
+            } else {
+                copyRecord(record.getPosition(), record);
+            }
+        }
+
+        private void copyRecord(long position, HistoryRecord record) {
+            HistoryPage.writeRecord(
+                    page,
+                    position,
+                    record.getBuffer(),
+                    record.getKeyOffset(),
+                    record.getKeyLength(),
+                    record.getValueLength());
+        }
+    }
+
+    /** Writes a {@link ChangePage} of the rows that {@code filter} selects. */
+    record Changes(ByteWriter page, HistoryFilter filter, ChangePage.Encoder encoder, ByteReader reader)
+            implements PageEncoder {
+        static Changes of(HistoryFilter filter) {
+            ByteWriter page = new ByteWriter();
+            return new Changes(page, filter, new ChangePage.Encoder(page), new ByteReader(new byte[0]));
+        }
+
+        @Override
+        public void writeFill(HistoryRecord record) {
+            reader.wrap(record.getBuffer(), record.getKeyOffset(), record.getKeyLength() + record.getValueLength());
+            encoder.writeFill(record.getPosition(), reader);
+        }
+
+        @Override
+        public void writeEntry(HistoryRecord record, HistoryEntry entry) {
+            for (RowChange change : entry.changes()) {
+                if (filter.matchesChange(change)) {
+                    encoder.writeChange(entry.position(), entry.timestampMicros(), change);
+                }
+            }
+        }
+    }
+}
