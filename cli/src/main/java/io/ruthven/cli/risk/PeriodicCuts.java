@@ -3,9 +3,9 @@ package io.ruthven.cli.risk;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.LiveBook;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 
 /** The cuts of one {@code risk watch}. With {@code followsChanges}, all but the first are rendered from a live book. */
@@ -43,8 +43,11 @@ final class PeriodicCuts implements CutSupplier, AutoCloseable {
 
     private synchronized Cut startBook(Cut cut) {
         if (followsChanges && book == null) {
-            // In the common pool the book would fall behind during each report. The pool's threads are daemons.
-            book = LiveBook.start(client, cut, new ForkJoinPool(), new LiveBook.Listener() {});
+            try {
+                book = client.getHistoryClient().startLiveBook(cut);
+            } catch (RequestFailedException e) {
+                // The cut is valid. The next one is downloaded too, and starts the book.
+            }
         }
         return cut;
     }
