@@ -31,6 +31,9 @@ final class QuerySender {
 
     private static final long STREAM_READ_INDEX_INTERVAL_NS = 250_000_000;
 
+    /** A position read that takes this much longer than the fastest one moves the next queries to another replica. */
+    private static final long MAX_EXTRA_READ_NS = 50_000_000;
+
     private final Clock clock;
     private final ClusterSessions sessions;
     private final long timeoutNs;
@@ -44,6 +47,7 @@ final class QuerySender {
     private long lastFailureNs;
     private long lastStreamReadIndexNs;
     private long lastReadPosition;
+    private long fastestReadNs = Long.MAX_VALUE;
 
     /** Whether the watermark is known to cover everything that was acknowledged before this client started. */
     private boolean hasReadIndex;
@@ -128,6 +132,7 @@ final class QuerySender {
             } else if (attempt != null && Math.min(idleNs, nowNs - attempt.sentNs) >= pending.attemptTimeoutNs) {
                 // Doubling lets a query that is slow on every replica finish.
                 pending.attemptTimeoutNs *= 2;
+                attempt.session.recordQueryTimeout();
                 abandonAttempt(attempt);
             }
         }
@@ -199,7 +204,7 @@ final class QuerySender {
         ReplicaSession fallback = null;
         for (int step = 0; step < candidates.size(); step++) {
             ReplicaSession session = candidates.get((sessionIndex + step) % candidates.size());
-            if (session.isServing() && session.knowsLeader() && !session.isSlow()) {
+            if (session.isServing() && session.knowsLeader() && !session.isSlow() && !session.isSilent()) {
                 return session;
             }
             if (session.isServing() && (fallback == null || (session.knowsLeader() && !fallback.knowsLeader()))) {
@@ -233,8 +238,19 @@ final class QuerySender {
         attempt.answerPosition = answer.watermark().position();
         sessions.getHistory().advanceWatermark(answer.watermark());
         hasReadIndex = true;
-        if (!(attempt.pending.query instanceof Query.Positions)) {
+        if (attempt.pending.query instanceof Query.Positions) {
+            recordReadLatency(attempt);
+        } else {
             completeQuery(attempt);
+        }
+    }
+
+    /** A follower cannot measure its own link to the clients, so it does not report that as slow. */
+    private void recordReadLatency(Attempt attempt) {
+        long latencyNs = clock.getMonotonicNs() - attempt.sentNs;
+        fastestReadNs = Math.min(fastestReadNs, latencyNs);
+        if (latencyNs - fastestReadNs > MAX_EXTRA_READ_NS) {
+            leaveSession(attempt.session);
         }
     }
 
@@ -260,7 +276,11 @@ final class QuerySender {
 
     private void abandonAttempt(Attempt attempt) {
         attempt.pending.attempt = null;
-        sessionIndex = sessions.getSessions().indexOf(attempt.session) + 1;
+        leaveSession(attempt.session);
+    }
+
+    private void leaveSession(ReplicaSession session) {
+        sessionIndex = sessions.getSessions().indexOf(session) + 1;
         lastFailureNs = clock.getMonotonicNs();
         lastStreamReadIndexNs = lastFailureNs - STREAM_READ_INDEX_INTERVAL_NS;
     }

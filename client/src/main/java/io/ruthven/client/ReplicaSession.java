@@ -37,6 +37,7 @@ final class ReplicaSession implements RequestConnection.Observer {
 
     private long reconnectDelayNs;
     private long observedFrameCount;
+    private long frameCountAtTimeout = -1;
     private boolean isProbing;
     private boolean isConfirmingLeader;
 
@@ -78,6 +79,15 @@ final class ReplicaSession implements RequestConnection.Observer {
 
     boolean isSlow() {
         return notice.isSlow();
+    }
+
+    void recordQueryTimeout() {
+        frameCountAtTimeout = connection == null ? -1 : connection.getReceivedFrameCount();
+    }
+
+    /** Returns whether nothing has arrived since a query timed out. */
+    boolean isSilent() {
+        return connection != null && connection.getReceivedFrameCount() == frameCountAtTimeout;
     }
 
     boolean tracksClients() {
@@ -167,6 +177,7 @@ final class ReplicaSession implements RequestConnection.Observer {
     @Override
     public void onClosed(Failure failure) {
         connection = null;
+        frameCountAtTimeout = -1;
         lastFailure = failure;
         notice = NO_NOTICE;
         isAuthenticated = false;

@@ -50,6 +50,7 @@ final class Leader implements Role {
 
     private int transferSlot = NO_SLOT;
     private long transferStartNs;
+    private long transferStartRound;
     private long transferSentRound;
 
     /** The last entry that the target of a transfer needs, once the later ones are abandoned. */
@@ -93,6 +94,14 @@ final class Leader implements Role {
         return silenceNs > 2 * context.settings.heartbeatIntervalNs() + context.settings.getTickIntervalNs();
     }
 
+    long getRound() {
+        return round;
+    }
+
+    long getConfirmedRound() {
+        return confirmedRound;
+    }
+
     long getMajoritySentIndex() {
         long[] sentIndexes = new long[replicators.length];
         Arrays.setAll(sentIndexes, slot -> slot == ownSlot ? log.getLastIndex() : replicators[slot].getSentIndex());
@@ -113,6 +122,7 @@ final class Leader implements Role {
         }
         transferSlot = targetSlot;
         transferStartNs = context.getRunningTimeNs();
+        transferStartRound = round;
         context.reportRole("transferring leadership to replica " + context.voters.getId(targetSlot));
         return true;
     }
@@ -278,7 +288,13 @@ final class Leader implements Role {
         if (elapsedNs > context.settings.electionTimeoutNs()) {
             abandonUnsentEntries();
         }
-        if (elapsedNs > context.settings.quorumTimeoutNs()) {
+        if (elapsedNs > context.settings.electionTimeoutNs()
+                && confirmedRound <= transferStartRound
+                && context.slowVoters.get(ownSlot)) {
+            // Delayed heartbeats would prevent an election for as long as this voter sends new ones.
+            context.send(transferSlot, new TimeoutNow());
+            context.becomeFollower("this replica is too slow to complete the transfer");
+        } else if (elapsedNs > context.settings.quorumTimeoutNs()) {
             abortTransfer("it timed out");
         } else if (readyIndex >= getLastIndexToSend() && transferSentRound < round) {
             transferSentRound = round;

@@ -274,6 +274,16 @@ public final class RaftNode implements ReplicatedLog {
         return context.committed.getClusterCommitIndex();
     }
 
+    /** Returns the number of a leader's latest heartbeat round, or else 0. */
+    public long getRound() {
+        return context.getRole() instanceof Leader leader ? leader.getRound() : 0;
+    }
+
+    /** Returns the highest {@link #getRound} that a quorum has answered. */
+    public long getConfirmedRound() {
+        return context.getRole() instanceof Leader leader ? leader.getConfirmedRound() : 0;
+    }
+
     /** Returns the highest index that has been sent to enough followers for a commit; on a follower, the last index. */
     public long getMajoritySentIndex() {
         return context.getRole() instanceof Leader leader ? leader.getMajoritySentIndex() : context.log.getLastIndex();

@@ -6,7 +6,9 @@ import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import io.ruthven.simulator.cluster.SimulatedSubscriber;
 import io.ruthven.simulator.fault.FaultInjector;
+import io.ruthven.simulator.fault.ProgressCheck;
 import io.ruthven.simulator.platform.Scheduler;
+import io.ruthven.simulator.trace.Counter;
 import io.ruthven.simulator.trace.Trace;
 import io.ruthven.simulator.workload.EndOfDayOperator;
 import io.ruthven.simulator.workload.LearnerWorkload;
@@ -33,11 +35,11 @@ public final class Simulation {
 
     /** Throws {@link AssertionError} at the first violation. */
     public Trace run() {
-        return runPhases(List.of(() -> {}));
+        return cluster.getRandom().nextInt(10) == 0 ? runWithUpgrade() : runPhases(List.of(() -> {}));
     }
 
     /** Starts at state machine version 1, and upgrades the voters between two phases of faults. */
-    public Trace runWithUpgrade() {
+    private Trace runWithUpgrade() {
         cluster.getReplicas().forEach(replica -> replica.restartWithVersion(1));
         return runPhases(List.of(() -> {}, this::upgradeReplicas));
     }
@@ -48,6 +50,7 @@ public final class Simulation {
             cluster.awaitHealthyReplicas();
             replica.restartWithVersion(StateMachine.VERSION);
         }
+        cluster.getTrace().countEvent(Counter.CLUSTER_UPGRADED);
     }
 
     private Trace runPhases(List<Runnable> phaseSetups) {
@@ -57,6 +60,9 @@ public final class Simulation {
     }
 
     private Trace runAndAudit(List<Runnable> phaseSetups, @Nullable EndOfDayOperator operator) {
+        if (cluster.getRandom().nextInt(4) == 0) {
+            cluster.restartWithArchive();
+        }
         cluster.bootstrap();
         Workload workload = new Workload(cluster);
         if (operator != null) {
@@ -72,6 +78,11 @@ public final class Simulation {
                         cluster.getRandom().nextInt(2),
                         0)
                 .start();
+        if (phaseSetups.size() == 1
+                && cluster.getReplicas().size() > 1
+                && cluster.getRandom().nextInt(6) == 0) {
+            new ProgressCheck(cluster, workload).checkProgress();
+        }
         for (Runnable setup : phaseSetups) {
             setup.run();
 
@@ -96,6 +107,7 @@ public final class Simulation {
         if (consumers != null) {
             consumers.awaitLogEnd();
         }
+        cluster.awaitRepairs();
         if (operator != null) {
             operator.auditArchives(workload.getGenerator().getTradeDate());
         }

@@ -129,18 +129,14 @@ class BackupScenarioTest {
         workload.stop();
         cluster.awaitHealthyReplicas();
         operator = cluster.startClient(ClientSettings.DEFAULT);
-        // A corrupt block of a spare log segment stays on the disk until later entries overwrite it.
-        for (int count = 0;
-                count < 10 || cluster.getReplicas().stream().anyMatch(SimulatedReplica::hasBadDisk);
-                count++) {
-            assertThat(count).as("fills until every disk is repaired").isLessThan(300);
-            cluster.runFor(Duration.ofMillis(count < 10 ? 0 : 100));
+        for (int count = 0; count < 10; count++) {
             Fill fill = workload.getGenerator().createFill();
             Result result = cluster.awaitResult(operator.submitCommand(fill));
             if (result.isSuccess()) {
                 acknowledgedPositions.put(fill, result.position());
             }
         }
+        cluster.awaitRepairs();
     }
 
     private void assertRestores(long position) {

@@ -24,7 +24,7 @@ class RejoinScenarioTest extends ThreeReplicaFixture {
         scenario.commitFills(FILLS_WITH_ONE_CHECKPOINT);
         loseCheckpointThatBWaitsFor();
         a.start();
-        restartReplica(c);
+        c.restart();
 
         cluster.awaitHealthyReplicas();
     }
@@ -41,7 +41,7 @@ class RejoinScenarioTest extends ThreeReplicaFixture {
         cluster.runFor(Duration.ofSeconds(10));
         assertThat(getStatus(b).isServing()).isTrue();
         a.start();
-        restartReplica(c);
+        c.restart();
     }
 
     @ParameterizedTest
@@ -55,7 +55,7 @@ class RejoinScenarioTest extends ThreeReplicaFixture {
         scenario.commitFills(1);
         assertThat(getStatus(b).role()).isEqualTo(ReplicaStatus.Role.REPLAYING);
         a.start();
-        restartReplica(b);
+        b.restart();
     }
 
     /** Only B can win the election, because C lacks the JOIN that follows its power loss. */
@@ -74,7 +74,7 @@ class RejoinScenarioTest extends ThreeReplicaFixture {
         scenario.commitFills(1);
         assertThat(cluster.findLeader()).contains(c);
         a.start();
-        restartReplica(b);
+        b.restart();
     }
 
     /** A's remaining segments start after an entry that no other voter has and that was never committed. */
@@ -112,11 +112,6 @@ class RejoinScenarioTest extends ThreeReplicaFixture {
         cluster.runFor(Duration.ofSeconds(5));
         assertThat(getStatus(b).waitingFor()).contains("a checkpoint at or above log index");
         a.eraseDisk();
-    }
-
-    private static void restartReplica(SimulatedReplica replica) {
-        replica.kill();
-        replica.start();
     }
 
     private static void restartWithStalledReplay(SimulatedReplica replica, boolean losesPower) {

@@ -1,7 +1,6 @@
 package io.ruthven.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.consensus.RaftSettings;
@@ -23,15 +22,6 @@ class UpgradeScenarioTest {
     private final SimulatedCluster cluster =
             new SimulatedCluster(new Scheduler(1), 3, RaftSettings.DEFAULT, Scenario.CHECKPOINT_COMMAND_COUNT);
     private final List<SimulatedReplica> replicas = cluster.getReplicas();
-
-    @Test
-    void upgradeBetweenRandomFaultsKeepsEveryResultAndCut() {
-        for (long seed = 0; seed < Long.getLong("seeds", 20); seed++) {
-            assertThatCode(new Simulation(seed)::runWithUpgrade)
-                    .as("seed %d", seed)
-                    .doesNotThrowAnyException();
-        }
-    }
 
     @Test
     void singleUpgradedVoterLeadsInTheOldFormatsAndCanBeRolledBack() {

@@ -17,6 +17,7 @@ final class InternalCommandProposer {
     private final ReplicatedLog raft;
     private final SegmentedLog log;
     private final Applier applier;
+    private final Proposals proposals;
     private final CheckpointSchedule schedule;
     private final Clock clock;
     private final RandomGenerator random;
@@ -26,10 +27,16 @@ final class InternalCommandProposer {
     private long proposedIndex;
 
     InternalCommandProposer(
-            ReplicatedLog raft, SegmentedLog log, Applier applier, SequencerSettings settings, Platform platform) {
+            ReplicatedLog raft,
+            SegmentedLog log,
+            Applier applier,
+            Proposals proposals,
+            SequencerSettings settings,
+            Platform platform) {
         this.raft = raft;
         this.log = log;
         this.applier = applier;
+        this.proposals = proposals;
         schedule = new CheckpointSchedule(settings);
         clock = platform.getClock();
         random = platform.getRandom();
@@ -70,7 +77,8 @@ final class InternalCommandProposer {
         int version = Math.max(commonVersion, state.getVersion());
         Genesis genesis = new Genesis(Objects.requireNonNull(raft.getClusterId()), random.nextLong(), version);
         if (state.getClusterId() != null && version > state.getVersion()) {
-            proposeCommands(genesis, new Checkpoint());
+            proposedTerm = raft.getTerm();
+            proposedIndex = proposals.proposeUpgrade(EntryPayload.encodeInternal(genesis, new Checkpoint()));
         } else {
             proposeCommands(genesis);
         }

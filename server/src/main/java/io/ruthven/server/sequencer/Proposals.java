@@ -43,6 +43,7 @@ final class Proposals {
     private Proposal open = new Proposal(new ArrayList<>());
     private long openEntryNumber;
     private long outstandingBytes;
+    private long upgradeIndex;
     private int undecidedActionCount;
     private boolean hasUndecidedCut;
     private boolean hasUndecidedCheckpoint;
@@ -77,6 +78,7 @@ final class Proposals {
     /** A cut waits until the previous one has applied, because only then does that count as being in progress, unless it shares that one. */
     boolean hasCapacityFor(SubmittedBatch batch) {
         return outstandingBytes < MAX_OUTSTANDING_BYTES
+                && raft.getAppliedIndex() >= upgradeIndex
                 && !(batch.startsEntry() && undecidedActionCount >= MAX_UNDECIDED_ACTION_COUNT)
                 && !(batch.endsEntry() && hasUndecidedCheckpoint)
                 && (!batch.hasCut() || !hasUndecidedCut || canShareOpenCut(batch));
@@ -136,6 +138,15 @@ final class Proposals {
         return first != null && first.index == entry.index() && first.term == entry.term();
     }
 
+    /** Proposes a new version. Admission pauses until it applies, so a batch applies under the version that admitted it. */
+    long proposeUpgrade(byte[] upgrade) {
+        if (!open.batches.isEmpty()) {
+            proposeOpenEntry();
+        }
+        upgradeIndex = raft.propose(upgrade);
+        return upgradeIndex;
+    }
+
     /** Returns the batches from which the next committed entry was made, for the caller to apply, or else none. */
     List<SubmittedBatch> decideEntry(LogEntry entry) {
         if (!isOwnEntry(entry)) {
@@ -171,6 +182,7 @@ final class Proposals {
         outstanding.clear();
         copyTable.abandonBatches();
         outstandingBytes = 0;
+        upgradeIndex = 0;
         undecidedActionCount = 0;
         hasUndecidedCut = false;
         hasUndecidedCheckpoint = false;

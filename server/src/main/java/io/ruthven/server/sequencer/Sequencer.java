@@ -131,7 +131,8 @@ public final class Sequencer {
                 store::getUnwrittenCheckpointCount);
         barriers = new ReadBarriers(raft, applier, clock);
         admission = new Admission(raft, applier, barriers, proposals, this::checkResources);
-        internalCommands = new InternalCommandProposer(raft, environment.log, applier, settings.sequencer(), platform);
+        internalCommands =
+                new InternalCommandProposer(raft, environment.log, applier, proposals, settings.sequencer(), platform);
         audit = new ChecksumAudit(raft, applier, environment.loop);
         Executor queryWorkers = platform.startWorkerPool("query", 2);
         marksRestorer = new MarksRestorer(raft, applier, store, environment.loop);

@@ -22,6 +22,9 @@ final class SlownessDetector {
     private static final long DISK_THRESHOLD_NS = 20_000_000;
     private static final long TIMER_THRESHOLD_NS = 15_000_000;
 
+    /** A longer heartbeat round waits in a queue of the network, which at a low rate never fills the send window. */
+    private static final long MAX_ROUND_TRIP_NS = 150_000_000;
+
     /** A lag of this length counts at once. */
     private static final long MAX_LAG_NS = 500_000_000;
 
@@ -30,6 +33,7 @@ final class SlownessDetector {
     private final long tickIntervalNs;
     private final QueueDelay diskDelay = new QueueDelay();
     private final QueueDelay linkDelay = new QueueDelay();
+    private final QueueDelay transitDelay = new QueueDelay();
     private final QueueDelay lagDelay = new QueueDelay();
     private final DelayHistory disk = new DelayHistory(DISK_THRESHOLD_NS);
     private final DelayHistory link = new DelayHistory(QUEUE_THRESHOLD_NS);
@@ -53,7 +57,9 @@ final class SlownessDetector {
         lagNs = lagDelay.measureNs(raft.getClusterCommitIndex(), Math.min(durableIndex, raft.getAppliedIndex()), nowNs);
         lag.addSample(lagNs);
         disk.addSample(diskDelay.measureNs(log.getLastIndex(), durableIndex, nowNs));
-        link.addSample(linkDelay.measureNs(log.getLastIndex(), raft.getMajoritySentIndex(), nowNs));
+        link.addSample(Math.max(
+                linkDelay.measureNs(log.getLastIndex(), raft.getMajoritySentIndex(), nowNs),
+                transitDelay.measureNs(raft.getRound(), raft.getConfirmedRound(), nowNs) - MAX_ROUND_TRIP_NS));
         cpu.addSample(Math.max(0, nowNs - lastSampleNs - tickIntervalNs));
         lastSampleNs = nowNs;
         if (nowNs - windowStartNs < WINDOW_NS) {

@@ -64,13 +64,22 @@ public record ReplicaSettings(
 
     /** Returns settings that allocate almost nothing and soon reach every limit, for tests and simulation. */
     public static ReplicaSettings createSmall(RaftSettings raft, int shardCount, long checkpointCommandCount) {
+        return createSmall(raft, shardCount, checkpointCommandCount, StoreSettings.TINY, HistorySettings.TINY);
+    }
+
+    public static ReplicaSettings createSmall(
+            RaftSettings raft,
+            int shardCount,
+            long checkpointCommandCount,
+            StoreSettings store,
+            HistorySettings history) {
         return new ReplicaSettings(
                 raft,
                 new SequencerSettings(MICROSECONDS.toNanos(500), checkpointCommandCount, 4 << 20, 256 << 10, 512),
                 new ThreadSettings(1, 1, 0, 0, false),
                 LogSettings.TINY,
-                StoreSettings.TINY,
-                HistorySettings.TINY,
+                store,
+                history,
                 PositionSettings.createSmall(shardCount),
                 CutSettings.createSmall(),
                 256,

@@ -1,6 +1,7 @@
 package io.ruthven.simulator.cluster;
 
 import io.ruthven.client.Versioned;
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.Reason;
@@ -11,6 +12,7 @@ import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.model.Row;
@@ -28,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** Checks what clients receive against the model. */
 final class AnswerChecker {
@@ -69,19 +73,23 @@ final class AnswerChecker {
     }
 
     void checkRead(int accountId, int instrumentId, long minPosition, Versioned<List<PositionRow>> answer) {
-        if (answer.position() < minPosition || answer.position() > model.getPosition()) {
-            throw new AssertionError("a read shows position " + answer.position() + "; expected " + minPosition + " to "
-                    + model.getPosition());
-        }
-        List<Row> expected = model.getRowsAt(answer.position()).stream()
-                .filter(row ->
-                        row.accountId() == accountId && (instrumentId == 0 || row.instrumentId() == instrumentId))
-                .toList();
-        List<Row> actual = answer.value().stream()
-                .map(row -> new Row(row.accountId(), row.instrumentId(), row.quantity(), row.cash()))
-                .toList();
-        checkRows("read at position " + answer.position(), expected, actual);
+        checkSelectedRows(id -> id == accountId, instrumentId, minPosition, answer);
         trace.countEvent(Counter.READ_VERIFIED);
+    }
+
+    void checkRowScan(Query.Rows query, long minPosition, Versioned<List<PositionRow>> answer) {
+        Set<Integer> accountIds = model.getAccountsAt(answer.position()).values().stream()
+                .filter(account -> query.desk().isEmpty() || account.desk().equals(query.desk()))
+                .map(Account::id)
+                .collect(Collectors.toSet());
+        checkSelectedRows(accountIds::contains, query.instrumentId(), minPosition, answer);
+        trace.countEvent(Counter.ROW_SCAN_VERIFIED);
+    }
+
+    void checkAccountList(long minPosition, Versioned<List<Account>> answer) {
+        checkPosition(minPosition, answer);
+        checkAccounts(answer.position(), answer.value());
+        trace.countEvent(Counter.ACCOUNT_LIST_VERIFIED);
     }
 
     void checkCut(long position, Cut cut) {
@@ -95,6 +103,7 @@ final class AnswerChecker {
         byte[] firstFile = cutFiles.putIfAbsent(position, file);
         if (firstFile == null) {
             checkRows("cut " + position, model.getRowsAt(position), Row.decodeRows(cut));
+            checkAccounts(position, cut.decodeAccounts());
         } else if (!Arrays.equals(firstFile, file)) {
             throw new AssertionError(
                     "two downloads of cut " + position + " differ at byte " + Arrays.mismatch(firstFile, file));
@@ -163,6 +172,34 @@ final class AnswerChecker {
         }
     }
 
+    private void checkPosition(long minPosition, Versioned<?> answer) {
+        if (answer.position() < minPosition || answer.position() > model.getPosition()) {
+            throw new AssertionError("a read shows position " + answer.position() + "; expected " + minPosition + " to "
+                    + model.getPosition());
+        }
+    }
+
+    private void checkSelectedRows(
+            IntPredicate accountFilter, int instrumentId, long minPosition, Versioned<List<PositionRow>> answer) {
+        checkPosition(minPosition, answer);
+        List<Row> expected = model.getRowsAt(answer.position()).stream()
+                .filter(row -> accountFilter.test(row.accountId())
+                        && (instrumentId == 0 || row.instrumentId() == instrumentId))
+                .toList();
+        List<Row> actual = answer.value().stream()
+                .map(row -> new Row(row.accountId(), row.instrumentId(), row.quantity(), row.cash()))
+                .toList();
+        checkRows("read at position " + answer.position(), expected, actual);
+    }
+
+    private void checkAccounts(long position, List<Account> actual) {
+        List<Account> expected = List.copyOf(model.getAccountsAt(position).values());
+        if (!expected.equals(actual)) {
+            throw new AssertionError(
+                    "wrong accounts at position " + position + ": expected " + expected + ", found " + actual);
+        }
+    }
+
     private static Counter classifyResult(Result result) {
         return switch (result.status()) {
             case APPLIED -> result.reason() == Reason.PENDING ? Counter.RESULT_PENDING : Counter.RESULT_APPLIED;
@@ -173,6 +210,7 @@ final class AnswerChecker {
                 switch (result.reason()) {
                     case DATE_CLOSED -> Counter.RESULT_DATE_CLOSED;
                     case DISK_FULL -> Counter.RESULT_DISK_FULL;
+                    case MEMORY_FULL -> Counter.RESULT_MEMORY_FULL;
                     default -> Counter.RESULT_UNKNOWN;
                 };
         };

@@ -7,6 +7,7 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.eod.JobContext;
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CutInfo;
@@ -148,6 +149,22 @@ public final class SimulatedClient {
             checker.checkRead(accountId, instrumentId, Math.max(requiredPosition, lastReadPosition), answer);
             lastReadPosition = answer.position();
         });
+    }
+
+    public CompletableFuture<Optional<Versioned<List<PositionRow>>>> scanRows(Query.Rows query) {
+        long requiredPosition = minReadPosition;
+        return trackCall(
+                client.readPositions(query, 0),
+                checker::checkFailure,
+                answer -> checker.checkRowScan(query, requiredPosition, answer));
+    }
+
+    public CompletableFuture<Optional<Versioned<List<Account>>>> listAccounts() {
+        long requiredPosition = minReadPosition;
+        return trackCall(
+                client.listAccounts(),
+                checker::checkFailure,
+                answer -> checker.checkAccountList(requiredPosition, answer));
     }
 
     public CompletableFuture<Optional<Cut>> createCut(String requestId) {

@@ -6,11 +6,13 @@ import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.consensus.RaftSettings;
+import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalRegistry;
 import io.ruthven.server.security.Role;
 import io.ruthven.server.settings.ReplicaSettings;
+import io.ruthven.server.store.StoreSettings;
 import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.platform.Network;
 import io.ruthven.simulator.platform.Scheduler;
@@ -31,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas and clients of one simulation. Virtual time advances only inside the {@code run} and {@code await} methods. */
 public final class SimulatedCluster {
@@ -56,6 +59,8 @@ public final class SimulatedCluster {
     private final List<SimulatedReplica> learners = new ArrayList<>();
     private PrincipalRegistry principals = PrincipalRegistry.EMPTY.withToken(
             new Principal(CLIENT_PRINCIPAL, Role.ADMINISTRATOR), new Token(CLIENT_PRINCIPAL));
+    private @Nullable SimulatedArchive archive;
+    private HistorySettings historySettings = HistorySettings.TINY;
     private int clientCount;
     private boolean bootstrapped;
 
@@ -86,6 +91,21 @@ public final class SimulatedCluster {
         operator.getProcess().close();
         awaitHealthyReplicas();
         bootstrapped = true;
+    }
+
+    /** Restarts every replica with a shared archive directory. */
+    public void restartWithArchive() {
+        archive = new SimulatedArchive();
+        replicas.forEach(SimulatedReplica::restart);
+    }
+
+    public void restartWithHistorySettings(HistorySettings settings) {
+        historySettings = settings;
+        replicas.forEach(SimulatedReplica::restart);
+    }
+
+    public Optional<SimulatedArchive> findArchive() {
+        return Optional.ofNullable(archive);
     }
 
     public SimulatedClient startClient(ClientSettings settings) {
@@ -169,6 +189,14 @@ public final class SimulatedCluster {
         }
     }
 
+    /** Lets the scrub find what no read has found, and waits for every repair. */
+    public void awaitRepairs() {
+        if (replicas.stream().anyMatch(SimulatedReplica::hasBadDisk)) {
+            runFor(Duration.ofNanos(2 * StoreSettings.TINY.scrubIntervalNs()));
+            replicas.forEach(replica -> runUntil("the repair of " + replica.getHost(), replica::isRepaired));
+        }
+    }
+
     public Scheduler getScheduler() {
         return scheduler;
     }
@@ -208,6 +236,10 @@ public final class SimulatedCluster {
 
     ReplicaSettings createSettings() {
         return ReplicaSettings.createSmall(
-                raftSettings, getRandom().nextInt(MAX_SHARD_COUNT) + 1, checkpointCommandCount);
+                raftSettings,
+                getRandom().nextInt(MAX_SHARD_COUNT) + 1,
+                checkpointCommandCount,
+                archive == null ? StoreSettings.TINY : StoreSettings.TINY.withArchive(archive),
+                historySettings);
     }
 }

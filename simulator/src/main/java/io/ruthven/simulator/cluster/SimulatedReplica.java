@@ -16,6 +16,7 @@ import io.ruthven.state.StateMachine;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.MemoryDirectory;
+import io.ruthven.storage.log.LogReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -131,6 +132,16 @@ public final class SimulatedReplica {
         return pendingRecovery != null;
     }
 
+    /** Returns whether injected corruption remains at most in blocks of the log that hold no entry. */
+    boolean isRepaired() {
+        return !hasBadDisk()
+                || (isHealthy()
+                        && disk.listAllFiles().stream()
+                                .filter(this::isCorruptFile)
+                                .allMatch(name -> name.startsWith("log/0"))
+                        && new LogReader(disk.copyImage()).getCorruption() == null);
+    }
+
     /** Starts a process, unless one is running. */
     public void start() {
         if (!process.isRunning()) {
@@ -140,7 +151,9 @@ public final class SimulatedReplica {
 
     /** Tells the running process whether its heap is nearly full. */
     public void setMemoryLow(boolean isLow) {
-        Objects.requireNonNull(replica).setMemoryLow(isLow);
+        if (replica != null) {
+            replica.setMemoryLow(isLow);
+        }
     }
 
     /** Kills the process. Its unsynced writes stay in the page cache. */
@@ -148,11 +161,15 @@ public final class SimulatedReplica {
         process.close();
     }
 
+    public void restart() {
+        kill();
+        start();
+    }
+
     /** Restarts as a release that supports state machine versions up to {@code version}. */
     public void restartWithVersion(int version) {
-        kill();
         maxStateMachineVersion = version;
-        start();
+        restart();
     }
 
     /** Stops the machine without closing its connections, and drops or tears its unsynced writes. */
@@ -212,6 +229,10 @@ public final class SimulatedReplica {
 
         allowReload();
         expectRepair(fileName);
+    }
+
+    private boolean isCorruptFile(String name) {
+        return corruptBlocks.stream().anyMatch(block -> block.isPresent(disk, name));
     }
 
     private void expectRepair(String fileName) {
@@ -330,8 +351,11 @@ public final class SimulatedReplica {
         @Override
         public void onFileDamaged(String name) {
             boolean isDamaged = disk.hasFile(name)
-                    ? corruptBlocks.stream().anyMatch(block -> block.isPresent(disk, name))
-                    : pendingRecovery != null;
+                    ? isCorruptFile(name)
+                    : pendingRecovery != null
+                            || cluster.findArchive()
+                                    .filter(SimulatedArchive::hasDamagedBlock)
+                                    .isPresent();
             if (!isDamaged) {
                 throw new AssertionError("the intact file " + name + " of " + getHost() + " is reported as damaged");
             }

@@ -1,6 +1,7 @@
 package io.ruthven.simulator.fault;
 
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.simulator.cluster.SimulatedArchive;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
@@ -11,9 +12,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The faults that destroy confirmed writes. Each method returns false instead of exceeding the tolerated minority. */
@@ -58,8 +62,8 @@ final class DiskFaults {
             return false;
         }
         SplittableRandom random = cluster.getRandom();
-        String name = cluster.getScheduler().drawElement(names);
-        long blockIndex = random.nextLong(disk.openFile(name).getSize() / DataFile.BLOCK_BYTES);
+        String name = drawFile(names);
+        long blockIndex = drawBlockIndex(disk, name);
         long byteIndex =
                 blockIndex * DataFile.BLOCK_BYTES + random.nextInt(random.nextBoolean() ? 64 : DataFile.BLOCK_BYTES);
         replica.flipBit(name, byteIndex * Byte.SIZE + random.nextInt(Byte.SIZE));
@@ -95,15 +99,37 @@ final class DiskFaults {
         if (names.isEmpty() || !mayDamage(replica)) {
             return false;
         }
-        replica.deleteFile(cluster.getScheduler().drawElement(names));
+        replica.deleteFile(drawFile(names));
         replica.start();
         return true;
     }
 
+    /** Misdirects a block or makes it unreadable. Returns the repair, which is up to the archive's own redundancy. */
+    Optional<Runnable> damageArchive(SimulatedArchive archive) {
+        MemoryDirectory contents = archive.getContents();
+        List<String> names = listNonEmptyFiles(contents, "");
+        if (names.isEmpty() || archive.hasDamagedBlock()) {
+            return Optional.empty();
+        }
+        String name = drawFile(names);
+        int blockIndex = drawBlockIndex(contents, name);
+        byte[] original = readBlock(contents, name, blockIndex);
+        contents.replaceBlock(
+                name,
+                blockIndex,
+                cluster.getRandom().nextBoolean() ? null : readBlock(contents, drawFile(names), blockIndex));
+        archive.setDamagedBlock(true);
+        return Optional.of(() -> {
+            if (contents.hasFile(name)) {
+                contents.replaceBlock(name, blockIndex, original);
+            }
+            archive.setDamagedBlock(false);
+        });
+    }
+
     /** Restarts the replica, and corrupts its log after the start has verified it and before the replay reads it. */
     boolean flipLogBitBeforeReplay(SimulatedReplica replica) {
-        replica.kill();
-        replica.start();
+        replica.restart();
         return flipRandomBit(replica, "log/");
     }
 
@@ -124,8 +150,8 @@ final class DiskFaults {
         if (names.isEmpty() || !mayDamage(replica)) {
             return false;
         }
-        String name = cluster.getScheduler().drawElement(names);
-        int blockIndex = (int) cluster.getRandom().nextLong(disk.openFile(name).getSize() / DataFile.BLOCK_BYTES);
+        String name = drawFile(names);
+        int blockIndex = drawBlockIndex(disk, name);
         byte[] contents = replacement.apply(name, blockIndex);
         // Replacing a corrupt block can restore it, and the simulation would wait for the repair of intact contents.
         if (Arrays.equals(contents, readBlock(disk, name, blockIndex)) || replica.isBlockCorrupt(name, blockIndex)) {
@@ -133,6 +159,19 @@ final class DiskFaults {
         }
         replica.replaceBlock(name, blockIndex, contents);
         return true;
+    }
+
+    /** Draws a subdirectory first, so that a kind of file with few instances is hit as often as the others. */
+    private String drawFile(List<String> names) {
+        Map<String, List<String>> namesByKind = names.stream()
+                .collect(Collectors.groupingBy(
+                        name -> name.substring(0, name.indexOf('/')), TreeMap::new, Collectors.toList()));
+        return cluster.getScheduler()
+                .drawElement(cluster.getScheduler().drawElement(List.copyOf(namesByKind.values())));
+    }
+
+    private int drawBlockIndex(MemoryDirectory disk, String name) {
+        return (int) cluster.getRandom().nextLong(disk.openFile(name).getSize() / DataFile.BLOCK_BYTES);
     }
 
     /** Returns zeros for a block that does not exist. */

@@ -1,6 +1,7 @@
 package io.ruthven.simulator.fault;
 
 import io.ruthven.client.ClientSettings;
+import io.ruthven.simulator.cluster.SimulatedArchive;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import io.ruthven.simulator.platform.FrameInterceptor;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -151,6 +153,7 @@ public final class FaultInjector {
             case IO_ERROR -> failDisk(target.getDisk(), durationNs);
             case IO_ERROR_ON_ALL -> cluster.getReplicas().forEach(replica -> failDisk(replica.getDisk(), durationNs));
             case FULL_DISK -> fillDisk(target.getDisk(), durationNs);
+            case FULL_MEMORY -> fillMemory(target, durationNs);
             case OLD_DISK -> injected = diskFaults.restoreBackup(target);
             case EMPTY_DISK -> injected = diskFaults.eraseDisk(target);
             case BIT_FLIP -> injected = diskFaults.flipRandomBit(target, "");
@@ -159,6 +162,12 @@ public final class FaultInjector {
             case STALE_BLOCK -> injected = diskFaults.revertBlock(target);
             case UNREADABLE_BLOCK -> injected = diskFaults.makeBlockUnreadable(target);
             case MISSING_FILE -> injected = diskFaults.deleteRandomFile(target);
+            case ARCHIVE_OUTAGE ->
+                injected =
+                        scheduleUndoIfPresent(durationNs, cluster.findArchive().map(SimulatedArchive::startOutage));
+            case ARCHIVE_DAMAGE ->
+                injected =
+                        scheduleUndoIfPresent(durationNs, cluster.findArchive().flatMap(diskFaults::damageArchive));
             case CLIENT_RESTART -> workload.restartRandomClient();
             case LEADERSHIP_TRANSFER -> transferLeadership(target);
             case LEARNER_REMOVAL -> injected = removeLearner(target, durationNs);
@@ -207,10 +216,20 @@ public final class FaultInjector {
         scheduleUndo(durationNs, () -> disk.setCapacityBytes(1L << 40));
     }
 
+    private void fillMemory(SimulatedReplica target, long durationNs) {
+        target.setMemoryLow(true);
+        scheduleUndo(durationNs, () -> target.setMemoryLow(false));
+    }
+
     private void transferLeadership(SimulatedReplica target) {
         var unused = scheduler
                 .drawElement(workload.getClients())
                 .callAsOperator(client -> client.transferLeadership(target.getId()));
+    }
+
+    private boolean scheduleUndoIfPresent(long delayNs, Optional<Runnable> undo) {
+        undo.ifPresent(action -> scheduleUndo(delayNs, action));
+        return undo.isPresent();
     }
 
     private void scheduleUndo(long delayNs, Runnable undo) {

@@ -1,5 +1,6 @@
 package io.ruthven.simulator.model;
 
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
@@ -59,6 +60,8 @@ public final class ReferenceModel {
     private final NavigableMap<Long, String> liveMarksByPosition = new TreeMap<>(Map.of(0L, ""));
     private final Map<String, Long> entryCutsByMarks = new HashMap<>();
 
+    private final NavigableMap<Long, Account> accountDefinitions = new TreeMap<>();
+
     private LocalDate firstUnarchivedDate = LocalDate.EPOCH;
     private long closurePosition;
     private long lastVersion1Position;
@@ -82,6 +85,16 @@ public final class ReferenceModel {
 
     public List<Row> getRowsAt(long rowsPosition) {
         return book.getRowsAt(rowsPosition);
+    }
+
+    /** Returns the definitions that were in force at {@code accountsPosition}, in the order of their IDs. */
+    public Map<Integer, Account> getAccountsAt(long accountsPosition) {
+        Map<Integer, Account> accounts = new TreeMap<>();
+        accountDefinitions
+                .headMap(accountsPosition, true)
+                .values()
+                .forEach(account -> accounts.put(account.id(), account));
+        return accounts;
     }
 
     /** Returns the identities of the applied bookings of one trade date, in log order. */
@@ -248,6 +261,7 @@ public final class ReferenceModel {
     private boolean applySimpleCommand(Command command) {
         if (command instanceof PutAccount put) {
             book.accountIds.add(put.account().id());
+            accountDefinitions.put(position, put.account());
         } else if (command instanceof PutInstrument put) {
             if (book.retiredIds.contains(put.instrument().id())) {
                 return false;
@@ -322,7 +336,10 @@ public final class ReferenceModel {
         if (!marksVersionsByCut.containsKey(cutPosition) || releasedCuts.contains(cutPosition)) {
             pastCutRequests.put(cutPosition, position);
         }
-        if (cutPosition >= getDeletablePosition()) {
+        // Version 1 deletes the checkpoint of a released cut, from which the history after it would be replayed.
+        boolean mayLackCheckpoint =
+                cutPosition <= lastVersion1Position && releasedCuts.contains(version1DeletedPosition);
+        if (cutPosition >= getDeletablePosition() && !mayLackCheckpoint) {
             releasedCuts.remove(cutPosition);
         } else if (!marksVersionsByCut.containsKey(cutPosition)) {
             uncertainCuts.add(cutPosition);
@@ -355,9 +372,10 @@ public final class ReferenceModel {
             return REJECTED;
         }
         Long earlierRevision = endOfDayCuts.get(pin.tradeDate());
-        String marksVersion = earlierRevision == null || book.isVersion1()
+        String defaultMarksVersion = earlierRevision == null || book.isVersion1()
                 ? latestMarksVersion
                 : findMarksVersion(earlierRevision).orElseThrow();
+        String marksVersion = pin.marksVersion().isEmpty() ? defaultMarksVersion : pin.marksVersion();
         if (!marksPositions.containsKey(marksVersion) && !latestMarksVersion.isEmpty()) {
             return REJECTED;
         }

@@ -16,6 +16,7 @@ import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.platform.Scheduler;
@@ -128,8 +129,10 @@ public final class Workload {
                             .toList());
         } else if (percentile < 65) {
             client.submitCommand(generator.createBooking()).thenRun(() -> readRandomPositions(client));
-        } else if (percentile < 91) {
+        } else if (percentile < 88) {
             readRandomPositions(client);
+        } else if (percentile < 91) {
+            startTableOperation(client);
         } else if (percentile < 92) {
             long lastPosition = cluster.getModel().getPosition();
             client.readHistory(random.nextLong(lastPosition) + 1, lastPosition);
@@ -179,10 +182,29 @@ public final class Workload {
     }
 
     private void readRandomPositions(SimulatedClient client) {
-        int instrumentId = random.nextInt(4) == 0
+        client.readPositions(drawAccountId(), drawInstrumentFilter(), 0);
+    }
+
+    private void startTableOperation(SimulatedClient client) {
+        String desk = "desk-" + random.nextInt(3);
+        switch (random.nextInt(3)) {
+            case 0 ->
+                client.submitCommand(
+                        new PutAccount(new Account(drawAccountId(), generator.createName("renamed"), desk)));
+            case 1 -> client.listAccounts();
+            default -> client.scanRows(new Query.Rows(desk, drawInstrumentFilter()));
+        }
+    }
+
+    private int drawAccountId() {
+        return random.nextInt(CommandGenerator.ACCOUNT_COUNT) + 1;
+    }
+
+    /** Returns an instrument ID, or 0 for all instruments. */
+    private int drawInstrumentFilter() {
+        return random.nextInt(4) == 0
                 ? scheduler.drawElement(CommandGenerator.INSTRUMENTS).id()
                 : 0;
-        client.readPositions(random.nextInt(CommandGenerator.ACCOUNT_COUNT) + 1, instrumentId, 0);
     }
 
     private void startAdministration(SimulatedClient client) {
