@@ -9,16 +9,12 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The owner's view of the index: counter ranges, an active memtable, frozen memtables that await their merge, and the
- * packed table.
- */
+/** The owner's view of the index: an active memtable, frozen memtables that await their merge, and the packed table. */
 public final class FingerprintIndex {
     private static final int MAX_FROZEN_MEMTABLES = 4;
     private static final int MAX_SPARE_MEMTABLES = 3;
 
-    /** Has a counter of five digits, so no key follows it. */
-    private static final long NO_FRONTIER = 10_000;
+    
 
     private final int memtableSlotCount;
     private final Executor owner;
@@ -28,7 +24,7 @@ public final class FingerprintIndex {
     private final TablePrefetcher prefetcher = new TablePrefetcher();
     private final Queue<Memtable> spares = new ArrayDeque<>();
     private final Merger merger;
-    private CounterTable counters;
+    
     private Memtable active;
     private FrozenEntries frozen = new FrozenEntries(new Memtable[0], PackedTable.EMPTY);
     private KeyFilter newKeyFilter = new NewKeyFilter();
@@ -40,8 +36,7 @@ public final class FingerprintIndex {
     private volatile int firstOpenDate = Integer.MIN_VALUE;
     private int mergedFirstOpenDate = Integer.MIN_VALUE;
 
-    /** A probed key after which no counter of its series is in a range or in the active memtable. */
-    private long frontierHash = NO_FRONTIER;
+    
 
     /**
      * Creates an empty index.
@@ -61,7 +56,7 @@ public final class FingerprintIndex {
         this.worker = worker;
         this.allocator = allocator;
         this.openFile = openFile;
-        this.counters = new CounterTable(CounterTable.getMaxSeriesCount(memtableSlotCount));
+        
         this.merger = new Merger(settings);
         this.active = new Memtable(memtableSlotCount);
         this.view = new IndexView(frozen, active, newKeyFilter);
@@ -71,8 +66,7 @@ public final class FingerprintIndex {
     }
 
     /** Installs what a load has built. A new filter invalidates any probe that another thread made before. */
-    void restoreContents(List<Chunk> chunks, CounterTable loadedCounters) {
-        counters = loadedCounters;
+    void restoreContents(List<Chunk> chunks) {
         merger.restoreTable(chunks);
         newKeyFilter = new NewKeyFilter();
         publishView(frozen.withTable(new PackedTable(chunks)));
@@ -102,8 +96,7 @@ public final class FingerprintIndex {
         if (!active.hasCapacity(block)) {
             freezeMemtable();
         }
-        frontierHash = hash == frontierHash ? hash : NO_FRONTIER;
-        counters.addKey(hash, block, tradeDate, active);
+        active.addEntry(hash, block, tradeDate);
         if (active.getEntryCount() >= memtableSlotCount / 4 && spares.isEmpty() && !spareRequested) {
             // Half of the capacity is used and the merge has not returned a memtable yet.
             mergeUrgent = merging;
@@ -114,14 +107,10 @@ public final class FingerprintIndex {
 
     /** Does {@link #insert} for the hashes from {@code start} to {@code end} exclusive. */
     public void insertAll(long[] hashes, int start, int end, long block, int tradeDate) {
-        frontierHash = NO_FRONTIER;
+        
         int index = start;
         while (index < end) {
-            long hash = hashes[index++];
-            insert(hash, block, tradeDate);
-            index = KeyHasher.hasCounter(hash)
-                    ? counters.extendOpenRange(hashes, index, end, active)
-                    : active.addToLastBlock(hashes, index, end);
+            insert(hashes[index], block, tradeDate); index = active.addToLastBlock(hashes, index + 1, end);
         }
     }
 
@@ -143,7 +132,7 @@ public final class FingerprintIndex {
 
     public void closeDatesBefore(int tradeDate) {
         firstOpenDate = Math.max(firstOpenDate, tradeDate);
-        counters.pruneSeries(firstOpenDate, owner);
+        
         startMergeIfNeeded();
     }
 
@@ -172,26 +161,7 @@ public final class FingerprintIndex {
 
     private void findNewCandidates(long hash, Candidates candidates) {
         candidates.clear();
-        if (hash == frontierHash + KeyHasher.COUNTER_STEP
-                || (KeyHasher.hasCounter(hash)
-                        && counters.findCandidates(hash, candidates)
-                        && active.isAboveCounterBound(hash))) {
-            frontierHash = hash;
-        } else {
-            active.findCandidates(hash, candidates);
-        }
-    }
-
-    /** Skips the hashes for which a first test shows that {@link #findNewCandidates} would find nothing. */
-    private int skipAbsentNewKeys(long[] hashes, int start, int end) {
-        int successorCount = KeyHasher.countSuccessors(frontierHash, hashes, start, end);
-        frontierHash += successorCount * KeyHasher.COUNTER_STEP;
-        int index = start + successorCount;
-        while (index < end && !KeyHasher.hasCounter(hashes[index]) && !active.mayContain(hashes[index])) {
-            index++;
-        }
-        return index;
-    }
+active.findCandidates(hash, candidates); }
 
     private void startMergeIfNeeded() {
         boolean datesClosed =
@@ -245,7 +215,7 @@ public final class FingerprintIndex {
         });
     }
 
-    /** Probes the counter ranges and its memtable. After that has frozen it probes the next too, or else everything. */
+    /** Probes its memtable. After that has frozen it probes the next too, or else everything. */
     private final class NewKeyFilter implements KeyFilter {
         private final Candidates candidates = new Candidates();
 
@@ -277,9 +247,7 @@ public final class FingerprintIndex {
         @Override
         public int skipAbsentKeys(long[] hashes, int start, int end) {
             int index = start;
-            while (index < end && !mayContain(hashes[index])) {
-                index = this == newKeyFilter ? skipAbsentNewKeys(hashes, index + 1, end) : index + 1;
-            }
+            boolean isCurrent = this == newKeyFilter; while (index < end && ((isCurrent && !active.mayContain(hashes[index])) || !mayContain(hashes[index]))) { index++; }
             return index;
         }
 

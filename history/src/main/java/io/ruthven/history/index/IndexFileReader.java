@@ -14,7 +14,7 @@ import java.util.List;
 /** Reads what an {@link IndexFileWriter} wrote, on one thread. It keeps no file open between reads. */
 final class IndexFileReader {
     /** Everything that a file holds about a run, except its entries. */
-    record FileRun(String fileName, Run run, CounterRanges ranges) {}
+    record FileRun(String fileName, Run run) {}
 
     private final DataDirectory directory;
     private byte[] buffer = new byte[BLOCK_BYTES];
@@ -37,14 +37,12 @@ final class IndexFileReader {
             Column fingerprints = new Column(headerBlock + 1, header.readInt(), header.readUnsignedByte());
             Column fences =
                     StoredRun.locateBlockFields(fingerprints).locateNext(fingerprints.getBlockCount(), Long.BYTES);
-            Column ranges = fences.locateNext(CounterRanges.WORDS_PER_RANGE * header.readInt(), Long.BYTES);
-            Column dates = ranges.locateNext(blockCount, Integer.BYTES);
+            if (header.readInt() != IndexFileWriter.NO_COUNTER_RANGES) { throw new CorruptFileException(name, "has counter ranges in block " + headerBlock); } Column dates = fences.locateNext(blockCount, Integer.BYTES);
             if (header.readInt() >= firstOpenDate) {
                 StoredRun stored = new StoredRun(firstBlock, fingerprints, readWords(name, fences));
                 runs.add(new FileRun(
                         name,
-                        new Run(stored, readDates(name, dates)),
-                        new CounterRanges(readWords(name, ranges), ranges.valueCount())));
+                        new Run(stored, readDates(name, dates))));
             }
             headerBlock = dates.getEndFileBlock();
             header = readHeader(name, headerBlock);

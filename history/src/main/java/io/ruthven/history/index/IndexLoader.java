@@ -34,7 +34,7 @@ public final class IndexLoader {
     /** Rebuilds the index files that are missing or have an invalid header. It reads only the headers of the others. */
     public CompletableFuture<?> repairFiles(KeyScanner scanner) {
         IndexFileBuilder builder =
-                new IndexFileBuilder(directory, scanner, settings.memtableSlotCount(), segments.size());
+                new IndexFileBuilder(directory, scanner, settings.memtableSlotCount());
         return mapSegments(segment -> {
             try {
                 return new IndexFileReader(directory).readRuns(segment, Integer.MAX_VALUE);
@@ -50,8 +50,7 @@ public final class IndexLoader {
         int firstOpenDate = index.getFirstOpenDate();
         return mapSegments(segment -> new IndexFileReader(directory).readRuns(segment, firstOpenDate))
                 .thenCompose(runs -> loadTable(runs, firstOpenDate)
-                        .thenAcceptBothAsync(
-                                CompletableFuture.supplyAsync(() -> loadCounters(runs, firstOpenDate), pool),
+                        .thenAcceptAsync(
                                 index::restoreContents,
                                 owner));
     }
@@ -74,12 +73,6 @@ public final class IndexLoader {
         Runnable step =
                 () -> chunks.add(builder.buildChunk(length -> settings.allocateChunk(Math.max(length, minBytes))));
         return CompletableFuture.runAsync(step, pool).thenCompose(unused -> buildChunks(builder, chunks));
-    }
-
-    private CounterTable loadCounters(List<FileRun> runs, int firstOpenDate) {
-        CounterTable counters = new CounterTable(CounterTable.getMaxSeriesCount(settings.memtableSlotCount()));
-        runs.forEach(run -> counters.restoreRanges(run.run(), run.ranges(), firstOpenDate));
-        return counters;
     }
 
     private CompletableFuture<List<FileRun>> mapSegments(Function<IndexedSegment, List<FileRun>> task) {

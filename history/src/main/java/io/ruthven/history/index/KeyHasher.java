@@ -5,8 +5,8 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.ruthven.protocol.Bytes;
 
 /**
- * Hashes keys. If a key ends in four decimal digits, these are its <em>counter</em>, and the keys that differ only in
- * them form a <em>series</em>. Both can be recovered from the hash, whose top 48 bits are still evenly distributed.
+ * Hashes keys. If a key ends in four decimal digits, their number is added to the hash of the rest, in steps that keep
+ * the top 48 bits evenly distributed. Index files store these hashes, so the function is part of their format.
  *
  * <p>The seed is secret, so a client cannot compute colliding keys. A collision costs a read, never a wrong answer.
  */
@@ -30,28 +30,6 @@ public final class KeyHasher {
         boolean hasCounter = ((digits | (digits + 0x06060606)) & 0xF0F0F0F0) == 0;
         long hash = hasher.hashBytesToLong(key, offset, hasCounter ? seriesLength : length);
         return hasCounter ? (hash & ~COUNTER_MASK) + combineDigits(digits) * COUNTER_STEP : hash | NO_COUNTER_FLAG;
-    }
-
-    static boolean hasCounter(long hash) {
-        return (hash & NO_COUNTER_FLAG) == 0;
-    }
-
-    static int getCounter(long hash) {
-        return (int) (hash & COUNTER_MASK);
-    }
-
-    /** Returns the hash of the key with counter 0. Its low 16 bits are 0. */
-    static long getSeriesHash(long hash) {
-        return hash - getCounter(hash) * COUNTER_STEP;
-    }
-
-    /** Returns how many hashes from {@code start} on, before {@code end}, continue the counter of {@code hash}. */
-    static int countSuccessors(long hash, long[] hashes, int start, int end) {
-        int index = start;
-        for (long next = hash + COUNTER_STEP; index < end && hashes[index] == next; next += COUNTER_STEP) {
-            index++;
-        }
-        return index - start;
     }
 
     /** Converts four bytes of 0 to 9, of which the lowest is the most significant, to their number. */

@@ -7,25 +7,17 @@ import java.util.Arrays;
 
 /**
  * The mutable table of the newest entries. It uses ordered linear probing on the top bits of the hash, without
- * wraparound, so its slots are always sorted {@link Entries} with gaps. It also collects the counter ranges of its
- * blocks for the index file, but lookups find those in the {@link CounterTable}.
+ * wraparound, so its slots are always sorted {@link Entries} with gaps. 
  */
 final class Memtable {
     private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
     /** Keeps the array with its header within a power of two of bytes, which fills garbage collector regions. */
     private static final int HEADER_SLOTS = 4;
 
-    private static final int SLOTS_PER_RANGE = 16;
-    private static final int SLOTS_PER_COUNTER_BOUND = 256;
-
     private final long[] slots;
     private final long homeSlotCount;
     private final int capacity;
     private final int[] maxDates;
-    private final CounterRanges ranges;
-
-    /** Exceeds the counter of every entry whose series maps to it, so a probe for a later counter reads no slot. */
-    private final char[] counterBounds;
 
     private long firstBlock;
     private int blockCount;
@@ -36,9 +28,6 @@ final class Memtable {
         homeSlotCount = slots.length - 2L - slotCount / 256;
         capacity = slotCount / 2;
         maxDates = new int[Math.min(Entries.MAX_BLOCK_COUNT, capacity)];
-        int maxRangeCount = Math.max(1, slots.length / SLOTS_PER_RANGE);
-        ranges = new CounterRanges(new long[CounterRanges.WORDS_PER_RANGE * maxRangeCount], 0);
-        counterBounds = new char[Math.max(1, slotCount / SLOTS_PER_COUNTER_BOUND)];
         Arrays.fill(maxDates, Run.NO_DATE);
     }
 
@@ -48,38 +37,26 @@ final class Memtable {
 
     /** Returns whether one more key fits. */
     boolean hasCapacity(long block) {
-        return isEmpty() || (hasFreeSlot() && block - firstBlock < maxDates.length && !ranges.isFull());
+        return isEmpty() || (hasFreeSlot() && block - firstBlock < maxDates.length);
     }
 
     void addEntry(long hash, long block, int tradeDate) {
-        if (KeyHasher.hasCounter(hash)) {
-            int boundIndex = getBoundIndex(hash);
-            counterBounds[boundIndex] = (char) Math.max(counterBounds[boundIndex], KeyHasher.getCounter(hash) + 1);
-        }
         insertEntry(hash, recordBlock(block, tradeDate));
     }
 
-    /**
-     * Adds entries with the block and date of the previous one, until a key has a counter or does not fit. Returns the
-     * index of that key.
-     */
+    /** Adds entries with the block and date of the previous one. Returns the index of the first that does not fit. */
     int addToLastBlock(long[] hashes, int start, int end) {
         int index = start;
-        while (index < end && !KeyHasher.hasCounter(hashes[index]) && hasFreeSlot()) {
+        while (index < end  && hasFreeSlot()) {
             insertEntry(hashes[index++], blockCount - 1);
         }
         return index;
     }
 
-    void addRange(long hash, long block, int tradeDate) {
-        ranges.addRange(hash, recordBlock(block, tradeDate));
-    }
-
     void clear() {
         Arrays.fill(slots, 0);
         Arrays.fill(maxDates, 0, blockCount, Run.NO_DATE);
-        Arrays.fill(counterBounds, (char) 0);
-        ranges.clear();
+        
         entryCount = 0;
         blockCount = 0;
     }
@@ -94,7 +71,7 @@ final class Memtable {
     }
 
     void findCandidates(long hash, Candidates candidates) {
-        if (!isAboveCounterBound(hash) && mayContain(hash)) {
+        if ( mayContain(hash)) {
             scanSlots(hash, candidates);
         }
     }
@@ -117,17 +94,9 @@ final class Memtable {
     long prefetch(long[] hashes, int count) {
         long sum = Prefetch.loadRange(hashes, 0, count);
         for (int i = 0; i < count; i++) {
-            if (!isAboveCounterBound(hashes[i])) {
-                int index = getHomeSlot(hashes[i]);
-                sum += slots[index] + slots[index + 2];
-            }
+            int index = getHomeSlot(hashes[i]); sum += slots[index] + slots[index + 2];
         }
         return sum;
-    }
-
-    /** Returns true only if no entry has this key or a later counter of its series. */
-    boolean isAboveCounterBound(long hash) {
-        return KeyHasher.hasCounter(hash) && KeyHasher.getCounter(hash) >= counterBounds[getBoundIndex(hash)];
     }
 
     int getEntryCount() {
@@ -136,10 +105,6 @@ final class Memtable {
 
     long[] getSlots() {
         return slots;
-    }
-
-    CounterRanges getRanges() {
-        return ranges;
     }
 
     long getFirstBlock() {
@@ -189,10 +154,6 @@ final class Memtable {
     /** Subtracting 1 turns an empty slot into the largest value, so one comparison ends a search. */
     private boolean isBelow(int index, long hash) {
         return Long.compareUnsigned(slots[index] - 1, Entries.getFingerprint(hash) << Entries.BLOCK_BITS) < 0;
-    }
-
-    private int getBoundIndex(long hash) {
-        return (int) (KeyHasher.getSeriesHash(hash) >>> Integer.SIZE) & (counterBounds.length - 1);
     }
 
     private int getHomeSlot(long hash) {

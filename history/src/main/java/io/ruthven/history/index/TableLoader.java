@@ -30,10 +30,8 @@ final class TableLoader {
     private final Layout layout;
     private final List<int[]> pointersByRun;
 
-    TableLoader(DataDirectory directory, IndexSettings settings, List<FileRun> fileRuns, int firstOpenDate) {
-        this.runs = fileRuns.stream()
-                .filter(run -> run.run().stored().getEntryCount() > 0)
-                .toList();
+    TableLoader(DataDirectory directory, IndexSettings settings, List<FileRun> runs, int firstOpenDate) {
+        this.runs = runs;
         List<Run> newRuns = runs.stream().map(FileRun::run).toList();
         this.directory = directory;
         this.chunkBytes = settings.chunkBytes();

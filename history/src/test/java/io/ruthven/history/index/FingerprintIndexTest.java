@@ -40,21 +40,6 @@ class FingerprintIndexTest {
         assertThat(index.getMemoryBytes()).isEqualTo(emptyBytes);
     }
 
-    /** A probe records that no later counter of its series exists, which a batch that starts at that key falsifies. */
-    @Test
-    void findsTheSuccessorOfAProbedCounterAfterABatchInsertedBoth() {
-        IndexFixture fixture = new IndexFixture(new IndexSettings(1 << 12, 4096, 1000));
-        long[] hashes = LongStream.range(0, 40)
-                .map(counter -> counter * KeyHasher.COUNTER_STEP)
-                .toArray();
-        fixture.index.insertAll(hashes, 0, 20, 0, 1);
-        assertThat(fixture.findBlocks(hashes[20])).isEmpty();
-
-        fixture.index.insertAll(hashes, 20, 40, 1, 1);
-
-        assertThat(fixture.findBlocks(hashes[21])).containsExactly(1);
-    }
-
     @Test
     void dropsTheClosedBlocksOfARunWithSeveralDates() {
         IndexFixture fixture = new IndexFixture(new IndexSettings(1 << 12, 4096, 0));
