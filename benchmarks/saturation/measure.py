@@ -1,4 +1,7 @@
-"""Runs `bin/ruthven bench` with the given arguments and summarizes what the machine did in the first measured period."""
+"""Runs `bin/ruthven bench` with the given arguments and summarizes what the machine did under load.
+
+The sample starts with the first measured period, or with the closed-loop phase of `--fills N`, which must outlast it.
+"""
 
 import json
 import os
@@ -66,7 +69,10 @@ def run_benchmark(directory, arguments):
         messages, lines, start_ms = [], [], 0
         for message in bench.stderr:
             messages.append(message)
-            if message.startswith("Measuring") and not lines:
+            if message.startswith("Warming") and start_ms:
+                fill_count = int(arguments[arguments.index("--fills") + 1])
+                lines.append(f"full speed: {fill_count / (time.time() * 1000 - start_ms) / 1000:.2f} million fills/s")
+            if message.startswith(("Sending", "Measuring")) and not lines:
                 start_ms = time.time() * 1000
                 pids = [int(path.read_text().split()[0]) for path in directory.rglob("replica-*.pid")]
                 lines = sample_machine([*pids, bench.pid])

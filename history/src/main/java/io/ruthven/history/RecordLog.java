@@ -191,6 +191,7 @@ final class RecordLog {
         batchBlockCount = 0;
         environment.writeExecutor().execute(() -> {
             SealedFileWriter writer = getFileWriter(segment);
+            writer.setStepBytes(BLOCK_BYTES * (computeStepsPerPause() > 1 ? BLOCKS_PER_BATCH : BLOCKS_PER_STEP));
             for (int i = 0; i < lengths.length; i++) {
                 writer.appendBlock(buffer, offset + i * BLOCK_BYTES, lengths[i]);
             }

@@ -29,10 +29,12 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -73,14 +75,21 @@ class RepeatPipelineTest {
         if (random.nextBoolean()) {
             answerRetries(run, fills);
         }
+        Set<FillId> probedIds =
+                fills.stream().map(Fill::id).filter(originals::containsKey).collect(Collectors.toSet());
         applyCompetingFill(fills);
-
+        if (random.nextBoolean()) {
+            run.requireCurrentRepeats();
+        }
         CompletableFuture<Void> check = machine.findDuplicates(run);
         fixture.scheduler.runUntilIdle();
         assertThat(check).isCompleted();
         for (int index = 0; index < RUN_LENGTH; index++) {
+            FillId id = fills.get(index).id();
+            // An original that arrived after the retry finder may be left to apply.
+            boolean isBooked = originals.containsKey(id);
             assertThat(run.hasEarlyResult(index))
-                    .isEqualTo(originals.containsKey(fills.get(index).id()));
+                    .isIn(isBooked, run.areRepeatsMarked() ? probedIds.contains(id) : isBooked);
         }
         applyCompetingFill(fills);
 

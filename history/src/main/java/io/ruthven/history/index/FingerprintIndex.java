@@ -14,8 +14,6 @@ public final class FingerprintIndex {
     private static final int MAX_FROZEN_MEMTABLES = 4;
     private static final int MAX_SPARE_MEMTABLES = 3;
 
-    
-
     private final int memtableSlotCount;
     private final Executor owner;
     private final Executor worker;
@@ -24,7 +22,7 @@ public final class FingerprintIndex {
     private final TablePrefetcher prefetcher = new TablePrefetcher();
     private final Queue<Memtable> spares = new ArrayDeque<>();
     private final Merger merger;
-    
+
     private Memtable active;
     private FrozenEntries frozen = new FrozenEntries(new Memtable[0], PackedTable.EMPTY);
     private KeyFilter newKeyFilter = new NewKeyFilter();
@@ -35,8 +33,6 @@ public final class FingerprintIndex {
     private volatile boolean mergeUrgent;
     private volatile int firstOpenDate = Integer.MIN_VALUE;
     private int mergedFirstOpenDate = Integer.MIN_VALUE;
-
-    
 
     /**
      * Creates an empty index.
@@ -56,7 +52,7 @@ public final class FingerprintIndex {
         this.worker = worker;
         this.allocator = allocator;
         this.openFile = openFile;
-        
+
         this.merger = new Merger(settings);
         this.active = new Memtable(memtableSlotCount);
         this.view = new IndexView(frozen, active, newKeyFilter);
@@ -107,10 +103,11 @@ public final class FingerprintIndex {
 
     /** Does {@link #insert} for the hashes from {@code start} to {@code end} exclusive. */
     public void insertAll(long[] hashes, int start, int end, long block, int tradeDate) {
-        
+
         int index = start;
         while (index < end) {
-            insert(hashes[index], block, tradeDate); index = active.addToLastBlock(hashes, index + 1, end);
+            insert(hashes[index], block, tradeDate);
+            index = active.addToLastBlock(hashes, index + 1, end);
         }
     }
 
@@ -132,7 +129,7 @@ public final class FingerprintIndex {
 
     public void closeDatesBefore(int tradeDate) {
         firstOpenDate = Math.max(firstOpenDate, tradeDate);
-        
+
         startMergeIfNeeded();
     }
 
@@ -161,7 +158,8 @@ public final class FingerprintIndex {
 
     private void findNewCandidates(long hash, Candidates candidates) {
         candidates.clear();
-active.findCandidates(hash, candidates); }
+        active.findCandidates(hash, candidates);
+    }
 
     private void startMergeIfNeeded() {
         boolean datesClosed =
@@ -247,7 +245,10 @@ active.findCandidates(hash, candidates); }
         @Override
         public int skipAbsentKeys(long[] hashes, int start, int end) {
             int index = start;
-            boolean isCurrent = this == newKeyFilter; while (index < end && ((isCurrent && !active.mayContain(hashes[index])) || !mayContain(hashes[index]))) { index++; }
+            boolean isCurrent = this == newKeyFilter;
+            while (index < end && ((isCurrent && !active.mayContain(hashes[index])) || !mayContain(hashes[index]))) {
+                index++;
+            }
             return index;
         }
 

@@ -11,15 +11,13 @@ final class IndexFileBuilder {
     private final DataDirectory directory;
     private final KeyScanner scanner;
     private final int memtableSlotCount;
-    
+
     private final Queue<Memtable> spares = new ConcurrentLinkedQueue<>();
 
-    
     IndexFileBuilder(DataDirectory directory, KeyScanner scanner, int memtableSlotCount) {
         this.directory = directory;
         this.scanner = scanner;
         this.memtableSlotCount = memtableSlotCount;
-        
     }
 
     void buildFile(IndexedSegment segment) {

@@ -37,12 +37,13 @@ final class IndexFileReader {
             Column fingerprints = new Column(headerBlock + 1, header.readInt(), header.readUnsignedByte());
             Column fences =
                     StoredRun.locateBlockFields(fingerprints).locateNext(fingerprints.getBlockCount(), Long.BYTES);
-            if (header.readInt() != IndexFileWriter.NO_COUNTER_RANGES) { throw new CorruptFileException(name, "has counter ranges in block " + headerBlock); } Column dates = fences.locateNext(blockCount, Integer.BYTES);
+            if (header.readInt() != IndexFileWriter.NO_COUNTER_RANGES) {
+                throw new CorruptFileException(name, "has counter ranges in block " + headerBlock);
+            }
+            Column dates = fences.locateNext(blockCount, Integer.BYTES);
             if (header.readInt() >= firstOpenDate) {
                 StoredRun stored = new StoredRun(firstBlock, fingerprints, readWords(name, fences));
-                runs.add(new FileRun(
-                        name,
-                        new Run(stored, readDates(name, dates))));
+                runs.add(new FileRun(name, new Run(stored, readDates(name, dates))));
             }
             headerBlock = dates.getEndFileBlock();
             header = readHeader(name, headerBlock);

@@ -16,8 +16,8 @@ public final class IndexFileWriter implements AutoCloseable {
     static final int RUN_HEADER = 5;
 
     static final int TRAILER = 6;
-/** Release 0.1.0 indexed consecutive IDs as ranges. A file that has any is rebuilt. */
-static final int NO_COUNTER_RANGES = 0;
+    /** Release 0.1.0 indexed consecutive IDs as ranges. A file that has any is rebuilt. */
+    static final int NO_COUNTER_RANGES = 0;
 
     private final DataDirectory directory;
     private final String scratchName;
@@ -49,7 +49,7 @@ static final int NO_COUNTER_RANGES = 0;
     /** Writes a memtable that is not empty. Afterwards the run can be read from the scratch file. */
     Run writeRun(Memtable memtable) {
         int[] maxDates = memtable.copyMaxDates();
-        
+
         int fingerprintBytes = chooseFingerprintBytes(memtable.getSlots());
         ByteWriter block = new ByteWriter(PAYLOAD_BYTES);
         appendBlock(block.writeByte(RUN_HEADER)
@@ -57,12 +57,13 @@ static final int NO_COUNTER_RANGES = 0;
                 .writeInt(maxDates.length)
                 .writeInt(memtable.getEntryCount())
                 .writeByte(fingerprintBytes)
-                .writeInt(NO_COUNTER_RANGES).writeInt(Arrays.stream(maxDates).max().orElseThrow()));
+                .writeInt(NO_COUNTER_RANGES)
+                .writeInt(Arrays.stream(maxDates).max().orElseThrow()));
         Column fingerprints = locateColumn(memtable.getEntryCount(), fingerprintBytes);
         long[] fences = writeColumn(fingerprints, memtable.getSlots(), Entries.BLOCK_BITS);
         writeColumn(locateColumn(memtable.getEntryCount(), Entries.BLOCK_FIELD_BYTES), memtable.getSlots(), 0);
         writeColumn(locateColumn(fences.length, Long.BYTES), fences, 0);
-        
+
         for (int date : maxDates) {
             if (block.writeInt(date).getLength() == PAYLOAD_BYTES) {
                 appendBlock(block);

@@ -33,8 +33,7 @@ public final class IndexLoader {
 
     /** Rebuilds the index files that are missing or have an invalid header. It reads only the headers of the others. */
     public CompletableFuture<?> repairFiles(KeyScanner scanner) {
-        IndexFileBuilder builder =
-                new IndexFileBuilder(directory, scanner, settings.memtableSlotCount());
+        IndexFileBuilder builder = new IndexFileBuilder(directory, scanner, settings.memtableSlotCount());
         return mapSegments(segment -> {
             try {
                 return new IndexFileReader(directory).readRuns(segment, Integer.MAX_VALUE);
@@ -49,10 +48,7 @@ public final class IndexLoader {
     public CompletableFuture<?> loadInto(FingerprintIndex index, Executor owner) {
         int firstOpenDate = index.getFirstOpenDate();
         return mapSegments(segment -> new IndexFileReader(directory).readRuns(segment, firstOpenDate))
-                .thenCompose(runs -> loadTable(runs, firstOpenDate)
-                        .thenAcceptAsync(
-                                index::restoreContents,
-                                owner));
+                .thenCompose(runs -> loadTable(runs, firstOpenDate).thenAcceptAsync(index::restoreContents, owner));
     }
 
     private CompletableFuture<List<Chunk>> loadTable(List<FileRun> runs, int firstOpenDate) {

@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /**
  * The mutable table of the newest entries. It uses ordered linear probing on the top bits of the hash, without
- * wraparound, so its slots are always sorted {@link Entries} with gaps. 
+ * wraparound, so its slots are always sorted {@link Entries} with gaps.
  */
 final class Memtable {
     private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
@@ -47,7 +47,7 @@ final class Memtable {
     /** Adds entries with the block and date of the previous one. Returns the index of the first that does not fit. */
     int addToLastBlock(long[] hashes, int start, int end) {
         int index = start;
-        while (index < end  && hasFreeSlot()) {
+        while (index < end && hasFreeSlot()) {
             insertEntry(hashes[index++], blockCount - 1);
         }
         return index;
@@ -56,7 +56,7 @@ final class Memtable {
     void clear() {
         Arrays.fill(slots, 0);
         Arrays.fill(maxDates, 0, blockCount, Run.NO_DATE);
-        
+
         entryCount = 0;
         blockCount = 0;
     }
@@ -71,7 +71,7 @@ final class Memtable {
     }
 
     void findCandidates(long hash, Candidates candidates) {
-        if ( mayContain(hash)) {
+        if (mayContain(hash)) {
             scanSlots(hash, candidates);
         }
     }
@@ -94,7 +94,8 @@ final class Memtable {
     long prefetch(long[] hashes, int count) {
         long sum = Prefetch.loadRange(hashes, 0, count);
         for (int i = 0; i < count; i++) {
-            int index = getHomeSlot(hashes[i]); sum += slots[index] + slots[index + 2];
+            int index = getHomeSlot(hashes[i]);
+            sum += slots[index] + slots[index + 2];
         }
         return sum;
     }

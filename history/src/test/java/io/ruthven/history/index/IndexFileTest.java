@@ -1,19 +1,19 @@
 package io.ruthven.history.index;
 
-import io.ruthven.storage.sealed.SealedFileWriter;
-import io.ruthven.protocol.ByteWriter;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.protocol.ByteWriter;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.file.MemoryDirectory;
 import io.ruthven.storage.sealed.SealedFileInfo;
+import io.ruthven.storage.sealed.SealedFileWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,16 +40,26 @@ class IndexFileTest {
 
     @Test
     void rebuildsAFileThatHasTheCounterRangesOfTheFirstRelease() {
-        ByteWriter header = new ByteWriter().writeByte(IndexFileWriter.RUN_HEADER).writeLong(0).writeInt(1).writeInt(0).writeByte(1).writeInt(1).writeInt(1);
+        ByteWriter header = new ByteWriter()
+                .writeByte(IndexFileWriter.RUN_HEADER)
+                .writeLong(0)
+                .writeInt(1)
+                .writeInt(0)
+                .writeByte(1)
+                .writeInt(1)
+                .writeInt(1);
         ByteWriter range = new ByteWriter().writeLong(1).writeLong(20);
         ByteWriter dates = new ByteWriter().writeInt(1);
         ByteWriter trailer = new ByteWriter().writeByte(IndexFileWriter.TRAILER).writeLong(HISTORY.checksum());
         SealedFileWriter file = new SealedFileWriter(directory, "scratch/index", IoPacer.UNPACED);
-        List.of(header, range, dates, trailer).forEach(block -> file.appendBlock(block.getArray(), 0, block.getLength()));
+        List.of(header, range, dates, trailer)
+                .forEach(block -> file.appendBlock(block.getArray(), 0, block.getLength()));
         file.seal(FILE_NAME);
         IndexSettings settings = new IndexSettings(64, 1 << 15, 1000);
 
-        createLoader(settings).repairFiles((name, sink) -> sink.onBlock(0, new long[] {Long.MAX_VALUE}, new int[] {1}, 1)).join();
+        createLoader(settings)
+                .repairFiles((name, sink) -> sink.onBlock(0, new long[] {Long.MAX_VALUE}, new int[] {1}, 1))
+                .join();
 
         assertThat(findBlocks(loadIndex(settings), Long.MAX_VALUE)).containsExactly(0L);
     }
@@ -86,14 +96,14 @@ class IndexFileTest {
         return new IndexFileWriter(directory, "scratch/index", IoPacer.UNPACED, 0);
     }
 
-    private IndexLoader createLoader(IndexSettings settings) { return new IndexLoader(directory, settings, List.of(new IndexedSegment(HISTORY, FILE_NAME, 0)), Runnable::run); }
+    private IndexLoader createLoader(IndexSettings settings) {
+        return new IndexLoader(directory, settings, List.of(new IndexedSegment(HISTORY, FILE_NAME, 0)), Runnable::run);
+    }
 
-private FingerprintIndex loadIndex(IndexSettings settings) {
+    private FingerprintIndex loadIndex(IndexSettings settings) {
         FingerprintIndex index =
                 new FingerprintIndex(settings, Runnable::run, Runnable::run, Runnable::run, this::createWriter);
-        createLoader(settings)
-                .loadInto(index, Runnable::run)
-                .join();
+        createLoader(settings).loadInto(index, Runnable::run).join();
         return index;
     }
 

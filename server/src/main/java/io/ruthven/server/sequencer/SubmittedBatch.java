@@ -194,7 +194,18 @@ final class SubmittedBatch {
     /** Rejects the commands of a version that is not active, and starts to give each repeat its early result. */
     void checkRepeats(StateMachine state) {
         commands.rejectCommandsAbove(state.getVersion());
+        if (mayBeResent(state)) {
+            commands.requireCurrentRepeats();
+        }
         repeatCheck = state.findDuplicates(commands);
+    }
+
+    /** An earlier attempt may have applied such a batch after its session loop looked for retries. */
+    private boolean mayBeResent(StateMachine state) {
+        ClientSequence sequence = getSubmission().request.getSequence();
+        return !sequence.isPresent()
+                || state.getVersion() < ClientCatalog.MIN_VERSION
+                || sequence.first() + startIndex < state.getClients().getNextSequence(sequence.clientId());
     }
 
     /** A failed check counts too: it leaves the command to apply, which looks it up again. */

@@ -39,9 +39,11 @@ final class DuplicateDetector {
 
     /** Implements {@link Ledger#findDuplicates}. Allocates nothing if every command has only new fills. */
     static CompletableFuture<Void> findDuplicates(BookingContext context, PreparedBatch batch) {
-        context.prefetchKeys(batch);
+        if (!batch.areRepeatsMarked()) {
+            context.prefetchKeys(batch);
+        }
         DuplicateDetector finder = null;
-        int index = context.countUnbookedFills(batch, 0);
+        int index = findPossibleRepeat(context, batch, 0);
         while (index < batch.getCommandCount()) {
             // A forbidden command has its result already, and so never learns whether its identity is booked.
             if (!batch.hasEarlyResult(index)
@@ -50,9 +52,15 @@ final class DuplicateDetector {
                 finder = finder == null ? new DuplicateDetector(context, batch) : finder;
                 finder.startLookup(index);
             }
-            index += 1 + context.countUnbookedFills(batch, index + 1);
+            index = findPossibleRepeat(context, batch, index + 1);
         }
         return finder == null ? COMPLETED : finder.joinLookups();
+    }
+
+    private static int findPossibleRepeat(BookingContext context, PreparedBatch batch, int startIndex) {
+        return batch.areRepeatsMarked()
+                ? batch.findSingleApplyCommand(startIndex)
+                : startIndex + context.countUnbookedFills(batch, startIndex);
     }
 
     private static boolean tryAnswerCopy(BookingContext context, PreparedBatch batch, int commandIndex) {

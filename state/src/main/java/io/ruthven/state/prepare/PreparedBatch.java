@@ -94,6 +94,16 @@ public final class PreparedBatch {
         return resolution.getUncheckedKeys();
     }
 
+    /** Returns whether no batch-eligible fill was booked when {@link RetryFinder} ran. Apply detects later originals. */
+    public boolean areRepeatsMarked() {
+        return resolution.areRepeatsMarked;
+    }
+
+    /** Makes admission also detect the originals that were booked after {@link RetryFinder} ran. */
+    public void requireCurrentRepeats() {
+        resolution.areRepeatsMarked = false;
+    }
+
     /** Returns whether a resolved batch seems to repeat old fills, judging by its first and last. Affects only speed. */
     public boolean isLikelyReplay() {
         FillList fills = getFills();

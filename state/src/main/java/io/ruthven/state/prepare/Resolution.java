@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 /** The output of {@link FillResolver}, besides the hashes and hints that it stores with the fills. */
 final class Resolution {
     final FillEffects effects;
+    /** Whether {@link RetryFinder} has marked for single apply every fill that seemed to be booked at that time. */
+    boolean areRepeatsMarked;
+
     private @Nullable Object generation;
     private @Nullable KeyFilter uncheckedKeys;
 
@@ -22,6 +25,7 @@ final class Resolution {
     void complete(Object newGeneration, KeyFilter newUncheckedKeys) {
         generation = newGeneration;
         uncheckedKeys = newUncheckedKeys;
+        areRepeatsMarked = false;
     }
 
     boolean isValidFor(Object currentGeneration) {

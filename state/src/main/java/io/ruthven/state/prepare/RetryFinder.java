@@ -62,12 +62,14 @@ public final class RetryFinder {
                     || batch.hasEarlyResult(command)) {
                 continue;
             }
+            batch.markForSingleApply(command);
             if (++lookupCount > MAX_INLINE_LOOKUP_COUNT || inlineMatcher.prober.needsRead(fills.getHash(index))) {
                 deferredCommands[deferredCount++] = command;
             } else {
                 inlineMatcher.answerRetry(batch, command, 0);
             }
         }
+        batch.getResolution().areRepeatsMarked = true;
         return deferredCount;
     }
 

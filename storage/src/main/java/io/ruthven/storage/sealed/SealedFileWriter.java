@@ -23,6 +23,7 @@ public final class SealedFileWriter extends OutputStream {
     private final DataFile file;
     private final IoPacer pacer;
     private byte[] buffer = new byte[BLOCK_BYTES];
+    private int stepBytes = IoPacer.STEP_BYTES;
     private int blockOffset;
     private int payloadLength;
     private long blockCount;
@@ -35,6 +36,11 @@ public final class SealedFileWriter extends OutputStream {
         this.scratchName = scratchName;
         this.file = directory.createFile(scratchName);
         this.pacer = pacer;
+    }
+
+    /** Sets the size of the following writes. Larger ones are cheaper per byte, but delay a log sync for longer. */
+    public void setStepBytes(int byteCount) {
+        stepBytes = byteCount;
     }
 
     /** Returns the number of completed blocks. */
@@ -115,7 +121,7 @@ public final class SealedFileWriter extends OutputStream {
         fileChecksum = Blocks.extendFileChecksum(fileChecksum, Blocks.getChecksum(buffer, blockOffset));
         payloadLength = 0;
         blockOffset += BLOCK_BYTES;
-        if (blockOffset == IoPacer.STEP_BYTES) {
+        if (blockOffset >= stepBytes) {
             flush();
         }
     }
