@@ -9,8 +9,10 @@ import io.ruthven.client.transport.Dialer;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.consensus.ResumeRecord;
 import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.handshake.Token;
@@ -41,6 +43,7 @@ import io.ruthven.storage.sealed.SealedFileNames;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,21 +77,7 @@ class BackupScenarioTest {
         long minPosition =
                 cluster.awaitResult(operator.submitCommand(new Checkpoint())).position();
         workload.start(Duration.ofMillis(5));
-        CompletableFuture<Optional<Long>> download = operator.callAsOperator(client -> {
-            Dialer dialer = new Dialer(client.getPlatform(), client.getConfig());
-            List<FileSource> sources = client.getConfig().getReplicaIds().stream()
-                    .<FileSource>map(id -> new RemoteFileSource(dialer, client.getLoop(), id, client::getClusterId))
-                    .toList();
-            return new BackupDownload(
-                            client.getPlatform(),
-                            client.getLoop(),
-                            backupDisk,
-                            sources,
-                            minPosition,
-                            Duration.ofSeconds(30),
-                            progress -> {})
-                    .downloadFiles();
-        });
+        CompletableFuture<Optional<Long>> download = startDownload(minPosition);
         cluster.runUntil(
                 "the first file",
                 () -> !backupDisk.listFiles(SealedFileNames.HISTORY).isEmpty());
@@ -115,6 +104,60 @@ class BackupScenarioTest {
                 progress -> {}));
         assertThat(position).isGreaterThan(cluster.getModel().getPosition());
         assertRestores(position);
+    }
+
+    /** F36: a backup and an empty voter are downloading the files. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void backupAndTransferCompleteThroughADeletion(long downloadedFileCount) {
+        Scenario scenario = new Scenario(3);
+        cluster = scenario.cluster;
+        operator = scenario.client;
+        List<Long> pins = new ArrayList<>();
+        for (int count = 0; count < 8; count++) {
+            pins.add(scenario.runEndOfDay(scenario.commitFills(3).get(0).id().tradeDate()));
+            scenario.workload.getGenerator().advanceTradeDate();
+        }
+        Fill fill = scenario.createFill();
+        acknowledgedPositions.put(fill, scenario.submitCommand(fill).position());
+        CompletableFuture<Optional<Long>> download =
+                startDownload(scenario.submitCommand(new Checkpoint()).position());
+        scenario.followers.get(1).eraseDisk();
+        scenario.followers.get(1).start();
+        cluster.runUntil("part of the backup", () -> backupDisk.listAllFiles().size() > downloadedFileCount);
+
+        var unused = operator.submitCommand(new ReleaseCut(pins.get(2)));
+        assertThat(scenario.submitCommand(new DeleteHistory(pins.get(6))).isSuccess())
+                .isTrue();
+        long position = cluster.awaitResult(download).orElseThrow();
+        cluster.awaitHealthyReplicas();
+        scenario.followers.get(0).losePower();
+        scenario.followers.get(0).start();
+
+        assertRestores(position);
+        assertThat(cluster.awaitResult(operator.fetchCut(pins.get(1)))).isPresent();
+        scenario.auditCluster();
+        assertThat(cluster.getReplicas())
+                .noneMatch(replica -> replica.getDisk()
+                        .hasFile(SealedFileNames.formatName(SealedFileNames.CHECKPOINTS, pins.get(2))));
+    }
+
+    private CompletableFuture<Optional<Long>> startDownload(long minPosition) {
+        return operator.callAsOperator(client -> {
+            Dialer dialer = new Dialer(client.getPlatform(), client.getConfig());
+            List<FileSource> sources = client.getConfig().getReplicaIds().stream()
+                    .<FileSource>map(id -> new RemoteFileSource(dialer, client.getLoop(), id, client::getClusterId))
+                    .toList();
+            return new BackupDownload(
+                            client.getPlatform(),
+                            client.getLoop(),
+                            backupDisk,
+                            sources,
+                            minPosition,
+                            Duration.ofSeconds(30),
+                            progress -> {})
+                    .downloadFiles();
+        });
     }
 
     private void runWorkload(long seed) {

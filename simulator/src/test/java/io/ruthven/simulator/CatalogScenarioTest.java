@@ -97,6 +97,40 @@ class CatalogScenarioTest extends ThreeReplicaFixture {
         assertThat(cluster.awaitResult(scenario.client.fetchCut(firstPin))).isPresent();
     }
 
+    @Test
+    void burstOfCheckpointsWaitsForTheDiskAndDelaysNoFill() {
+        a.getProcess().stallThreads("checkpoint-writer", Duration.ofMillis(300).toNanos());
+        SimulatedClient operator = cluster.startClient(ClientSettings.DEFAULT);
+        List<CompletableFuture<Result>> results = Stream.generate(() -> operator.submitCommand(new Checkpoint()))
+                .limit(50)
+                .toList();
+        long position = cluster.getModel().getPosition();
+        cluster.runFor(Duration.ofMillis(100));
+        assertThat(cluster.getModel().getPosition() - position)
+                .as("2 checkpoints, each with 2 reports")
+                .isEqualTo(6);
+
+        CompletableFuture<Result> fill = scenario.client.submitCommand(scenario.createFill());
+        cluster.runFor(Duration.ofMillis(100));
+        assertThat(fill).isCompletedWithValueMatching(Result::isSuccess);
+        assertThat(results).map(cluster::awaitResult).allMatch(Result::isSuccess);
+    }
+
+    @Test
+    void slowCatalogReadDelaysOnlyItsOwnConnection() {
+        takeCuts("cut", 20);
+        scenario.submitCommand(new Checkpoint());
+        cluster.runFor(Duration.ofSeconds(1));
+        a.getProcess().stallThreads("prepare", Duration.ofMillis(300).toNanos());
+        CompletableFuture<Result> cut =
+                cluster.startClient(ClientSettings.DEFAULT).submitCommand(new CreateCut("new", ""));
+        cluster.runFor(Duration.ofMillis(100));
+
+        scenario.commitFills(3);
+        assertThat(cut).isNotDone();
+        assertThat(cluster.awaitResult(cut).isSuccess()).isTrue();
+    }
+
     /** F45. */
     @Test
     void pastTimeGivesOneCutThroughAFailoverAndOnALaggingReplica() {

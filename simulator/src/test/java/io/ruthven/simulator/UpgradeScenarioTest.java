@@ -4,18 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.consensus.RaftSettings;
+import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Reversal;
+import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import io.ruthven.simulator.platform.Scheduler;
 import io.ruthven.simulator.workload.Workload;
+import io.ruthven.storage.sealed.SealedFileNames;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters that start at state machine version 1. The model gives each command the rules of its own position. */
 class UpgradeScenarioTest {
@@ -66,6 +71,43 @@ class UpgradeScenarioTest {
         awaitLeader();
 
         assertThat(submitReversal(workload).reason()).isEqualTo(Reason.VERSION_NOT_ACTIVE);
+        auditCluster(workload);
+    }
+
+    /** F27: C reports version 2 and is rolled back before it applies the activation. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rolledBackVoterStopsBeforeTheActivationAndResumesOnceUpgraded(boolean isEntryCompacted) {
+        Workload workload = startAtVersion1();
+        SimulatedReplica c = replicas.get(2);
+        for (SimulatedReplica replica : replicas.subList(0, 2)) {
+            replica.restartWithVersion(2);
+            awaitLeader();
+        }
+        workload.stop();
+        cluster.runFor(Duration.ofSeconds(1));
+        c.restartWithVersion(2);
+        c.getProcess().stallThreads("store-recovery", Duration.ofDays(1).toNanos());
+        cluster.runFor(Duration.ofMillis(500));
+        c.kill();
+        assertThat(submitReversal(workload).reason()).isEqualTo(Reason.ORIGINAL_NOT_FOUND);
+        SimulatedClient client = cluster.startClient(ClientSettings.DEFAULT);
+        for (int count = 0; isEntryCompacted && count < 20; count++) {
+            cluster.awaitResult(client.submitCommand(new Checkpoint()));
+        }
+        List<String> historyNames = c.getDisk().listFiles(SealedFileNames.HISTORY);
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            c.restartWithVersion(1);
+            cluster.runUntil("the halt of C", () -> !c.getProcess().isRunning());
+        }
+        assertThat(c.getVersionRefusal()).contains("state machine version 2");
+        assertThat(c.getDisk().listFiles(SealedFileNames.HISTORY)).isEqualTo(historyNames);
+        assertThat(c.getDisk().listFiles("installation"))
+                .as("incomplete installations")
+                .hasSize(isEntryCompacted ? 1 : 0);
+
+        c.restartWithVersion(2);
         auditCluster(workload);
     }
 

@@ -74,23 +74,26 @@ final class MaintenanceProbe {
     /** Takes a backup that is incremental to the previous one, and deletes that. */
     double measureBackupMs() {
         Path backup = directory.resolve("backup-" + UUID.randomUUID());
-        List<String> arguments = new ArrayList<>(
-                List.of("backup", "--config=" + cluster.getConfigFile(), "--output-directory=" + backup));
-
-        if (previousBackup != null) {
-            arguments.add("--previous=" + previousBackup);
-        }
-        StringWriter output = new StringWriter();
         long startNs = System.nanoTime();
-        if (Main.runCommand(new PrintWriter(output), new PrintWriter(output), arguments.toArray(String[]::new)) != 0) {
-            throw new AssertionError("the backup failed: " + output);
-        }
+        takeBackup(cluster.getConfigFile(), backup, previousBackup);
         double elapsedMs = getElapsedMs(startNs);
         if (previousBackup != null) {
             TemporaryDirectory.deleteRecursively(previousBackup);
         }
         previousBackup = backup;
         return elapsedMs;
+    }
+
+    static void takeBackup(Path configFile, Path backup, @Nullable Path previousBackup) {
+        List<String> arguments =
+                new ArrayList<>(List.of("backup", "--config=" + configFile, "--output-directory=" + backup));
+        if (previousBackup != null) {
+            arguments.add("--previous=" + previousBackup);
+        }
+        StringWriter output = new StringWriter();
+        if (Main.runCommand(new PrintWriter(output), new PrintWriter(output), arguments.toArray(String[]::new)) != 0) {
+            throw new AssertionError("the backup failed: " + output);
+        }
     }
 
     /** Kills {@code replica}, and returns the time from its next start until it serves. */

@@ -10,9 +10,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.DayOfWeek;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -97,11 +94,8 @@ public final class Soak implements Callable<Integer> {
     }
 
     private JsonObject runDates(LocalCluster cluster, RuthvenClient client, Path directory) throws IOException {
-        // End of day refuses future dates, so the run ends before today.
-        LocalDate firstDate =
-                LocalDate.now(ZoneOffset.UTC).minusWeeks(dateCount / 5 + 2).with(DayOfWeek.MONDAY);
-        TradeDateDriver driver = new TradeDateDriver(
-                client, new SoakBook(rowCount, seed), directory.resolve("extract"), fillsPerDate, firstDate);
+
+        TradeDateDriver driver = new TradeDateDriver(client, new SoakBook(rowCount, seed), fillsPerDate, dateCount);
         MaintenanceProbe probe = new MaintenanceProbe(cluster, client, directory);
         List<JsonObject> samples = new ArrayList<>();
         long startNs = System.nanoTime();
@@ -113,7 +107,7 @@ public final class Soak implements Callable<Integer> {
                 probe.measureBackupMs();
             }
             long dateStartNs = System.nanoTime();
-            driver.runTradeDate(isSampled, isSampled || !extractsOnlySamples);
+            driver.runTradeDate(isSampled, isSampled || !extractsOnlySamples ? directory.resolve("extract") : null);
             if (isSampled) {
                 double dateMs = MaintenanceProbe.getElapsedMs(dateStartNs);
                 JsonObject sample = probe.takeSample(dateNumber).put("date_ms", dateMs);
@@ -126,6 +120,7 @@ public final class Soak implements Callable<Integer> {
         }
         return new JsonObject()
                 .put("samples", samples)
+                .put("damage", new DamageProbe(cluster, driver).measureRepair())
                 .put("cuts_fetched_again", driver.verifySampledCuts())
                 .put("bookings_archived_once", driver.getArchivedCount())
                 .put("seconds", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs));

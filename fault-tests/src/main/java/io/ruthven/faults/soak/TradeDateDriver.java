@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +42,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one trade date after another, and checks each extract and archive against what it sent. */
 final class TradeDateDriver {
@@ -54,21 +56,24 @@ final class TradeDateDriver {
 
     private final RuthvenClient client;
     private final SoakBook book;
-    private final Path extractDirectory;
+
     private final int fillsPerDate;
     private final Queue<CompletableFuture<Result>> unanswered = new ArrayDeque<>();
     private final NavigableMap<LocalDate, Set<String>> unarchivedIds = new TreeMap<>();
     private final NavigableMap<Long, String> sampledIntradayChecksums = new TreeMap<>();
-    private final Map<Long, String> sampledEndOfDayChecksums = new TreeMap<>();
+    private final NavigableMap<Long, String> sampledEndOfDayChecksums = new TreeMap<>();
     private final NavigableSet<Long> unsampledEndOfDayPositions = new TreeSet<>();
     private LocalDate previousDate;
     private LocalDate date;
     private long archivedCount;
 
-    TradeDateDriver(RuthvenClient client, SoakBook book, Path extractDirectory, int fillsPerDate, LocalDate firstDate) {
+    TradeDateDriver(RuthvenClient client, SoakBook book, int fillsPerDate, int dateCount) {
+        // End of day refuses future dates, so the run ends before today.
+        LocalDate firstDate =
+                LocalDate.now(ZoneOffset.UTC).minusWeeks(dateCount / 5 + 2).with(DayOfWeek.MONDAY);
         this.client = client;
         this.book = book;
-        this.extractDirectory = extractDirectory;
+
         this.fillsPerDate = fillsPerDate;
         previousDate = firstDate;
         date = firstDate;
@@ -76,7 +81,7 @@ final class TradeDateDriver {
     }
 
     /** Runs the next trade date. If {@code isSampled}, {@link #verifySampledCuts} fetches its cuts again. */
-    void runTradeDate(boolean isSampled, boolean writesExtract) throws IOException {
+    void runTradeDate(boolean isSampled, @Nullable Path extractDirectory) throws IOException {
 
         LocalDate nextDate = date.plusDays(date.getDayOfWeek() == DayOfWeek.FRIDAY ? 3 : 1);
         sendFills(previousDate, fillsPerDate / OFF_HOURS_DIVISOR).forEach(book::countFill);
@@ -96,8 +101,8 @@ final class TradeDateDriver {
         List<Fill> nightSession = sendFills(nextDate, fillsPerDate / OFF_HOURS_DIVISOR);
         waitForResults();
 
-        if (writesExtract) {
-            runEndOfDay(isSampled);
+        if (extractDirectory != null) {
+            runEndOfDay(isSampled, extractDirectory);
         } else {
             sendEndOfDayCommands();
         }
@@ -120,7 +125,7 @@ final class TradeDateDriver {
         sendCommand(new Checkpoint());
     }
 
-    private void runEndOfDay(boolean isSampled) throws IOException {
+    private void runEndOfDay(boolean isSampled, Path extractDirectory) throws IOException {
         JobContext context = JobContext.of(client, unit -> count -> {}, System.err::println);
         Manifest manifest = new EndOfDayJob(context, new EndOfDayRequest(date, extractDirectory, "", Set.of())).run();
         if (isSampled) {
@@ -130,7 +135,7 @@ final class TradeDateDriver {
         }
         book.verifyTotals(Extract.readTradeDateView(extractDirectory));
         for (LocalDate closedDate : List.copyOf(unarchivedIds.headMap(date).keySet())) {
-            verifyArchive(closedDate, Objects.requireNonNull(unarchivedIds.remove(closedDate)));
+            verifyArchive(extractDirectory, closedDate, Objects.requireNonNull(unarchivedIds.remove(closedDate)));
         }
         TemporaryDirectory.deleteRecursively(extractDirectory);
     }
@@ -151,22 +156,30 @@ final class TradeDateDriver {
     int verifySampledCuts() {
         Map<Long, String> sampledChecksums = new TreeMap<>(sampledEndOfDayChecksums);
         sampledChecksums.putAll(sampledIntradayChecksums);
-        sampledChecksums.forEach((position, expected) -> {
-            try (Cut cut = client.getCutClient().getCut(position).join()) {
-                if (!cut.getChecksum().equals(expected)) {
-                    throw new AssertionError(
-                            "cut " + position + " has checksum " + cut.getChecksum() + ", expected " + expected);
-                }
-            }
-        });
+        sampledChecksums.forEach((position, expected) -> verifyCut(client, position, expected));
         return sampledChecksums.size();
+    }
+
+    static void verifyCut(RuthvenClient client, long position, String expectedChecksum) {
+        try (Cut cut = client.getCutClient().getCut(position).join()) {
+            if (!cut.getChecksum().equals(expectedChecksum)) {
+                throw new AssertionError(
+                        "cut " + position + " has checksum " + cut.getChecksum() + ", expected " + expectedChecksum);
+            }
+        }
+    }
+
+    /** Returns the position and checksum of the first sampled end-of-day cut. */
+    Map.Entry<Long, String> getFirstSampledEndOfDay() {
+        return Objects.requireNonNull(sampledEndOfDayChecksums.firstEntry());
     }
 
     long getArchivedCount() {
         return archivedCount;
     }
 
-    private void verifyArchive(LocalDate closedDate, Set<String> expectedIds) throws IOException {
+    private void verifyArchive(Path extractDirectory, LocalDate closedDate, Set<String> expectedIds)
+            throws IOException {
         archivedCount += expectedIds.size();
         Path file = extractDirectory.resolve("fills-" + closedDate + ".csv.gz");
         try (CsvReader<NamedCsvRecord> csv =

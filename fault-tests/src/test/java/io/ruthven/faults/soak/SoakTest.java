@@ -21,6 +21,7 @@ class SoakTest {
         soak.runSoak().writeJson(output);
 
         JsonNode result = JsonMapper.shared().readTree(output.toString());
+        assertThat(result.get("damage").get("copies_repaired").asInt()).isEqualTo(3);
         assertThat(result.get("cuts_fetched_again").asInt()).isEqualTo(6);
         assertThat(result.get("bookings_archived_once").asLong()).isGreaterThan(15 * 400);
         // 167 accounts, each with 50 stocks, 5 live options, one that expired that day and at most one row of retired

@@ -397,7 +397,17 @@ public final class Sequencer {
         }
 
         @Override
+        public void checkVersion(int version) {
+            int maxVersion = environment.settings.maxStateMachineVersion();
+            if (version > maxVersion) {
+                throw new UnsupportedOperationException("the cluster has activated state machine version " + version
+                        + ", but server.max_state_machine_version is " + maxVersion);
+            }
+        }
+
+        @Override
         public void onVersionActivated(int version) {
+            checkVersion(version);
             isVersion2Active = version > 1;
             proposals.setCutSharingEnabled(isVersion2Active);
             LOG.info("State machine version {} is active", version);

@@ -3,10 +3,12 @@ package io.ruthven.server.store;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.state.StateMachine;
 import io.ruthven.state.StateSnapshot;
 import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.state.history.HistorySegment;
 import io.ruthven.storage.file.DataFile;
+import io.ruthven.storage.file.UnsupportedFormatException;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.VerifiedDirectory;
@@ -37,12 +39,14 @@ record CheckpointHeader(
     /**
      * With the file list, which is hot, every required file but the checkpoint's own. Its logged checksum confirms them all.
      *
+     * @param version of the state machine; it comes first, so that a release can name a newer one
      * @param hotFiles what a replica needs to apply commands
      * @param coldFiles what only readers of the past need, unless the file list names it
      * @param deletionPosition no command has deleted a file above this position
      * @param recentIndexes the log indexes of the last checkpoints, this one included, in ascending order
      */
     record Contents(
+            int version,
             List<SealedFileInfo> hotFiles,
             List<SealedFileInfo> coldFiles,
             long deletionPosition,
@@ -78,6 +82,7 @@ record CheckpointHeader(
         }
         String ownName = header.getFileName();
         Contents contents = new Contents(
+                version,
                 hotNames.stream().map(directory::resolveExpectedFile).toList(),
                 header.listHotNames().stream()
                         .filter(name -> !hotNames.contains(name) && !name.equals(ownName))
@@ -111,6 +116,10 @@ record CheckpointHeader(
         return listHotNames().stream()
                 .filter(name -> name.startsWith(SealedFileNames.FILE_LIST))
                 .findAny();
+    }
+
+    int getVersion() {
+        return contents == null ? 1 : contents.version;
     }
 
     long getDeletionPosition() {
@@ -162,7 +171,8 @@ record CheckpointHeader(
                 (segment, output) ->
                         output.writeVarLong(segment.startPosition()).writeVarLong(segment.endPosition()));
         if (contents != null) {
-            writer.writeList(contents.hotFiles, CheckpointHeader::encodeFile)
+            writer.writeVarLong(contents.version)
+                    .writeList(contents.hotFiles, CheckpointHeader::encodeFile)
                     .writeList(contents.coldFiles, CheckpointHeader::encodeFile)
                     .writeVarLong(contents.deletionPosition)
                     .writeList(contents.recentIndexes, (index, output) -> output.writeVarLong(index));
@@ -180,6 +190,7 @@ record CheckpointHeader(
                         header.checkpoints,
                         header.segments,
                         new Contents(
+                                decodeVersion(reader, header.getFileName()),
                                 reader.readList(CheckpointHeader::decodeFile),
                                 reader.readList(CheckpointHeader::decodeFile),
                                 reader.readVarLong(),
@@ -192,6 +203,14 @@ record CheckpointHeader(
                 reader.readVarLong(),
                 reader.readList(ByteReader::readVarLong),
                 reader.readList(input -> new HistorySegment(input.readVarLong(), input.readVarLong())));
+    }
+
+    private static int decodeVersion(ByteReader reader, String fileName) {
+        int version = reader.readVarInt(Integer.MAX_VALUE);
+        if (version > StateMachine.VERSION) {
+            throw new UnsupportedFormatException(fileName, version, StateMachine.VERSION);
+        }
+        return version;
     }
 
     private static void encodeFile(SealedFileInfo file, ByteWriter writer) {

@@ -195,6 +195,7 @@ final class FileRecovery {
     private void continueLoad(Load request) {
         long position = catalog.findNewestCheckpoint();
         CheckpointHeader header = position > 0 ? checkpointFiles.readHeader(position) : CheckpointHeader.EMPTY;
+        host.checkVersion(header.getVersion());
         header.expectFiles(directory);
         version1Checksums.expectFiles(header);
         List<String> hotNames = header.listHotNames();
@@ -341,6 +342,7 @@ final class FileRecovery {
                 () -> {
                     try {
                         CheckpointHeader header = checkpointFiles.readHeader(offered.position());
+                        host.checkVersion(header.getVersion());
                         header.expectFiles(directory);
                         downloadUnusableFiles(header.listHotNames().iterator(), offers, commit, onFailure);
                     } catch (CorruptFileException e) {

@@ -5,6 +5,9 @@ public interface StoreHost {
     /** Reports, on any thread, a file that awaits repair. The log and the votes are intact, so the voter is not DAMAGED. */
     void onFileDamaged(String name);
 
+    /** Throws, on any thread, if this replica must not use the state machine {@code version}. */
+    default void checkVersion(int version) {}
+
     /** Loads the newest checkpoint again and replays the log, which regenerates the open history segment. */
     void reloadState();
 

@@ -78,6 +78,7 @@ final class StoreFixture implements StoreHost, StateListener {
     int damageCount;
     int checkpointRequestCount;
     StoreSettings settings = StoreSettings.TINY;
+    LogSettings logSettings = LogSettings.TINY;
     UUID clusterId = new UUID(1, 2);
 
     StoreFixture(long seed, StoreFixture... peers) {
@@ -97,7 +98,7 @@ final class StoreFixture implements StoreHost, StateListener {
         directory.clearFailure();
         directory.losePower();
         platform = new QueuePlatform(directory.getMutationCount());
-        log = SegmentedLog.open(directory, LogSettings.TINY, LogExecutors.start(platform, platform), IoPacer.UNPACED);
+        log = SegmentedLog.open(directory, logSettings, LogExecutors.start(platform, platform), IoPacer.UNPACED);
         log.saveHardState(new HardState(1, List.of(1, 2, 3), new UUID(1, 2), 1, null, false));
         environment = new StoreEnvironment(
                 platform,

@@ -51,6 +51,7 @@ public final class SimulatedReplica {
     private final SimulatedCluster cluster;
     private final Trace trace;
     private final int id;
+    private String versionRefusal = "";
     private int maxStateMachineVersion = StateMachine.VERSION;
     private final List<CorruptBlock> corruptBlocks = new ArrayList<>();
 
@@ -106,6 +107,11 @@ public final class SimulatedReplica {
     /** Returns the running process, or else the last one. */
     public SimulatedProcess getProcess() {
         return process;
+    }
+
+    /** Returns why a process last stopped at a version above its own, or an empty string. */
+    public String getVersionRefusal() {
+        return versionRefusal;
     }
 
     public boolean isActive() {
@@ -304,6 +310,10 @@ public final class SimulatedReplica {
                     && corrupt.getFileName().startsWith("log/")
                     && !corruptBlocks.isEmpty()) {
                 trace.countEvent(Counter.HALTED_ON_CORRUPT_LOG);
+                return;
+            }
+            if (cause instanceof UnsupportedOperationException && maxStateMachineVersion < StateMachine.VERSION) {
+                versionRefusal = String.valueOf(cause.getMessage());
                 return;
             }
             if (cause instanceof IOException
