@@ -29,7 +29,7 @@ public final class Fills {
                         "--rows",
                         arguments[2],
                         "--duration",
-                        arguments[3] + "s")
+                        "PT" + arguments[3] + "S")
                 .createSettings(0, Duration.ZERO, ClientSettings.DEFAULT.timeout());
         HeapPretouch.touchYoungGeneration();
         HeapPretouch.touchOldGeneration(PRETOUCH_BYTES);
