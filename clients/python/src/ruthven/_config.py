@@ -9,7 +9,11 @@ from urllib.parse import urlsplit
 
 from ruthven.errors import ConfigError
 
-_KNOWN_SETTING = re.compile(r"replica\.\d+\.(http_)?address|tls|cluster_id|credentials_directory|principal|server\..+")
+_KNOWN_SETTING = re.compile(
+    r"(replica|learner)\.\d+\.(http_)?address|learner\.\d+\.site"
+    r"|tls|cluster_id|credentials_directory|principal|server\..+"
+)
+_DEFAULT_SITE = "main"
 _LOOPBACK_HOST = re.compile(r"localhost|127(\.\d{1,3}){3}|::1|(0:){7}1")
 
 
@@ -23,15 +27,37 @@ class Config:
     headers: dict[str, str] = field(repr=False)
 
 
+@dataclass(frozen=True)
+class ReplicaSelection:
+    """Selects one replica, or else the learners of a site, or else the voters."""
+
+    replica_id: int | None = None
+    site: str | None = None
+
+    def find_replica_names(self, settings: dict[str, str]) -> dict[str, str]:
+        """Returns the certificate's common name for the HTTP address of each selected replica."""
+        names = {}
+        for name, address in sorted(settings.items()):
+            if name.endswith(".http_address"):
+                kind, number, _ = name.split(".")
+                site = settings.get(f"learner.{number}.site", _DEFAULT_SITE) if kind == "learner" else None
+                if int(number) == self.replica_id or (self.replica_id is None and site == self.site):
+                    names[address] = f"replica-{number}"
+        if not names:
+            condition = f"with ID {self.replica_id} " if self.replica_id else self.site and f"in site {self.site} "
+            raise ValueError(f"no replica {condition or ''}has an http_address")
+        return names
+
+
 def find_config_file(config_file: str | os.PathLike[str] | None) -> Path:
     if path := config_file or os.environ.get("RUTHVEN_CONFIG"):
         return Path(path).absolute()
     raise ConfigError("no cluster configuration: pass config_file or set RUTHVEN_CONFIG")
 
 
-def load_config(path: Path) -> Config:
+def load_config(path: Path, selection: ReplicaSelection) -> Config:
     try:
-        return _create_config(_parse_settings(path.read_text("utf-8")), path.parent)
+        return _create_config(_parse_settings(path.read_text("utf-8")), path.parent, selection)
     except (OSError, ValueError) as error:
         raise ConfigError(f"{path}: {error}") from error
 
@@ -51,15 +77,9 @@ def _parse_settings(text: str) -> dict[str, str]:
     return settings
 
 
-def _create_config(settings: dict[str, str], directory: Path) -> Config:
-    replica_names = {
-        address: f"replica-{name.split('.')[1]}"
-        for name, address in sorted(settings.items())
-        if name.endswith(".http_address")
-    }
+def _create_config(settings: dict[str, str], directory: Path, selection: ReplicaSelection) -> Config:
+    replica_names = selection.find_replica_names(settings)
     addresses = list(replica_names)
-    if not addresses:
-        raise ValueError("no replica has an http_address")
     credentials = directory / settings.get("credentials_directory", "credentials")
     principal = settings.get("principal", "admin")
     if not _requires_tls(settings):

@@ -10,7 +10,7 @@ from http.client import HTTPConnection, HTTPException, HTTPMessage
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
-from ruthven._config import load_config
+from ruthven._config import ReplicaSelection, load_config
 from ruthven._sockets import connect_socket
 from ruthven.errors import CorruptCutError, RequestError, UnavailableError
 
@@ -30,12 +30,13 @@ class Transport:
     It ignores the target of a redirect, so the credential reaches only the configured addresses.
     """
 
-    def __init__(self, config_file: Path, timeout_s: float) -> None:
+    def __init__(self, config_file: Path, selection: ReplicaSelection, timeout_s: float) -> None:
         self._config_file = config_file
+        self._selection = selection
         self._timeout_s = timeout_s
         self._connection: HTTPConnection | None = None
         self.replica_index = 0
-        self.config = load_config(config_file)
+        self.config = load_config(config_file, selection)
 
     def send_request(
         self, url: str, body: dict[str, str] | None, parse_response: Callable[[Response], _Result]
@@ -106,7 +107,7 @@ class Transport:
         if self._connection is not None and self._connection.sock is not None:
             self._connection.sock.settimeout(timeout_s)
             return self._connection
-        self.config = load_config(self._config_file)
+        self.config = load_config(self._config_file, self._selection)
         self.replica_index %= len(self.config.addresses)
         address = self.config.addresses[self.replica_index]
         self._connection = connection = HTTPConnection(address)

@@ -13,7 +13,7 @@ from urllib.parse import urlencode
 from uuid import uuid4
 from weakref import WeakSet
 
-from ruthven._config import find_config_file
+from ruthven._config import ReplicaSelection, find_config_file
 from ruthven._transport import Response, Transport
 from ruthven.changes import ChangeBatch, parse_changes
 from ruthven.cut import Cut
@@ -47,14 +47,18 @@ class Client:
         *,
         timeout: float = 30.0,
         history_token: str | None = None,
+        replica_id: int | None = None,
+        site: str | None = None,
     ) -> None:
         """Reads ``config_file``, or else the file that ``RUTHVEN_CONFIG`` names.
 
         With the ``history_token`` of an earlier client, it accepts only a cluster that contains that history.
+        It contacts only ``replica_id`` if that is given, or else the learners of ``site``, or else the voters.
         """
         path = find_config_file(config_file)
-        self._session = Transport(path, timeout)
-        self._bulk = Transport(path, timeout)
+        selection = ReplicaSelection(replica_id, site)
+        self._session = Transport(path, selection, timeout)
+        self._bulk = Transport(path, selection, timeout)
         self._lock = RLock()
         self._cluster_id = self._session.config.cluster_id
         self._watermark = {"min_position": 0, "min_term": 0}
