@@ -26,7 +26,7 @@ final class TaskQueue {
     /** Thread-safe. */
     void addTask(Runnable task) {
         while (true) {
-            Chunk chunk = tail.get();
+            Chunk chunk = Objects.requireNonNull(tail.get());
             int index = chunk.claimedCount.getAndIncrement();
             if (index < CHUNK_LENGTH) {
                 chunk.tasks.set(index, task);

@@ -101,11 +101,12 @@ public final class CopyFilter {
         ring = ring == null ? table.addRing() : ring;
         int commandCount = probeChunk(batchReader.wrap(buffer, offset, length));
         PublishedBatch batch = ring.beginBatch(commandCount, length);
-        batch.markLikelyFills(commands);
+
         for (int index = 0; index < commandCount; index++) {
             // Of two submissions of a fill, the earlier is more likely to be the one that applies.
             if (hashes[index] != NO_FILL && entries[index] == 0) {
                 int bodyLength = offsets[index + 1] - bodyOffsets[index];
+                batch.markIfLikelyToApply(commands, index);
                 table.putEntry(
                         hashes[index], ring, ring.appendFill(batch, index, buffer, bodyOffsets[index], bodyLength));
             }

@@ -7,7 +7,7 @@ import java.util.List;
 
 /** The copies that were removed from one submission, in order, each with its original. Reusable. */
 public final class CopyList {
-    /** The epoch in which every original was admitted. */
+    /** No original was admitted before this epoch. */
     long epoch;
 
     /** Consecutive copies mostly have their originals in one batch, which is then listed once. */
@@ -17,6 +17,8 @@ public final class CopyList {
     private long[] copies = {};
 
     private int count;
+    private int dequeuedBatchCount;
+    private boolean hasRefusedOriginal;
 
     public int getCount() {
         return count;
@@ -47,8 +49,24 @@ public final class CopyList {
         batches.get(original >>> Byte.SIZE).emitCopyResult(original & 0xFF, sink);
     }
 
+    /** Returns whether every original has left its admission queue. Runs on the sequencer. */
+    public boolean areOriginalsDequeued() {
+        while (dequeuedBatchCount < batches.size()
+                && batches.get(dequeuedBatchCount).isDequeued()) {
+            hasRefusedOriginal |= batches.get(dequeuedBatchCount++).epoch == PublishedBatch.REFUSED;
+        }
+        return dequeuedBatchCount == batches.size();
+    }
+
+    /** Requires {@link #areOriginalsDequeued}. */
+    public boolean hasRefusedOriginal() {
+        return hasRefusedOriginal;
+    }
+
     public void clear() {
         count = 0;
+        dequeuedBatchCount = 0;
+        hasRefusedOriginal = false;
         batches.clear();
     }
 

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Locates the newest fills of all session loops by the hash of their identity. A miss proves nothing, so entries may be
  * overwritten at any time.
  *
- * <p>A copy takes its result from an original that the sequencer admitted in the current <em>epoch</em>. That original
- * precedes the copy's submission in the log, so the client's later commands cannot overtake it or commit without it.
+ * <p>A copy takes its result from an original that is queued, or that the sequencer admitted in the current <em>epoch</em>.
+ * The copy's submission is admitted after that original, so the client's later commands can neither overtake it nor
+ * commit without it.
  */
 public final class CopyTable {
     /** From the low bits, an entry has the offset of a record in a ring, the ring's number, and bits of the hash. */
@@ -41,8 +42,7 @@ public final class CopyTable {
     /** Reports that {@code commands}, with their fills in {@code published}, enter the open log entry. Runs on the sequencer. */
     public void admitBatch(PreparedBatch commands, @Nullable PublishedBatch published) {
         if (published != null) {
-            published.excludeUnloggedFills(commands);
-            published.epoch = epoch;
+            published.markAdmitted(commands, epoch);
         }
         for (int index = 0; !commands.hasOnlyFills() && index < commands.getCommandCount(); index++) {
             if (!commands.hasOnlyFills(index) && !commands.hasEarlyResult(index)) {

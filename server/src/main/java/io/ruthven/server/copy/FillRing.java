@@ -60,7 +60,7 @@ final class FillRing {
         PublishedBatch batch = batches.getAcquire(Bytes.getUnsignedShort(records, start) % BATCH_SLOT_COUNT);
         int index = records[start + Short.BYTES];
         if (batch != null
-                && batch.epoch == copies.epoch
+                && (batch.epoch == PublishedBatch.QUEUED || batch.epoch == copies.epoch)
                 && batch.isUsable(index, recordOffset, HEADER_BYTES + bodyEnd - bodyOffset)
                 && Arrays.equals(records, body, body + bodyEnd - bodyOffset, buffer, bodyOffset, bodyEnd)
                 && isIntact(batch)) {

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * the sequencer changes it. A copy's submission is decided after the batch, and only then reads its result.
  */
 public final class PublishedBatch {
+    static final long QUEUED = 0;
+    static final long REFUSED = -1;
+    private static final long CHECKING = -2;
+
     /** The states of a command. Any other state is the distance of an applied fill from {@link #firstPosition}. */
     private static final byte UNUSABLE = -1;
 
@@ -22,7 +26,7 @@ public final class PublishedBatch {
 
     final long startOffset;
 
-    /** The epoch of the batch's admission, or 0 before it. */
+    /** The epoch of the batch's admission, {@link #QUEUED}, {@link #CHECKING} or {@link #REFUSED}. */
     volatile long epoch;
 
     private final byte[] states;
@@ -40,20 +44,37 @@ public final class PublishedBatch {
         Arrays.fill(states, UNUSABLE);
     }
 
-    /** Lets copies refer to the new, valid fills of a resolved batch before those are applied. */
-    void markLikelyFills(PreparedBatch commands) {
-        int validCount = commands.getEffects().getEnd();
-        for (int index = 0; index < states.length && commands.getFirstFill(index) < validCount; index++) {
-            states[index] = commands.findSingleApplyCommand(index) == index ? UNUSABLE : LIKELY_TO_APPLY;
-        }
+    /** Reports that the batch does not enter the log. Runs on the sequencer. */
+    public void markRefused() {
+        epoch = REFUSED;
     }
 
-    /** An early result may be outdated by the time that a copy arrives. */
-    void excludeUnloggedFills(PreparedBatch commands) {
+    /** Precedes the sequencer's search for duplicates, whose results may be outdated for a copy that arrives later. */
+    public void markChecking() {
+        epoch = CHECKING;
+    }
+
+    void markAdmitted(PreparedBatch commands, long currentEpoch) {
         for (int index = commands.findSingleApplyCommand(0);
                 index < states.length;
                 index = commands.findSingleApplyCommand(index + 1)) {
-            states[index] = UNUSABLE;
+            if (states[index] == LIKELY_TO_APPLY && commands.hasEarlyResult(index)) {
+                setCopyResult(index, Objects.requireNonNull(commands.getResult(index)));
+            }
+        }
+        epoch = currentEpoch;
+    }
+
+    boolean isDequeued() {
+        long current = epoch;
+        return current != QUEUED && current != CHECKING;
+    }
+
+    /** Lets copies refer to the fill at {@code index} before it is applied, if it is new and valid. */
+    void markIfLikelyToApply(PreparedBatch commands, int index) {
+        if (commands.getFirstFill(index) < commands.getEffects().getEnd()
+                && commands.findSingleApplyCommand(index) > index) {
+            states[index] = LIKELY_TO_APPLY;
         }
     }
 
@@ -68,10 +89,14 @@ public final class PublishedBatch {
             if (index < states.length && !commands.hasEarlyResult(index)) {
                 distance++;
                 if (states[index] == LIKELY_TO_APPLY) {
-                    // Only the copies that already refer to the fill get this result: it may not hold for later ones.
-                    copyResults = copyResults == null ? new Result[states.length] : copyResults;
-                    copyResults[index] = computeCopyResult(commands, index, state);
-                    states[index] = UNUSABLE;
+                    Result result = Objects.requireNonNullElse(
+                            commands.getResult(index), Result.ofApplied(position + distance - 1));
+                    setCopyResult(
+                            index,
+                            result.status() == Status.APPLIED
+                                    ? state.explainDuplicate(
+                                            Objects.requireNonNull(commands.getCommand(index)), result.position())
+                                    : result);
                 }
             }
         }
@@ -91,17 +116,13 @@ public final class PublishedBatch {
     }
 
     /**
-     * Returns the result of a copy that directly follows its original. It cannot inherit a rejection, because an earlier
-     * command of its own client may have removed the cause.
+     * Answers the copies that already refer to a fill, and excludes later ones. A copy cannot inherit a rejection,
+     * because an earlier command of its own client may have removed the cause.
      */
-    private static Result computeCopyResult(PreparedBatch commands, int index, StateMachine state) {
-        Result original = Objects.requireNonNull(commands.getResult(index));
-        return switch (original.status()) {
-            case APPLIED, DUPLICATE ->
-                state.explainDuplicate(Objects.requireNonNull(commands.getCommand(index)), original.position());
-            case CONFLICT, UNKNOWN -> original;
-            case REJECTED -> Result.ofUnknown(Reason.OUT_OF_ORDER);
-        };
+    private void setCopyResult(int index, Result result) {
+        copyResults = copyResults == null ? new Result[states.length] : copyResults;
+        copyResults[index] = result.status() == Status.REJECTED ? Result.ofUnknown(Reason.OUT_OF_ORDER) : result;
+        states[index] = UNUSABLE;
     }
 
     void emitCopyResult(int index, ResultSink sink) {

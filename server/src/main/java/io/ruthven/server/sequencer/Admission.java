@@ -80,9 +80,7 @@ final class Admission {
         if (queue.isEmpty() && !cutBatcher.tryHold(submission)) {
             activeQueues.add(queue);
         }
-        for (int index = 0; index < submission.batches.size(); index++) {
-            queue.addBatch(submission.batches.get(index));
-        }
+        queue.addSubmission(submission);
     }
 
     /** Gives each connection one turn. Returns whether any batch left its queue or started its lookups. */
@@ -113,7 +111,8 @@ final class Admission {
     /** Returns the bytes that left {@code queue}, at least one for each batch. */
     private int admitFromQueue(SubmissionQueue queue) {
         int byteCount = 0;
-        while (byteCount < TURN_BYTES && !queue.isAwaitingWatermark && !queue.isEmpty()) {
+        queue.releaseSubmissions();
+        while (byteCount < TURN_BYTES && !queue.isAwaitingWatermark && queue.hasBatch()) {
             SubmittedBatch batch = queue.getFirstBatch();
             if (batch.isAwaitingCatalog(applier) || (!tryRefuseBatch(batch) && !tryAdmitBatch(queue, batch))) {
                 break;
@@ -127,7 +126,7 @@ final class Admission {
     private boolean tryRefuseBatch(SubmittedBatch batch) {
         Failure failure = findRefusal(batch);
         if (failure != null) {
-            batch.getSubmission().fail(failure);
+            batch.failSubmission(failure);
         }
         return failure != null;
     }
@@ -158,8 +157,7 @@ final class Admission {
             return false;
         }
         if (!batch.tryRestoreResults(applier.getState())) {
-            batch.getSubmission()
-                    .fail(new Failure(ErrorCode.UNAVAILABLE, "the leader cannot read the history of a retry"));
+            batch.failSubmission(new Failure(ErrorCode.UNAVAILABLE, "the leader cannot read the history of a retry"));
             return true;
         }
         queue.addUsedBytes(proposals.getOpenEntryNumber(), batch.length);

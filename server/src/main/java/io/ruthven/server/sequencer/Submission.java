@@ -6,6 +6,7 @@ import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.SubmitHeader;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.copy.CopyList;
+import io.ruthven.state.prepare.BatchParser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +22,9 @@ final class Submission {
 
     /** The commands other than {@link #copies}. */
     final ByteWriter commands = new ByteWriter();
+
+    /** All commands, if any of them is a copy. */
+    final ByteWriter unfilteredCommands = new ByteWriter(0);
 
     final ByteReader unpreparedCommands = new ByteReader(commands.getArray());
     final List<SubmittedBatch> batches = new ArrayList<>(1);
@@ -44,7 +48,7 @@ final class Submission {
     Failure failure;
 
     private final SubmissionCodec codec;
-    private final Runnable responseTask = () -> getPipeline().sendResponse(this);
+    private final Runnable responseTask = this::sendResponse;
     private @Nullable SubmissionPipeline pipeline;
     private int completedBatchCount;
     private boolean isAnswered;
@@ -71,6 +75,23 @@ final class Submission {
         return !batches.isEmpty() && !unpreparedCommands.hasRemaining();
     }
 
+    int getRetainedBytes() {
+        return commands.getArray().length + unfilteredCommands.getArray().length;
+    }
+
+    /** Turns the copies back into ordinary commands. Runs on the sequencer, before any batch is queued. */
+    void restoreCopies() {
+        copies.clear();
+        batches.forEach(SubmittedBatch::recordRefusal);
+        batches.clear();
+        preparedCount = 0;
+        unpreparedCommands.wrap(unfilteredCommands.getArray(), 0, unfilteredCommands.getLength());
+        BatchParser parser = new BatchParser();
+        while (!isPrepared()) {
+            new SubmittedBatch(codec.loop).parseCommands(this, parser);
+        }
+    }
+
     /** Counts one batch as decided. After the last, returns true and passes the submission back to the session loop. */
     boolean completeBatch(Watermark applied) {
         if (++completedBatchCount < batches.size()) {
@@ -95,12 +116,17 @@ final class Submission {
     void clear() {
         copies.clear();
         commands.clear();
+        unfilteredCommands.clear();
         batches.clear();
         pipeline = null;
         watermark = Watermark.NONE;
         preparedCount = 0;
         completedBatchCount = 0;
         isAnswered = false;
+    }
+
+    private void sendResponse() {
+        getPipeline().sendResponse(this);
     }
 
     private void scheduleResponse() {

@@ -28,11 +28,12 @@ public final class SubmissionCodec {
 
     final Executor fromSequencer;
     final Executor toSequencer;
+    final CopyFilter copyFilter;
     int replayLookupCount;
 
     private final Admission admission;
     private final Clock clock;
-    private final CopyFilter copyFilter;
+
     private final ResponseEncoder responseEncoder;
     private final BatchParser parser = new BatchParser();
     private final ArrayDeque<Submission> spareSubmissions = new ArrayDeque<>();
@@ -71,6 +72,9 @@ public final class SubmissionCodec {
                     "a submission has " + byteCount + " bytes of commands; expected 1 to " + Submit.MAX_COMMAND_BYTES);
         }
         submission.commandCount = copyFilter.removeCopies(frame, permissions, submission.copies, submission.commands);
+        if (submission.copies.getCount() > 0) {
+            submission.unfilteredCommands.writeRaw(frame.getArray(), frame.getOffset() - byteCount, byteCount);
+        }
         submission.unpreparedCommands.wrap(submission.commands.getArray(), 0, submission.commands.getLength());
         return submission;
     }
@@ -84,8 +88,12 @@ public final class SubmissionCodec {
         if (current == null) {
             return null;
         }
-        batch.resolveCommands(current.resolver, copyFilter);
-        return current.retryFinder.answerRetries(batch.commands, batch.onLookupDone) ? null : batch;
+        batch.resolveCommands(current.resolver);
+        if (!current.retryFinder.answerRetries(batch.commands, batch.onLookupDone)) {
+            return batch;
+        }
+        batch.publishFills(copyFilter);
+        return null;
     }
 
     /** Also recycles a decided submission. */
@@ -101,7 +109,7 @@ public final class SubmissionCodec {
         if (spareSubmissions.isEmpty()) {
             return new Submission(this, admission);
         }
-        spareBytes -= spareSubmissions.element().commands.getArray().length;
+        spareBytes -= spareSubmissions.element().getRetainedBytes();
         return spareSubmissions.pop();
     }
 
@@ -111,7 +119,7 @@ public final class SubmissionCodec {
             batch.clear();
             spareBatches.push(batch);
         }
-        int byteCount = submission.commands.getArray().length;
+        int byteCount = submission.getRetainedBytes();
         if (spareSubmissions.size() < MAX_SPARE_COUNT && spareBytes + byteCount <= MAX_SPARE_BYTES) {
             submission.clear();
             spareSubmissions.push(submission);

@@ -23,6 +23,9 @@ final class SubmissionQueue {
     private final ArrayDeque<SubmittedBatch> startedBatches = new ArrayDeque<>();
 
     private final ArrayDeque<SubmittedBatch> uncheckedBatches = new ArrayDeque<>();
+    /** These follow the batches. The originals of their copies arrived before them, so no wait is circular. */
+    private final ArrayDeque<Submission> waitingSubmissions = new ArrayDeque<>();
+
     private int startedBytes;
     private long quotaEntryNumber;
     private int quotaUsedBytes;
@@ -56,11 +59,29 @@ final class SubmissionQueue {
     }
 
     boolean isEmpty() {
-        return startedBatches.isEmpty() && uncheckedBatches.isEmpty();
+        return !hasBatch() && waitingSubmissions.isEmpty();
     }
 
-    void addBatch(SubmittedBatch batch) {
-        uncheckedBatches.add(batch);
+    void addSubmission(Submission submission) {
+        waitingSubmissions.add(submission);
+    }
+
+    /** Queues the batches of the leading submissions that wait for no original. */
+    void releaseSubmissions() {
+        while (!waitingSubmissions.isEmpty()
+                && waitingSubmissions.element().copies.areOriginalsDequeued()) {
+            Submission submission = waitingSubmissions.remove();
+            if (submission.copies.hasRefusedOriginal()) {
+                submission.restoreCopies();
+            }
+            for (int index = 0; index < submission.batches.size(); index++) {
+                uncheckedBatches.add(submission.batches.get(index));
+            }
+        }
+    }
+
+    boolean hasBatch() {
+        return !startedBatches.isEmpty() || !uncheckedBatches.isEmpty();
     }
 
     SubmittedBatch getFirstBatch() {

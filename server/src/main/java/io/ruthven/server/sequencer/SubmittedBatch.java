@@ -12,6 +12,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.ClientSequence;
+import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.copy.CopyFilter;
 import io.ruthven.server.copy.CopyList;
@@ -45,6 +46,7 @@ final class SubmittedBatch {
     /** The number of commands in the submission's earlier batches. */
     private int startIndex;
 
+    private int offset;
     private @Nullable PublishedBatch published;
     private boolean isSequenceLogged;
     private boolean isLikelyReplay;
@@ -70,7 +72,7 @@ final class SubmittedBatch {
         ByteReader input = owner.unpreparedCommands;
         CommandPermissions permissions = owner.getQueue().permissions;
         needsPrincipal = permissions.needsFillAttribution();
-        int offset = input.getOffset();
+        offset = input.getOffset();
         commands.reset(input.getArray(), offset);
         for (int index = 0;
                 index < PreparedBatch.MAX_COMMAND_COUNT && input.hasRemaining() && !endsEntry && !hasCut;
@@ -93,10 +95,13 @@ final class SubmittedBatch {
         owner.preparedCount += commands.getCommandCount();
     }
 
-    void resolveCommands(FillResolver resolver, CopyFilter copyFilter) {
+    void resolveCommands(FillResolver resolver) {
         resolver.resolveBatch(commands);
         isLikelyReplay = commands.isLikelyReplay();
-        int offset = getSubmission().unpreparedCommands.getOffset() - length;
+    }
+
+    /** Follows the search for retries, so that no copy refers to one of those. */
+    void publishFills(CopyFilter copyFilter) {
         published = isLikelyReplay ? null : copyFilter.publishBatch(commands, offset, length);
     }
 
@@ -126,6 +131,17 @@ final class SubmittedBatch {
     /** Reports the batch to {@code copyTable} as it enters the open log entry. */
     void recordAdmission(CopyTable copyTable) {
         copyTable.admitBatch(commands, published);
+    }
+
+    void recordRefusal() {
+        if (published != null) {
+            published.markRefused();
+        }
+    }
+
+    void failSubmission(Failure failure) {
+        recordRefusal();
+        getSubmission().fail(failure);
     }
 
     void applyCommands(StateMachine state) {
@@ -193,6 +209,9 @@ final class SubmittedBatch {
 
     /** Rejects the commands of a version that is not active, and starts to give each repeat its early result. */
     void checkRepeats(StateMachine state) {
+        if (published != null) {
+            published.markChecking();
+        }
         commands.rejectCommandsAbove(state.getVersion());
         if (mayBeResent(state)) {
             commands.requireCurrentRepeats();

@@ -40,6 +40,7 @@ final class WarmUpLoad implements ResultListener {
     private static final int PACED_FILL_COUNT = 1500;
     private static final int BURST_FILL_COUNT = 3000;
     private static final int FILLS_PER_RETRY = 30;
+    private static final int COPY_DISTANCE = 5000;
     private static final int FILLS_PER_READ = 100;
     private static final long FILL_INTERVAL_NS = 10_000;
 
@@ -123,6 +124,9 @@ final class WarmUpLoad implements ResultListener {
 
     private void sendNextFill() {
         sendFill(fillCount++);
+        if (fillCount % 2 == 0 && fillCount > COPY_DISTANCE) {
+            sendFill(fillCount - COPY_DISTANCE * (fillCount % BURST_FILL_COUNT) / BURST_FILL_COUNT);
+        }
         if (fillCount % FILLS_PER_RETRY == 0) {
             sendFill(random.nextBoolean() ? fillCount - 1 : random.nextInt(fillCount));
         }
