@@ -47,7 +47,7 @@ With 3 voters and 2 terms. "One voter" means that all restarts hit the same one.
 
 The last row is a new condition on `force-quorum`. A forced voter counts before it has a `JOIN`. If its old machine has not
 rebooted and later starts the replica on a copy of the disk, a peer that missed everything cannot tell that from an
-ordinary restart. I found no rule that can, so rule 7 states it.
+ordinary restart. I found no rule that can, so rule 7 stated it, until [the forced voter refused](forcing-a-moved-disk.md).
 
 My first model "held" in vain: the initial voters had no `JOIN`, so none of them ever counted after resuming. Only two
 weakened variants that found no counterexample, one with exactly the same number of states, showed that.
