@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class FileRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(FileRecovery.class);
 
-    private static final int RETRIES_PER_CHECKPOINT_REQUEST = 50;
+    private static final int RETRIES_PER_CHECKPOINT_REQUEST = 50; private static final int RETRIES_BEFORE_RELOAD = 50;
 
     private enum Step {
         IDLE,
@@ -63,7 +63,7 @@ final class FileRecovery {
     private final ColdFiles coldFiles;
     private final Version1Checksums version1Checksums;
     private final List<Runnable> pendingUpdates = new ArrayList<>();
-    private Step step = Step.IDLE;
+    private Step step = Step.IDLE; private long awaitedPosition; private int awaitedRetryCount;
     private volatile @Nullable Load load;
     private volatile long minLoadIndex;
     private volatile boolean isCheckpointLost;
@@ -186,7 +186,7 @@ final class FileRecovery {
             }
         } else if (!catalog.listCorruptFiles().isEmpty()) {
             collectOffers(offers -> repairOneFile(
-                    offers, () -> retryStep("waiting for an intact copy of " + catalog.listCorruptFiles())));
+                    offers, () -> retryRepair(offers)));
         } else {
             statusText = "";
         }
@@ -247,7 +247,21 @@ final class FileRecovery {
         }
     }
 
-    /** If the start of the log is lost, the peers' checkpoints may be too old as well, and an idle cluster writes none. */
+    /**
+     * The peers may have replaced the file, without which this replica cannot write the checkpoint that replaces it.
+     * If it does not reach their checkpoint, a load installs that.
+     */
+private void retryRepair(Offers offers) {
+  if (catalog.getListing().checkpoint().position() >= awaitedPosition) {
+    awaitedPosition = offers.findNewestCheckpoint(1).position();
+    awaitedRetryCount = 0;
+  } else if (++awaitedRetryCount % RETRIES_BEFORE_RELOAD == 0) {
+    environment.sequencer().execute(host::reloadState);
+  }
+  retryStep("waiting for an intact copy of " + catalog.listCorruptFiles());
+}
+
+/** If the start of the log is lost, the peers' checkpoints may be too old as well, and an idle cluster writes none. */
     private void retryLoad(Load request) {
         if (isCheckpointLost && ++request.retryCount % RETRIES_PER_CHECKPOINT_REQUEST == 0) {
             environment.sequencer().execute(host::requestCheckpoint);

@@ -138,13 +138,13 @@ public final class SimulatedReplica {
         return pendingRecovery != null;
     }
 
-    /** Returns whether injected corruption remains at most in blocks of the log that hold no entry. */
+    /** Returns whether injected corruption remains at most in unused blocks of the log and in unsealed files. */
     boolean isRepaired() {
         return !hasBadDisk()
                 || (isHealthy()
                         && disk.listAllFiles().stream()
                                 .filter(this::isCorruptFile)
-                                .allMatch(name -> name.startsWith("log/0"))
+                                .allMatch(name -> name.startsWith("log/0") || name.startsWith(MemoryDirectory.SCRATCH))
                         && new LogReader(disk.copyImage()).getCorruption() == null);
     }
 
