@@ -30,7 +30,7 @@ machine. A committed `JOIN` replaces the location.
 | --- | --- | --- |
 | The refusal, 2 restarts | 1,940,227 | Holds |
 | The refusal, 3 restarts, which reach a force after the move and a `JOIN` | 4,531,705 | Holds |
-| No refusal (`BUG_FORCE_MOVED_DISK`) | | Counterexample |
+| No refusal (`BUG_FORCE_MOVED_DISK`) | 55,604 | Counterexample |
 
 I first saved the location when the record started. A voter holds its responses while its hard state is being written, and
 three availability scenarios with a slow disk failed. A process now saves it at its start, unless the disk names another.

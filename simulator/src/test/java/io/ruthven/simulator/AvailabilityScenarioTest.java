@@ -97,6 +97,16 @@ class AvailabilityScenarioTest extends ThreeReplicaFixture {
     }
 
     @Test
+    void leaderWhoseLinkCannotCarryItsHeartbeatsIsReplaced() {
+        cluster.getNetwork().limitBandwidth(a.getHost(), 5_000);
+
+        assertThat(measureDuration(
+                        () -> cluster.runUntil("a handover", () -> b.getLeaderTerm() + c.getLeaderTerm() > 0)))
+                .isLessThan(Duration.ofSeconds(5));
+        cluster.getNetwork().removeBandwidthLimit(a.getHost());
+    }
+
+    @Test
     void leaderThatCannotReceiveCostsOneElectionTimeout() {
         scenario.commitFills(1);
         cluster.getNetwork().setPartition((sender, recipient) -> recipient.equals(a.getHost()));

@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 final class FileRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(FileRecovery.class);
 
-    private static final int RETRIES_PER_CHECKPOINT_REQUEST = 50; private static final int RETRIES_BEFORE_RELOAD = 50;
+    private static final int RETRIES_PER_CHECKPOINT_REQUEST = 50;
+    private static final int RETRIES_BEFORE_RELOAD = 50;
 
     private enum Step {
         IDLE,
@@ -63,7 +64,9 @@ final class FileRecovery {
     private final ColdFiles coldFiles;
     private final Version1Checksums version1Checksums;
     private final List<Runnable> pendingUpdates = new ArrayList<>();
-    private Step step = Step.IDLE; private long awaitedPosition; private int awaitedRetryCount;
+    private Step step = Step.IDLE;
+    private long awaitedPosition;
+    private int awaitedRetryCount;
     private volatile @Nullable Load load;
     private volatile long minLoadIndex;
     private volatile boolean isCheckpointLost;
@@ -185,8 +188,7 @@ final class FileRecovery {
                 updateState(() -> catalog.markCorrupt(e));
             }
         } else if (!catalog.listCorruptFiles().isEmpty()) {
-            collectOffers(offers -> repairOneFile(
-                    offers, () -> retryRepair(offers)));
+            collectOffers(offers -> repairOneFile(offers, () -> retryRepair(offers)));
         } else {
             statusText = "";
         }
@@ -251,17 +253,17 @@ final class FileRecovery {
      * The peers may have replaced the file, without which this replica cannot write the checkpoint that replaces it.
      * If it does not reach their checkpoint, a load installs that.
      */
-private void retryRepair(Offers offers) {
-  if (catalog.getListing().checkpoint().position() >= awaitedPosition) {
-    awaitedPosition = offers.findNewestCheckpoint(1).position();
-    awaitedRetryCount = 0;
-  } else if (++awaitedRetryCount % RETRIES_BEFORE_RELOAD == 0) {
-    environment.sequencer().execute(host::reloadState);
-  }
-  retryStep("waiting for an intact copy of " + catalog.listCorruptFiles());
-}
+    private void retryRepair(Offers offers) {
+        if (catalog.getListing().checkpoint().position() >= awaitedPosition) {
+            awaitedPosition = offers.findNewestCheckpoint(1).position();
+            awaitedRetryCount = 0;
+        } else if (++awaitedRetryCount % RETRIES_BEFORE_RELOAD == 0) {
+            environment.sequencer().execute(host::reloadState);
+        }
+        retryStep("waiting for an intact copy of " + catalog.listCorruptFiles());
+    }
 
-/** If the start of the log is lost, the peers' checkpoints may be too old as well, and an idle cluster writes none. */
+    /** If the start of the log is lost, the peers' checkpoints may be too old as well, and an idle cluster writes none. */
     private void retryLoad(Load request) {
         if (isCheckpointLost && ++request.retryCount % RETRIES_PER_CHECKPOINT_REQUEST == 0) {
             environment.sequencer().execute(host::requestCheckpoint);

@@ -134,6 +134,25 @@ class FileRepairTest {
     }
 
     @Test
+    void installsNewerCheckpointIfNoPeerStillHasTheCorruptFile() {
+        StoreFixture replica = createAtIndex(20, peer);
+        String name = CheckpointFiles.formatName(replica.checkpointChecksums.lastKey());
+        replica.sources.set(
+                0,
+                request -> peer.serveRequest(
+                        request instanceof Request.FetchFile fetch
+                                        && fetch.name().equals(name)
+                                ? new Request.FetchFile("replaced", 0, fetch.length())
+                                : request));
+        replica.directory.flipBit(name, 100);
+        for (int count = 0; count < 60; count++) {
+            replica.fireTimers();
+        }
+
+        assertThat(replica.appliedIndex).isEqualTo(40);
+    }
+
+    @Test
     void stopsWhenLogIsDeleted() {
         peer.directory.listFiles("log").forEach(peer.directory::deleteFile);
         assertThatThrownBy(peer::fireTimers)
