@@ -10,8 +10,10 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +39,6 @@ public final class CsvField implements InputField {
     private static final Pattern FRACTIONAL_PRICE =
             Pattern.compile("[-+(\u2212]?\\d{1,3}['\u2019-]([0-5]\\d|6[0-3])[\\d+]?[-)]?");
 
-    private static final int MAX_KEYWORD_LENGTH = 24;
-    private static final int CACHE_SIZE = 64;
-
     private final CsvInput input;
     private final ColumnSelection.Source source;
     private final CsvColumn.Type type;
@@ -47,19 +46,13 @@ public final class CsvField implements InputField {
     private final RowBuffer row;
     private final int index;
     private final String normalizedName;
+    private final KeyKind keyKind;
     private final NumberParser numberParser;
     private @Nullable DateParser dateParser;
-    /** Recent ASCII values by {@link #getCacheSlot}. A column of few values then costs no allocation or validation. */
-    private @Nullable String @Nullable [] cachedTexts;
-
-    private @Nullable Keyword @Nullable [] cachedKeywords;
-
-    /** Several checks ask for the keyword of one row. */
-    private String rowKeyword = "";
-
-    private long keywordLineNumber = -1;
-
-    private record Keyword(String value, String letters) {}
+    private @Nullable WordCache words;
+    private @Nullable ToIntFunction<InputField> lastResolver;
+    private long resolvedLineNumber;
+    private int resolvedId;
 
     CsvField(CsvInput input, ColumnSelection.Source source, CsvColumn.Type type, @Nullable CsvField synonym) {
         this.input = input;
@@ -67,6 +60,7 @@ public final class CsvField implements InputField {
         this.type = type;
         this.synonym = synonym;
         normalizedName = CsvColumn.normalizeName(source.name());
+        keyKind = KeyKind.classifyHeader(normalizedName);
         String constant = source.constant();
         row = constant == null ? input.getRow() : RowBuffer.ofValue(constant);
         index = constant == null ? source.index() : 0;
@@ -82,6 +76,11 @@ public final class CsvField implements InputField {
     @Override
     public String getNormalizedName() {
         return normalizedName;
+    }
+
+    @Override
+    public KeyKind getKeyKind() {
+        return keyKind;
     }
 
     @Override
@@ -110,28 +109,28 @@ public final class CsvField implements InputField {
 
     /** Returns the first letters of the value in lower case, up to its first digit: "Sold 5 ACME" gives "sold". */
     public String getKeyword() {
-        if (keywordLineNumber != row.getLineNumber()) {
-            keywordLineNumber = row.getLineNumber();
-            rowKeyword = findKeyword();
-        }
-        return rowKeyword;
+        return isEmpty() ? "" : getWord().keyword;
     }
 
-    private String findKeyword() {
-        if (isEmpty() || Character.isDigit(row.getCharacters()[row.getOffset(index)])) {
-            return "";
+    @Override
+    public int resolveId(ToIntFunction<InputField> resolver) {
+        if (resolvedLineNumber != getLineNumber() || !resolver.equals(lastResolver)) {
+            resolvedId = resolver.applyAsInt(this);
+            resolvedLineNumber = getLineNumber();
+            lastResolver = resolver;
         }
-        if (cachedKeywords == null) {
-            cachedKeywords = new Keyword[CACHE_SIZE];
-        }
-        int slot = getCacheSlot();
-        Keyword keyword = cachedKeywords[slot];
-        if (keyword == null || !row.hasValue(index, keyword.value())) {
-            String value = row.getString(index);
-            keyword = new Keyword(value, extractKeyword(value));
-            cachedKeywords[slot] = keyword;
-        }
-        return keyword.letters();
+        return resolvedId;
+    }
+
+    @Override
+    public boolean hasText(String text) {
+        return (isWord() && getWord().text.equals(text)) || InputField.super.hasText(text);
+    }
+
+    @Override
+    public <T> T getChoice(Map<String, T> choices) {
+        T choice = isWord() ? choices.get(getWord().lowerCaseText) : null;
+        return choice != null ? choice : InputField.super.getChoice(choices);
     }
 
     /** Returns the fraction of the whole column's non-empty values that match. It scans once per {@code predicate} instance. */
@@ -169,14 +168,6 @@ public final class CsvField implements InputField {
     @Override
     public String getText() {
         requireValue();
-        if (cachedTexts == null) {
-            cachedTexts = new String[CACHE_SIZE];
-        }
-        int slot = getCacheSlot();
-        String cached = cachedTexts[slot];
-        if (cached != null && row.hasValue(index, cached)) {
-            return cached;
-        }
         String text = row.getString(index);
         boolean ascii = true;
         for (int i = 0; i < text.length(); i++) {
@@ -191,11 +182,7 @@ public final class CsvField implements InputField {
                 ascii = false;
             }
         }
-        if (!ascii) {
-            return normalizeText(text);
-        }
-        cachedTexts[slot] = text;
-        return text;
+        return ascii ? text : normalizeText(text);
     }
 
     /** Spells {@code text} as {@link #getText} would. */
@@ -318,22 +305,16 @@ public final class CsvField implements InputField {
                 : input.getColumnNames().get(source.index());
     }
 
-    /** Requires a value that is not empty. */
-    private int getCacheSlot() {
-        int offset = row.getOffset(index);
-        int length = row.getLength(index);
-        return (row.getCharacters()[offset] * 5 + row.getCharacters()[offset + length - 1] + length) & (CACHE_SIZE - 1);
+    private boolean isWord() {
+        return !isEmpty() && getWord().text.length() == row.getLength(index);
     }
 
-    private static String extractKeyword(String value) {
-        int length = Math.min(MAX_KEYWORD_LENGTH, value.length());
-        StringBuilder letters = new StringBuilder(length);
-        for (int i = 0; i < length && !Character.isDigit(value.charAt(i)); i++) {
-            if (Character.isLetter(value.charAt(i))) {
-                letters.append(Character.toLowerCase(value.charAt(i)));
-            }
+    /** Requires a value that is not empty. */
+    private WordCache.Word getWord() {
+        if (words == null) {
+            words = new WordCache(row, index);
         }
-        return letters.toString();
+        return words.getWord();
     }
 
     private BigDecimal parseFormattedNumber(String text) {

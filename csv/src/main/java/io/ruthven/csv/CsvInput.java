@@ -143,16 +143,6 @@ public final class CsvInput implements AutoCloseable {
         rowChecks.add(check);
     }
 
-    /** Like {@link #addRowCheck}, for a check that depends only on {@code fields} and their synonyms. It may skip repeated values. */
-    public void addValueCheck(List<CsvField> fields, Runnable check) {
-        int[] indexes = fields.stream()
-                .flatMap(field -> Stream.concat(Stream.of(field), Stream.ofNullable(field.getSynonym())))
-                .mapToInt(CsvField::getIndex)
-                .distinct()
-                .toArray();
-        rowChecks.add(new ValueCheck(getRow(), indexes, check));
-    }
-
     /** Runs {@code check} on each non-empty field that is neither read nor named by {@code --ignore-column}. */
     public void addIgnoredFieldCheck(Consumer<CsvField> check) {
         ignoredFieldChecks.add(check);
@@ -291,7 +281,8 @@ public final class CsvInput implements AutoCloseable {
         }
         for (int i = 0; i < ignoredFields.size(); i++) {
             CsvField field = ignoredFields.get(i);
-            for (int j = 0; j < ignoredFieldChecks.size() && !field.isEmpty(); j++) {
+            int checkCount = field.isEmpty() ? 0 : ignoredFieldChecks.size();
+            for (int j = 0; j < checkCount; j++) {
                 ignoredFieldChecks.get(j).accept(field);
             }
         }

@@ -1,5 +1,6 @@
 package io.ruthven.csv;
 
+import io.ruthven.protocol.Bytes;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -17,6 +18,7 @@ record FileSegment(long start, long end, long precedingLineCount) {
 
     private static final long NOT_SPLITTABLE = -1;
     private static final int BUFFER_BYTES = 1 << 16;
+    private static final long LOW_BITS = 0x7f7f7f7f7f7f7f7fL;
 
     /**
      * Splits a file at line feeds. A file with a quotation mark or a zero byte stays whole, because there a line feed
@@ -79,6 +81,12 @@ record FileSegment(long start, long end, long precedingLineCount) {
         }
     }
 
+    /** Sets the high bit of each byte of {@code word} that equals {@code value}, and no other bit. */
+    private static long matchBytes(long word, int value) {
+        long difference = word ^ (0x0101010101010101L * value);
+        return ~(((difference & LOW_BITS) + LOW_BITS) | difference | LOW_BITS);
+    }
+
     /** Counts CR, LF and CRLF as one line end each, as the parser does. */
     private long countLines(SourceFile file) {
         try (InputStream input = openStream(file)) {
@@ -86,8 +94,16 @@ record FileSegment(long start, long end, long precedingLineCount) {
             long lineCount = 0;
             byte previous = 0;
             for (int length = input.read(buffer); length > 0; length = input.read(buffer)) {
-                for (int i = 0; i < length; i++) {
-                    byte current = buffer[i];
+                int offset = 0;
+                while (offset < length) {
+                    long word = offset + Long.BYTES <= length ? Bytes.getLong(buffer, offset) : 0;
+                    if (previous != '\r'
+                            && (matchBytes(word, 0) | matchBytes(word, '"') | matchBytes(word, '\r')) == 0) {
+                        lineCount += Long.bitCount(matchBytes(word, '\n'));
+                        offset += Long.BYTES;
+                        continue;
+                    }
+                    byte current = buffer[offset++];
                     if (current <= '"') {
                         if (current == '"' || current == 0) {
                             return NOT_SPLITTABLE;

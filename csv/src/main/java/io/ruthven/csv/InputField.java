@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One value of a CSV row or of a JSON object. Every getter refuses an empty or invalid value. */
@@ -18,6 +19,10 @@ public interface InputField {
     /** Returns the name under which the field was found, as {@link CsvColumn#normalizeName} spells it. */
     String getNormalizedName();
 
+    default KeyKind getKeyKind() {
+        return KeyKind.classifyHeader(getNormalizedName());
+    }
+
     /** Returns the field under a second name of the same column, such as {@code symbol} beside {@code instrument_id}. */
     @Nullable
     InputField getSynonym();
@@ -29,6 +34,10 @@ public interface InputField {
 
     String getText();
 
+    default boolean hasText(String text) {
+        return !isEmpty() && getText().equals(text);
+    }
+
     /** Returns the text of an ID. One that was converted to floating point is refused: its booking would apply twice. */
     String getIdText();
 
@@ -39,6 +48,11 @@ public interface InputField {
     LocalDate getDate();
 
     Instant getInstant();
+
+    /** Returns the ID that {@code resolver} finds for this field. Further calls for the same row may reuse it. */
+    default int resolveId(ToIntFunction<InputField> resolver) {
+        return resolver.applyAsInt(this);
+    }
 
     /** Creates an error that names the field, its location and its value. */
     RuntimeException createError(String problem);

@@ -124,18 +124,6 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
         return length == 0 ? "" : new String(characters, offsets[index], length);
     }
 
-    /** Compares from the end, where consecutive IDs differ. */
-    boolean hasValue(int index, String text) {
-        int remaining = getLength(index);
-        if (remaining != text.length()) {
-            return false;
-        }
-        while (remaining > 0 && characters[offsets[index] + remaining - 1] == text.charAt(remaining - 1)) {
-            remaining--;
-        }
-        return remaining == 0;
-    }
-
     private static boolean isPadding(char character) {
         return character == ' ' || character == '\t' || character == '\u00a0';
     }

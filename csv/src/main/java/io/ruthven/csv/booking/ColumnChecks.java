@@ -53,11 +53,8 @@ public final class ColumnChecks {
                 .get()
                 .map(found -> Currencies.isSignOf(sign, found.currency()))
                 .orElse(true));
-        CsvField currency = input.getField(Columns.CURRENCY);
-        CsvField multiplier = input.getField(Columns.MULTIPLIER);
-        createUnitsCheck(input::getField, instrumentField, instruments)
-                .ifPresent(check -> input.addValueCheck(List.of(instrumentField, currency, multiplier), check));
-        if (currency.getIndex() < 0) {
+        createUnitsCheck(input::getField, instrumentField, instruments).ifPresent(input::addRowCheck);
+        if (input.getField(Columns.CURRENCY).getIndex() < 0) {
             checkCurrencies(input, () -> instrument.get().map(Instrument::currency));
         }
         BitSet contractHeaders = findHeaders(input, CONTRACT_HEADERS::contains);
@@ -129,11 +126,16 @@ public final class ColumnChecks {
             Function<CsvColumn, ? extends InputField> fields, InputField instrumentField, ReferenceIndex instruments) {
         InputField currency = fields.apply(Columns.CURRENCY);
         InputField multiplier = fields.apply(Columns.MULTIPLIER);
-        return currency.isPresent() || multiplier.isPresent()
-                ? Optional.of(() -> instruments
+        if (!currency.isPresent() && !multiplier.isPresent()) {
+            return Optional.empty();
+        }
+        return Optional.of(() -> {
+            if (!multiplier.isEmpty() || !currency.hasText(instruments.findCurrency(instrumentField))) {
+                instruments
                         .findInstrument(instrumentField)
-                        .ifPresent(instrument -> checkUnits(instrument, currency, multiplier)))
-                : Optional.empty();
+                        .ifPresent(instrument -> checkUnits(instrument, currency, multiplier));
+            }
+        });
     }
 
     private static void checkUnits(Instrument instrument, InputField currency, InputField multiplier) {

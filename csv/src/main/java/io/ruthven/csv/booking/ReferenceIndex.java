@@ -2,15 +2,17 @@ package io.ruthven.csv.booking;
 
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.InputField;
+import io.ruthven.csv.KeyKind;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.wire.ReferenceFilter;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,39 @@ public final class ReferenceIndex {
 
     private record Entry(int id, String name, @Nullable Instrument instrument) {}
 
-    private record Entries(Map<Integer, Entry> byId, NameIndex names) {}
+    /** Parallel arrays in the order of the IDs, so that a row's lookups touch few cache lines. */
+    private static final class Entries {
+        final Entry[] values;
+        final int[] ids;
+        final String[] currencies;
+        final NameIndex names;
+
+        Entries(String kind, Stream<Entry> entries) {
+            values = entries.sorted(Comparator.comparingInt(Entry::id)).toArray(Entry[]::new);
+            ids = new int[values.length];
+            currencies = new String[values.length];
+            names = new NameIndex(kind);
+            for (int index = 0; index < values.length; index++) {
+                Instrument instrument = values[index].instrument();
+                ids[index] = values[index].id();
+                currencies[index] =
+                        instrument == null ? "" : instrument.currency().intern();
+                names.addName(values[index].name(), ids[index]);
+            }
+        }
+
+        /** Returns a negative number for an undefined ID. IDs are usually consecutive. */
+        int findIndex(int id) {
+            int index = ids.length == 0 ? -1 : id - ids[0];
+            return index >= 0 && index < ids.length && ids[index] == id ? index : Arrays.binarySearch(ids, id);
+        }
+
+        @Nullable
+        Entry findEntry(int id) {
+            int index = findIndex(id);
+            return index < 0 ? null : values[index];
+        }
+    }
 
     private final class LazyEntries {
         private final Supplier<Stream<Entry>> loader;
@@ -51,12 +85,7 @@ public final class ReferenceIndex {
 
         private synchronized Entries load() {
             if (entries == null) {
-                Entries loaded = new Entries(new HashMap<>(), new NameIndex(kind));
-                loader.get().forEach(entry -> {
-                    loaded.byId().put(entry.id(), entry);
-                    loaded.names().addName(entry.name(), entry.id());
-                });
-                entries = loaded;
+                entries = new Entries(kind, loader.get());
             }
             return entries;
         }
@@ -65,6 +94,7 @@ public final class ReferenceIndex {
     private final String kind;
     private final LazyEntries allEntries;
     private final LazyEntries numericEntries;
+    private final ToIntFunction<InputField> resolver = this::resolveField;
 
     private <T> ReferenceIndex(
             String kind,
@@ -106,7 +136,7 @@ public final class ReferenceIndex {
     /** Like {@link #findId(InputField)}, but an unknown ID or name is an input error. */
     public int getId(InputField field) {
         int id = findId(field);
-        if (!allEntries.get().byId().containsKey(id)) {
+        if (allEntries.get().findIndex(id) < 0) {
             throw field.createError("the " + kind + " is not defined");
         }
         return id;
@@ -117,6 +147,10 @@ public final class ReferenceIndex {
      * be defined, under {@code account_id}; a name under {@code account_name} or {@code symbol}; either under {@code account}.
      */
     public int findId(InputField field) {
+        return field.resolveId(resolver);
+    }
+
+    private int resolveField(InputField field) {
         try {
             InputField synonym = field.getSynonym();
             if (synonym == null || synonym.isEmpty()) {
@@ -132,7 +166,7 @@ public final class ReferenceIndex {
     public int findId(String idOrName) {
         int idOfName = findIdByName(idOrName);
         long number = DIGITS.matcher(idOrName).matches() ? Long.parseLong(idOrName) : UNKNOWN;
-        if (number > Integer.MAX_VALUE || !allEntries.get().byId().containsKey((int) number)) {
+        if (number > Integer.MAX_VALUE || allEntries.get().findIndex((int) number) < 0) {
             return idOfName;
         }
         if (idOfName != UNKNOWN && idOfName != number) {
@@ -144,20 +178,25 @@ public final class ReferenceIndex {
 
     /** Returns the ID or {@link #UNKNOWN}. Throws {@link IllegalArgumentException} if several entries have {@code name}. */
     public int findIdByName(String name) {
-        return allEntries.get().names().findNumber(name).orElse(UNKNOWN);
+        return allEntries.get().names.findNumber(name).orElse(UNKNOWN);
     }
 
     /** Returns whether {@code number} is an entry's name. Throws {@link IllegalArgumentException} if it is that of several. */
     public boolean isNumericName(String number) {
-        return numericEntries.get().names().findNumber(number).isPresent();
+        return numericEntries.get().names.findNumber(number).isPresent();
     }
 
     /** Returns the definition of the instrument in {@code field}, unless it is empty or unknown. */
     public Optional<Instrument> findInstrument(InputField field) {
         return isStated(field)
-                ? Optional.ofNullable(allEntries.get().byId().get(findId(field)))
-                        .map(Entry::instrument)
+                ? Optional.ofNullable(allEntries.get().findEntry(findId(field))).map(Entry::instrument)
                 : Optional.empty();
+    }
+
+    /** Returns the currency of the instrument in {@code field}, or an empty string if that is empty or unknown. */
+    String findCurrency(InputField field) {
+        int index = isStated(field) ? allEntries.get().findIndex(findId(field)) : -1;
+        return index < 0 ? "" : allEntries.get().currencies[index];
     }
 
     /** Returns whether the row has an ID or a name for {@code field}. */
@@ -167,14 +206,13 @@ public final class ReferenceIndex {
     }
 
     private int findId(InputField field, boolean isExactId) {
-        String header = field.getNormalizedName();
-        // A broker's ClientAccountID is its own number for the account.
-        if (!header.endsWith("id") || header.startsWith("client") || !field.isNumber()) {
-            return header.endsWith(kind) || header.endsWith("id")
-                    ? findId(field.getText())
-                    : findIdByName(field.getText());
+        if (field.getKeyKind() == KeyKind.NAME) {
+            return findIdByName(field.getText());
         }
-        if (isExactId || numericEntries.get().byId().isEmpty() || !isNumericName(field.getText())) {
+        if (field.getKeyKind() == KeyKind.ID_OR_NAME || !field.isNumber()) {
+            return findId(field.getText());
+        }
+        if (isExactId || numericEntries.get().ids.length == 0 || !isNumericName(field.getText())) {
             return field.getInt(1, Integer.MAX_VALUE);
         }
         try {
@@ -187,7 +225,7 @@ public final class ReferenceIndex {
 
     /** A name beside an ID may be outdated or the broker's own, but must not belong to another entry. */
     private int findIdNamedTwice(InputField field, String name) {
-        Entry entry = allEntries.get().byId().get(findId(field, true));
+        Entry entry = allEntries.get().findEntry(findId(field, true));
         if (entry != null && entry.name().equalsIgnoreCase(name)) {
             return entry.id();
         }
