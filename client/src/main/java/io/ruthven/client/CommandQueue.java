@@ -19,6 +19,7 @@ final class CommandQueue {
     private final ArrayDeque<Runnable> capacityCallbacks = new ArrayDeque<>();
     private final ArrayDeque<CommandBatch> batches = new ArrayDeque<>();
     private final ArrayDeque<CommandBatch> pool = new ArrayDeque<>();
+    private final ByteReader reader = new ByteReader(new byte[0]);
     private int pendingCommands;
     private int pendingBytes;
     private long submittedCount;
@@ -142,8 +143,8 @@ final class CommandQueue {
     }
 
     /** A wrong length prefix would misalign the commands that follow, and so their results. */
-    private static void checkFraming(byte[] command, int offset, int length) {
-        ByteReader reader = new ByteReader(command, offset, length);
+    private void checkFraming(byte[] command, int offset, int length) {
+        reader.wrap(command, offset, length);
         if (reader.readVarLong() != reader.getRemaining() || length > Request.Submit.MAX_COMMAND_BYTES) {
             throw new IllegalArgumentException("expected one length-prefixed command of at most "
                     + Request.Submit.MAX_COMMAND_BYTES + " bytes; length is " + length);

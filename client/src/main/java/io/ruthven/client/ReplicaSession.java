@@ -188,7 +188,7 @@ final class ReplicaSession implements RequestConnection.Observer {
     }
 
     private void sendProbe() {
-        openConnection().send(new Request.GetStatus(), response -> {
+        openConnection().send(isClusterVerified ? new Request.Ping() : new Request.GetStatus(), response -> {
             if (response instanceof ReplicaStatus status) {
                 verifyCluster(status.clusterId());
             }

@@ -128,7 +128,9 @@ final class ScriptedReplica {
         }
 
         private void receiveRequest(Frame frame) {
-            if (frame.message() instanceof Request.GetStatus) {
+            if (frame.message() instanceof Request.Ping) {
+                sendResponse(frame.requestId(), new Response.Done());
+            } else if (frame.message() instanceof Request.GetStatus) {
                 sendResponse(
                         frame.requestId(),
                         new ReplicaStatus(

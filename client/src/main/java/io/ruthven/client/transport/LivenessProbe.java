@@ -41,7 +41,7 @@ public final class LivenessProbe {
         } else if (remainingIntervalCount == 0) {
             boolean isBusy = connection.hasPendingRequests() || observedFrameCount == 0;
             remainingIntervalCount = isBusy ? MAX_SILENT_INTERVALS_WHEN_BUSY : MAX_SILENT_INTERVALS;
-            connection.send(new Request.GetStatus(), response -> {});
+            connection.send(new Request.Ping(), response -> {});
         } else if (--remainingIntervalCount == 0) {
             connection.close("no response to a liveness probe");
         }

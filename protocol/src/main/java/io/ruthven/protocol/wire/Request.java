@@ -78,6 +78,14 @@ public sealed interface Request extends Message {
     /** Answered by {@link ReplicaStatus}, also during recovery. */
     record GetStatus() implements Request {}
 
+    /** Keeps a quiet connection open; answered by {@link Response.Done}, without waking the sequencer. */
+    record Ping() implements Request {
+        @Override
+        public GetStatus downgradeTo(int protocolVersion) {
+            return new GetStatus();
+        }
+    }
+
     /** Assigns the cluster ID to an empty voter; answered by {@link Response.Done}. */
     record Bootstrap(UUID clusterId) implements Request {
         @Override

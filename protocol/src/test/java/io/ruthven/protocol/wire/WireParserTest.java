@@ -33,6 +33,7 @@ class WireParserTest {
             new Request.Read(BARRIER, Query.Table.SUMMARY),
             new Request.Read(BARRIER, new Query.Fill(PAYLOAD)),
             new Request.GetStatus(),
+            new Request.Ping(),
             new Request.Bootstrap(ID),
             new Request.ForceQuorum(List.of(new Request.ForceQuorum.Voter(1, ID))),
             new Request.TransferLeadership(3),

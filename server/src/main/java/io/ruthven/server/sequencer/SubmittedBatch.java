@@ -282,8 +282,7 @@ final class SubmittedBatch {
             int submissionIndex = startIndex + start + copyCount;
             if (isSequenceLogged && count > 0) {
                 if (loggedCount == 0) {
-                    SequenceRange.encode(
-                            ranges, getSubmission().request.getSequence(), submissionIndex, entryIndex, count);
+                    SequenceRange.encode(ranges, getSubmission().request, submissionIndex, entryIndex, count);
                 } else {
                     SequenceRange.encodeContinuation(ranges, submissionIndex - previousEnd, count);
                 }

@@ -185,8 +185,9 @@ final class Session implements ConnectionHandler {
         outstandingCost += cost;
         RequestConnection route = forwarder == null ? null : forwarder.selectRoute(request);
         if (route != null) {
-
             Forwarder.forwardRequest(route, request, response -> completeRequest(requestId, cost, response));
+        } else if (request instanceof Request.Ping) {
+            completeRequest(requestId, cost, new Response.Done());
         } else if (request instanceof Request.ForwardSession forward) {
             completeRequest(requestId, cost, acceptForwardedSession(forward));
         } else if (AccessRules.allowsRequest(principal, request)) {

@@ -3,6 +3,7 @@ package io.ruthven.state.client;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.ClientSequence;
+import io.ruthven.protocol.wire.SubmitHeader;
 
 /** A cursor over the ranges of one log entry. A range gives consecutive commands their client and their numbers. */
 public final class SequenceRange {
@@ -22,11 +23,12 @@ public final class SequenceRange {
     /**
      * Appends a range.
      *
-     * @param submissionIndex the index of its first command in the submission that has {@code sequence}
+     * @param submissionIndex the index of its first command in {@code request}
      * @param entryIndex the index of that command in the log entry
      */
     public static void encode(
-            ByteWriter writer, ClientSequence sequence, int submissionIndex, int entryIndex, int commandCount) {
+            ByteWriter writer, SubmitHeader request, int submissionIndex, int entryIndex, int commandCount) {
+        ClientSequence sequence = request.getSequence();
         long first = sequence.first() + submissionIndex;
         writer.writeLong(sequence.clientId()).writeVarLong(first).writeVarLong(first - sequence.oldestPending());
         writer.writeVarLong(entryIndex).writeVarLong(commandCount).writeByte(NO_CONTINUATION);
