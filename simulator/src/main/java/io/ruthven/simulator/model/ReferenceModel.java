@@ -70,7 +70,7 @@ public final class ReferenceModel {
     private boolean hasUndatedMarks;
     private boolean hasRetentionPeriod;
     private long deletedPosition;
-    private long version1DeletedPosition;
+    private long version1DeletedPosition; private long activationPosition;
     private boolean hasFrozenDates;
     private boolean hasStartedAtVersion1;
 
@@ -166,7 +166,7 @@ public final class ReferenceModel {
             return true; // A freeze lowers the archived position to a first booking, which the model does not track.
         }
         if (command instanceof CreatePastCut cut && result.reason() == Reason.HISTORY_DELETED) {
-            return cut.position() < getDeletablePosition();
+            return !isRebuildable(cut.position());
         }
         if (command instanceof ReleaseCut release
                 && result.reason() == Reason.CUT_NOT_FOUND
@@ -270,7 +270,7 @@ public final class ReferenceModel {
         } else if (command instanceof Genesis genesis && book.isVersion1()) {
             hasStartedAtVersion1 |= genesis.stateMachineVersion() == 1;
             if (genesis.stateMachineVersion() > 1) {
-                book.activateVersion2();
+                book.activateVersion2(); activationPosition = position;
             }
         } else if (command instanceof SetRetention retention) {
             hasRetentionPeriod |= retention.periodSeconds() > 0;
@@ -327,7 +327,10 @@ public final class ReferenceModel {
         return result;
     }
 
-    /** The model knows no checkpoints, so a cut in history that may be deleted may have been refused. */
+    /** Version 1 also deleted the checkpoint from which its remaining history would be replayed. */
+private boolean isRebuildable(long cutPosition) { return cutPosition >= getDeletablePosition() && (version1DeletedPosition == 0 || cutPosition >= activationPosition); }
+
+/** The model knows no checkpoints, so a cut in history that may be deleted may have been refused. */
     private Result createPastCut(CreatePastCut cut) {
         long cutPosition = cut.position();
         if (cutPosition >= position || (pinnedCuts.contains(cutPosition) && releasedCuts.contains(cutPosition))) {
@@ -339,7 +342,7 @@ public final class ReferenceModel {
         // Version 1 deletes the checkpoint of a released cut, from which the history after it would be replayed.
         boolean mayLackCheckpoint =
                 cutPosition <= lastVersion1Position && releasedCuts.contains(version1DeletedPosition);
-        if (cutPosition >= getDeletablePosition() && !mayLackCheckpoint) {
+        if (isRebuildable(cutPosition) && !mayLackCheckpoint) {
             releasedCuts.remove(cutPosition);
         } else if (!marksVersionsByCut.containsKey(cutPosition)) {
             uncertainCuts.add(cutPosition);
