@@ -1,5 +1,6 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.command.MarksChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.EpochMicros;
@@ -41,8 +42,17 @@ class MarksTest {
         }
     }
 
-    @Test
-    void cutsUseTheLatestAsOfTime() {
+    @Test void uploadHoldsAtMostTwoMarksPerInstrument() {
+int maxMarkCount = 2 * state.machine.getReferenceData().getInstruments().size();
+List<Mark> marks = List.of(createMark(0, "1"));
+for (int index = 0; index < maxMarkCount; index++) { state.requireApplied(new MarksChunk("endless", "checksum", index, marks)); }
+state.restartMachine(1);
+
+assertThat(state.applyCommand(new MarksChunk("endless", "checksum", maxMarkCount, marks))).isEqualTo(Result.ofRejected(Reason.MARKS_INCOMPLETE));
+state.requireApplied(new MarksChunk("endless", "checksum", 0, marks));
+}
+
+@Test void cutsUseTheLatestAsOfTime() {
         loadMarks("close", "", CLOSE, createMark(0, "100"));
         loadMarks("same-time", "", CLOSE, createMark(0, "102"));
         assertThat(takeCut("")).containsExactly(createMark(0, "102"));

@@ -50,9 +50,7 @@ final class OfflineCutCommands {
         @Override
         protected ExitStatus runCommand() throws IOException {
             Cut cut = CutFile.readCut(cutFile);
-            if (Files.exists(outputFile) && Files.isSameFile(cutFile, outputFile)) {
-                throw new UsageException("--output " + outputFile + " would replace the cut file");
-            }
+            
             OutputFile.writeFile(outputFile, output -> {
                 switch (format) {
                     case CSV -> CsvExporter.exportCut(cut, output);

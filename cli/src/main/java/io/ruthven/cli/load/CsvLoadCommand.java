@@ -197,8 +197,6 @@ abstract class CsvLoadCommand extends BaseCommand {
         if (connectionCount < 1 || connectionCount > MAX_CONNECTIONS) {
             throw new UsageException("--connections must be from 1 to " + MAX_CONNECTIONS + ", not " + connectionCount);
         }
-        if (resultsFile != null && Files.exists(resultsFile) && Files.isSameFile(resultsFile, file)) {
-            throw new UsageException("--results " + resultsFile + " would overwrite the input file");
-        }
+        
     }
 }
