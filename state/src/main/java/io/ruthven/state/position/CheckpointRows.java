@@ -15,14 +15,14 @@ import java.util.function.IntUnaryOperator;
 /**
  * The rows of a checkpoint: length-prefixed blocks, then a length of zero. A block holds a row count, the first trade
  * dates as (date delta, run length) pairs, and the rows in the encoding of a cut. From state machine version 2 on,
- * the last trade dates follow in the same way.
+ * the last trade dates follow in the same way. No rule tells closed ones apart, so those are written as one date.
  */
 final class CheckpointRows {
     private static final int MAX_BLOCK_BYTES = 1 << 20;
 
     private CheckpointRows() {}
 
-    static void write(PositionSnapshot snapshot, OutputStream output, int version) throws IOException {
+    static void write(PositionSnapshot snapshot, OutputStream output, int version, int firstOpenEpochDay) throws IOException {
         long totalRowCount = snapshot.getRowCount();
         LongBuffer dates = LongBuffer.allocate((int) Math.min(RowCodec.CHUNK_ROW_COUNT, totalRowCount));
         ByteWriter block = new ByteWriter();
@@ -35,7 +35,7 @@ final class CheckpointRows {
             writeDates(row -> RowDates.getFirst(dates.get(row)), rowCount, block);
             snapshot.encodeRows(firstRow, rowCount, block);
             if (version > 1) {
-                writeDates(row -> RowDates.getLast(dates.get(row)), rowCount, block);
+                writeDates(row -> Math.max(firstOpenEpochDay - 1, RowDates.getLast(dates.get(row))), rowCount, block);
             }
             Bytes.putInt(block.getArray(), 0, block.getLength() - Integer.BYTES);
             output.write(block.getArray(), 0, block.getLength());

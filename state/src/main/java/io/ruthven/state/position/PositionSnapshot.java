@@ -54,8 +54,8 @@ public final class PositionSnapshot implements AutoCloseable {
     }
 
     /** Writes the checkpoint form that {@link PositionStore#readFrom} loads. It depends on the rows alone. */
-    public void writeTo(OutputStream output, int stateMachineVersion) throws IOException {
-        CheckpointRows.write(this, output, stateMachineVersion);
+    public void writeTo(OutputStream output, int stateMachineVersion, int firstOpenEpochDay) throws IOException {
+        CheckpointRows.write(this, output, stateMachineVersion, firstOpenEpochDay);
     }
 
     @Override

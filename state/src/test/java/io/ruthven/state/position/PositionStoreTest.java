@@ -367,7 +367,7 @@ class PositionStoreTest {
     private static byte[] writeCheckpoint(PositionStore store) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try (PositionSnapshot snapshot = store.takeSnapshot().join()) {
-            snapshot.writeTo(output, 2);
+            snapshot.writeTo(output, 2, 0);
         }
         return output.toByteArray();
     }
