@@ -1,11 +1,11 @@
 package io.ruthven.cli;
 
-import java.nio.file.Files;
 import static io.ruthven.cli.testing.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.cli.testing.CommandResult;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,16 +21,25 @@ class MainTest {
                 .contains("locale");
     }
 
-    @Test void noOutputOverwritesAnotherFileOfItsCommand(@TempDir Path directory) throws IOException {
-Path file = Files.writeString(directory.resolve("input"), "contents");
-Path link = Files.createSymbolicLink(directory.resolve("link"), file);
-for (String command : List.of("load fills LINK --results FILE", "cut export LINK --format csv --output FILE", "risk var --cut absent.cut --prices LINK --output FILE", "cut create --config LINK --output FILE")) {
-String[] arguments = command.replace("LINK", link.toString()).replace("FILE", file.toString()).split(" ", -1);
-assertThat(runCommand(arguments).assertExitStatus(2).err()).contains("would overwrite"); }
-assertThat(file).hasContent("contents");
-}
+    @Test
+    void noOutputOverwritesAnotherFileOfItsCommand(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("input"), "contents");
+        Path link = Files.createSymbolicLink(directory.resolve("link"), file);
+        for (String command : List.of(
+                "load fills LINK --results FILE",
+                "cut export LINK --format csv --output FILE",
+                "risk var --cut absent.cut --prices LINK --output FILE",
+                "cut create --config LINK --output FILE")) {
+            String[] arguments = command.replace("LINK", link.toString())
+                    .replace("FILE", file.toString())
+                    .split(" ", -1);
+            assertThat(runCommand(arguments).assertExitStatus(2).err()).contains("would overwrite");
+        }
+        assertThat(file).hasContent("contents");
+    }
 
-@Test void everyCommandHasHelp() {
+    @Test
+    void everyCommandHasHelp() {
         assertHelp(Main.createCommandLine(List.of()));
     }
 

@@ -1,6 +1,5 @@
 package io.ruthven.server;
 
-import io.ruthven.protocol.command.FillId;
 import static io.ruthven.server.InProcessCluster.ADMINISTRATOR;
 import static io.ruthven.server.InProcessCluster.GATEWAY;
 import static io.ruthven.server.InProcessCluster.GATEWAY_SOURCE;
@@ -16,6 +15,7 @@ import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutAccount;
@@ -129,18 +129,33 @@ class ResourceLimitTest {
                 .isLessThanOrEqualTo(maxCutCount);
     }
 
-    @Test void clientCompletesABurstOfReadsAboveTheLimitOfRows() {
-RuthvenClient client = cluster.getClient();
-int rowCount = 3000;
-List<CompletableFuture<Result>> results = IntStream.range(100, 100 + rowCount).boxed()
-.flatMap(id -> Stream.<Command>of(new PutInstrument(new Instrument(id, "S" + id, BigDecimal.ONE)), Fill.of(new FillId(TRADE_DATE, GATEWAY_SOURCE, "row-" + id), 1, id, BigDecimal.ONE, BigDecimal.ONE))).map(client::submit).toList();
-assertThat(results).map(CompletableFuture::join).allMatch(Result::isSuccess);
+    @Test
+    void clientCompletesABurstOfReadsAboveTheLimitOfRows() {
+        RuthvenClient client = cluster.getClient();
+        int rowCount = 3000;
+        List<CompletableFuture<Result>> results = IntStream.range(100, 100 + rowCount)
+                .boxed()
+                .flatMap(id -> Stream.<Command>of(
+                        new PutInstrument(new Instrument(id, "S" + id, BigDecimal.ONE)),
+                        Fill.of(
+                                new FillId(TRADE_DATE, GATEWAY_SOURCE, "row-" + id),
+                                1,
+                                id,
+                                BigDecimal.ONE,
+                                BigDecimal.ONE)))
+                .map(client::submit)
+                .toList();
+        assertThat(results).map(CompletableFuture::join).allMatch(Result::isSuccess);
 
-List<CompletableFuture<Integer>> sizes = Stream.generate(() -> client.readPositions(1).thenApply(rows -> rows.value().size())).limit(400).toList();
-assertThat(sizes).map(CompletableFuture::join).containsOnly(rowCount);
-}
+        List<CompletableFuture<Integer>> sizes = Stream.generate(() ->
+                        client.readPositions(1).thenApply(rows -> rows.value().size()))
+                .limit(400)
+                .toList();
+        assertThat(sizes).map(CompletableFuture::join).containsOnly(rowCount);
+    }
 
-@Test void clientCompletesABurstOfCutsAboveTheLimit() {
+    @Test
+    void clientCompletesABurstOfCutsAboveTheLimit() {
         List<CompletableFuture<Result>> results =
                 createCuts(100).map(cluster.getClient()::submit).toList();
 

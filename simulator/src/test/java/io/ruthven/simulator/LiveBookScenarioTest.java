@@ -1,7 +1,5 @@
 package io.ruthven.simulator;
 
-import io.ruthven.protocol.command.Retirement;
-import io.ruthven.protocol.command.Expiry;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,12 +11,14 @@ import io.ruthven.client.changes.LiveBook;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.cut.CutManifest;
@@ -67,22 +67,25 @@ class LiveBookScenarioTest extends ThreeReplicaFixture implements LiveBook.Liste
         assertThat(reloadPositions).isEmpty();
     }
 
-    @Test void followsARetirementThroughTheChangeStream() {
-LocalDate date = scenario.workload.getGenerator().getTradeDate();
-scenario.submitCommand(new PutInstrument(new Instrument(1000, "OPTION", BigDecimal.ONE)));
-scenario.submitCommand(Fill.of(new FillId(date, 1, "option"), 1, 1000, BigDecimal.ONE, BigDecimal.TEN));
-scenario.submitCommand(new Expiry(FillId.ofBackOffice(date, "expiry"), 1000, BigDecimal.ONE, "expiry"));
-scenario.workload.getGenerator().advanceTradeDate();
-scenario.runEndOfDay(date.plusDays(1));
-scenario.submitCommand(new Retirement(FillId.ofBackOffice(date.plusDays(1), "retire"), 1000, true, "expired"));
+    @Test
+    void followsARetirementThroughTheChangeStream() {
+        LocalDate date = scenario.workload.getGenerator().getTradeDate();
+        scenario.submitCommand(new PutInstrument(new Instrument(1000, "OPTION", BigDecimal.ONE)));
+        scenario.submitCommand(Fill.of(new FillId(date, 1, "option"), 1, 1000, BigDecimal.ONE, BigDecimal.TEN));
+        scenario.submitCommand(new Expiry(FillId.ofBackOffice(date, "expiry"), 1000, BigDecimal.ONE, "expiry"));
+        scenario.workload.getGenerator().advanceTradeDate();
+        scenario.runEndOfDay(date.plusDays(1));
+        scenario.submitCommand(new Retirement(FillId.ofBackOffice(date.plusDays(1), "retire"), 1000, true, "expired"));
 
-Cut cut = cluster.awaitResult(book.createCut("retired", ""));
-assertThat(Row.decodeRows(cut)).containsExactly(new Row(1, Integer.MAX_VALUE - 1, BigDecimal.ZERO, BigDecimal.valueOf(-9)));
-assertThat(book.getVerifiedPosition()).isEqualTo(cut.getPosition());
-assertThat(reloadPositions).isEmpty();
-}
+        Cut cut = cluster.awaitResult(book.createCut("retired", ""));
+        assertThat(Row.decodeRows(cut))
+                .containsExactly(new Row(1, Integer.MAX_VALUE - 1, BigDecimal.ZERO, BigDecimal.valueOf(-9)));
+        assertThat(book.getVerifiedPosition()).isEqualTo(cut.getPosition());
+        assertThat(reloadPositions).isEmpty();
+    }
 
-@Test void rendersACutWithNewInstrumentsAndThenDownloadsNoRows() {
+    @Test
+    void rendersACutWithNewInstrumentsAndThenDownloadsNoRows() {
         LocalDate tradeDate = scenario.workload.getGenerator().getTradeDate();
         IntStream.range(1000, 1170).forEach(id -> {
             scenario.submitCommand(new PutInstrument(new Instrument(id, "S" + id, BigDecimal.ONE)));

@@ -71,7 +71,12 @@ public final class StateSnapshot implements AutoCloseable {
         output.write(
                 new ByteWriter().writeInt(Math.toIntExact(header.getLength())).toByteArray());
         header.writeTo(output);
-        positions.join().writeTo(output, catalogs.getLog().getVersion(), catalogs.getClosedDates().firstOpenEpochDay());
+        positions
+                .join()
+                .writeTo(
+                        output,
+                        catalogs.getLog().getVersion(),
+                        catalogs.getClosedDates().firstOpenEpochDay());
     }
 
     /** Unpins the position pages. */

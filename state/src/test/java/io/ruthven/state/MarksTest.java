@@ -1,6 +1,5 @@
 package io.ruthven.state;
 
-import io.ruthven.protocol.command.MarksChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.EpochMicros;
@@ -9,6 +8,7 @@ import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
+import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
@@ -42,17 +42,22 @@ class MarksTest {
         }
     }
 
-    @Test void uploadHoldsAtMostTwoMarksPerInstrument() {
-int maxMarkCount = 2 * state.machine.getReferenceData().getInstruments().size();
-List<Mark> marks = List.of(createMark(0, "1"));
-for (int index = 0; index < maxMarkCount; index++) { state.requireApplied(new MarksChunk("endless", "checksum", index, marks)); }
-state.restartMachine(1);
+    @Test
+    void uploadHoldsAtMostTwoMarksPerInstrument() {
+        int maxMarkCount = 2 * state.machine.getReferenceData().getInstruments().size();
+        List<Mark> marks = List.of(createMark(0, "1"));
+        for (int index = 0; index < maxMarkCount; index++) {
+            state.requireApplied(new MarksChunk("endless", "checksum", index, marks));
+        }
+        state.restartMachine(1);
 
-assertThat(state.applyCommand(new MarksChunk("endless", "checksum", maxMarkCount, marks))).isEqualTo(Result.ofRejected(Reason.MARKS_INCOMPLETE));
-state.requireApplied(new MarksChunk("endless", "checksum", 0, marks));
-}
+        assertThat(state.applyCommand(new MarksChunk("endless", "checksum", maxMarkCount, marks)))
+                .isEqualTo(Result.ofRejected(Reason.MARKS_INCOMPLETE));
+        state.requireApplied(new MarksChunk("endless", "checksum", 0, marks));
+    }
 
-@Test void cutsUseTheLatestAsOfTime() {
+    @Test
+    void cutsUseTheLatestAsOfTime() {
         loadMarks("close", "", CLOSE, createMark(0, "100"));
         loadMarks("same-time", "", CLOSE, createMark(0, "102"));
         assertThat(takeCut("")).containsExactly(createMark(0, "102"));

@@ -2,14 +2,12 @@ package io.ruthven.cli.cut;
 
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ExitStatus;
-import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.export.CsvExporter;
 import io.ruthven.export.ParquetExporter;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -50,7 +48,7 @@ final class OfflineCutCommands {
         @Override
         protected ExitStatus runCommand() throws IOException {
             Cut cut = CutFile.readCut(cutFile);
-            
+
             OutputFile.writeFile(outputFile, output -> {
                 switch (format) {
                     case CSV -> CsvExporter.exportCut(cut, output);

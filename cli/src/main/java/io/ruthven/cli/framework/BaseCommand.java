@@ -31,7 +31,8 @@ public abstract class BaseCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws Exception {
         try {
-            OutputOptions.requireDistinctFiles(getCommandLine().getParseResult()); return runCommand().getCode();
+            OutputOptions.requireDistinctFiles(getCommandLine().getParseResult());
+            return runCommand().getCode();
         } finally {
             messages.flush().join();
             for (Object mixin : getCommandLine().getMixins().values()) {

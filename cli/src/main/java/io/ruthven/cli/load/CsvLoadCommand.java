@@ -20,7 +20,6 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -197,6 +196,5 @@ abstract class CsvLoadCommand extends BaseCommand {
         if (connectionCount < 1 || connectionCount > MAX_CONNECTIONS) {
             throw new UsageException("--connections must be from 1 to " + MAX_CONNECTIONS + ", not " + connectionCount);
         }
-        
     }
 }

@@ -180,6 +180,7 @@ final class FileCatalog {
     void deleteUnlistedFiles() {
         deleteIfUnlisted(directory.listFiles(SealedFileNames.CHECKPOINTS));
         deleteIfUnlisted(directory.listFiles(SealedFileNames.HISTORY));
+        deleteIfUnlisted(directory.listFilesWithTables());
     }
 
     void deleteIfUnlisted(List<String> names) {

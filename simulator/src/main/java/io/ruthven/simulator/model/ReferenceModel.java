@@ -70,7 +70,8 @@ public final class ReferenceModel {
     private boolean hasUndatedMarks;
     private boolean hasRetentionPeriod;
     private long deletedPosition;
-    private long version1DeletedPosition; private long activationPosition;
+    private long version1DeletedPosition;
+    private long activationPosition;
     private boolean hasFrozenDates;
     private boolean hasStartedAtVersion1;
 
@@ -270,7 +271,8 @@ public final class ReferenceModel {
         } else if (command instanceof Genesis genesis && book.isVersion1()) {
             hasStartedAtVersion1 |= genesis.stateMachineVersion() == 1;
             if (genesis.stateMachineVersion() > 1) {
-                book.activateVersion2(); activationPosition = position;
+                book.activateVersion2();
+                activationPosition = position;
             }
         } else if (command instanceof SetRetention retention) {
             hasRetentionPeriod |= retention.periodSeconds() > 0;
@@ -328,9 +330,12 @@ public final class ReferenceModel {
     }
 
     /** Version 1 also deleted the checkpoint from which its remaining history would be replayed. */
-private boolean isRebuildable(long cutPosition) { return cutPosition >= getDeletablePosition() && (version1DeletedPosition == 0 || cutPosition >= activationPosition); }
+    private boolean isRebuildable(long cutPosition) {
+        return cutPosition >= getDeletablePosition()
+                && (version1DeletedPosition == 0 || cutPosition >= activationPosition);
+    }
 
-/** The model knows no checkpoints, so a cut in history that may be deleted may have been refused. */
+    /** The model knows no checkpoints, so a cut in history that may be deleted may have been refused. */
     private Result createPastCut(CreatePastCut cut) {
         long cutPosition = cut.position();
         if (cutPosition >= position || (pinnedCuts.contains(cutPosition) && releasedCuts.contains(cutPosition))) {

@@ -22,7 +22,8 @@ final class CheckpointRows {
 
     private CheckpointRows() {}
 
-    static void write(PositionSnapshot snapshot, OutputStream output, int version, int firstOpenEpochDay) throws IOException {
+    static void write(PositionSnapshot snapshot, OutputStream output, int version, int firstOpenEpochDay)
+            throws IOException {
         long totalRowCount = snapshot.getRowCount();
         LongBuffer dates = LongBuffer.allocate((int) Math.min(RowCodec.CHUNK_ROW_COUNT, totalRowCount));
         ByteWriter block = new ByteWriter();

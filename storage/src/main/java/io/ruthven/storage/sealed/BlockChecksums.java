@@ -8,6 +8,7 @@ import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.IoPacer;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * reproduces it identifies every block: one of another file, or an older one of the same name, does not match.
  */
 final class BlockChecksums {
+    private static final String SUBDIRECTORY = "checksums";
     private static final int BLOCKS_PER_READ = IoPacer.STEP_BYTES / Blocks.BLOCK_BYTES;
 
     private final int[] checksums;
@@ -50,7 +52,14 @@ final class BlockChecksums {
     }
 
     static String formatTableName(String fileName) {
-        return "checksums/" + fileName.replace('/', '-');
+        return SUBDIRECTORY + "/" + fileName.replace('/', '-');
+    }
+
+    /** Returns the names of the files that have a table in {@code directory}. */
+    static List<String> listFileNames(DataDirectory directory) {
+        return directory.listFiles(SUBDIRECTORY).stream()
+                .map(name -> name.replaceFirst(SUBDIRECTORY + "/(.*)-", "$1/"))
+                .toList();
     }
 
     void saveTable(DataDirectory directory, String fileName, String scratchName) {

@@ -73,6 +73,11 @@ public final class VerifiedDirectory implements DataDirectory {
         return Collections.unmodifiableNavigableSet(expectedFiles.navigableKeySet());
     }
 
+    /** Returns the files that have a table of checksums on the disk, which archived files keep. */
+    public List<String> listFilesWithTables() {
+        return BlockChecksums.listFileNames(disk);
+    }
+
     /** Reads the whole file, and writes its table again if that is damaged. */
     public boolean isIntact(String name, IoPacer pacer) {
         SealedFileInfo info;
