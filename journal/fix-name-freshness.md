@@ -15,6 +15,9 @@ The tables are immutable objects, so the check is two reference comparisons. Sta
 answers from different replicas mean equal tables, and a failover costs one needless reload. The gateway makes this
 linearizable read once per batch. A definition that is concurrent with the batch may go either way.
 
+Replicas of 0.1.0 do not know that query, and at first kept the 5 s window. The gateway now reads both tables for each batch
+there. Batches grow to cover the delay, and the cost ends with the upgrade.
+
 ## Currency pairs
 
 Checking field meanings against FIX's documentation showed that Currency (15) is the dealt currency in foreign exchange:

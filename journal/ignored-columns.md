@@ -49,4 +49,4 @@ The first version compiled a regular expression per currency value. That was rem
 name and per repeated ignored value; the three were not measured apart. 0.1.0 does not read the currency at all.
 
 **Not detected.** Sides coded as digits under a header that does not suggest a side, and a cancel whose quantity is less than
-its fill's.
+its fill's. `unsigned-files.md` replaces the rule for sides, and `load-speed.md` the costs.

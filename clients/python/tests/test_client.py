@@ -117,6 +117,8 @@ def test_download_identifies_and_checks_the_history(cluster: LocalCluster) -> No
     for token, error in errors_by_token.items():
         with Client(cluster.config_file, history_token=token) as client, pytest.raises(RequestError, match=error):
             client.get_cut(cut.position)
+        with Client(cluster.config_file, history_token=token) as client, pytest.raises(RequestError, match=error):
+            next(client.stream_changes(cut.position))
 
 
 def test_takes_past_cuts(cluster: LocalCluster) -> None:
