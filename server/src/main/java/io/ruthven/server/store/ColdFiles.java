@@ -31,6 +31,7 @@ final class ColdFiles {
     private final VerifiedDirectory directory;
     private final List<FileSource> peers;
     private final Consumer<String> archivedListener;
+    private final Consumer<String> unlistedListener;
     private final Consumer<String> damageListener;
     private final Executor executor;
     private final FileTransfer transfer;
@@ -56,13 +57,18 @@ final class ColdFiles {
     private boolean isWorking;
     private int retryMultiple = 1;
 
-    /** {@code archivedListener} receives the name of a file whose local copy may be deleted. */
+    /**
+     * {@code archivedListener} receives the name of a file whose local copy may be deleted, and {@code unlistedListener} that
+     * of one which has been released, possibly during its download.
+     */
     ColdFiles(
             StoreEnvironment environment,
             Supplier<ColdFileSet> files,
             List<FileSource> peers,
             Consumer<String> damageListener,
-            Consumer<String> archivedListener) {
+            Consumer<String> archivedListener,
+            Consumer<String> unlistedListener) {
+        this.unlistedListener = unlistedListener;
         this.damageListener = damageListener;
         this.environment = environment;
         this.peers = peers;
@@ -221,6 +227,7 @@ final class ColdFiles {
 
     private void finishFile(String name, @Nullable SealedFileInfo file, boolean hasCopy) {
         if (file == null) {
+            unlistedListener.accept(name);
             missingNames.remove(name);
             corruptNames.remove(name);
         } else if (hasCopy) {

@@ -96,7 +96,8 @@ final class FileRecovery {
                 catalog::getColdFiles,
                 peers,
                 damageListener,
-                name -> updateState(() -> catalog.deleteArchivedFile(name)));
+                name -> updateState(() -> catalog.deleteArchivedFile(name)),
+                name -> updateState(() -> catalog.deleteIfUnlisted(List.of(name))));
     }
 
     String getStatusText() {
