@@ -52,8 +52,8 @@ final class HealthMonitor {
         return pressure == ResourcePressure.NONE ? followerRefusal : pressure.toRefusal(ownId);
     }
 
-    boolean isSlow() {
-        return slowness != Condition.HEALTHY;
+    /** Returns whether readers should prefer other replicas. That costs little, so one long delay suffices. */
+boolean isSlow() { return slowness != Condition.HEALTHY || peers.getSlownessDetector().hasRecentDelay();
     }
 
     /** Must be called once per tick interval. */
@@ -85,7 +85,7 @@ final class HealthMonitor {
         if (current != slowness) {
             LOG.info("This replica's speed changed from {} to {}", slowness.getLabel(), current.getLabel());
             slowness = current;
-            raft.setSlow(ownId, isSlow());
+            raft.setSlow(ownId, slowness != Condition.HEALTHY);
             peers.broadcastPeerStatus();
         }
     }

@@ -42,6 +42,7 @@ final class SlownessDetector {
     private long lastSampleNs;
     private long windowStartNs;
     private long lagNs;
+private long delayExpiryNs;
 
     SlownessDetector(RaftNode raft, RaftLog log, long tickIntervalNs, long nowNs) {
         this.raft = raft;
@@ -49,7 +50,7 @@ final class SlownessDetector {
         this.tickIntervalNs = tickIntervalNs;
         lastSampleNs = nowNs;
         windowStartNs = nowNs;
-    }
+delayExpiryNs = nowNs; }
 
     /** Must be scheduled every {@code tickIntervalNs}. Returns whether the sample completed a window. */
     boolean takeSample(long nowNs) {
@@ -60,7 +61,9 @@ final class SlownessDetector {
         link.addSample(Math.max(
                 linkDelay.measureNs(log.getLastIndex(), raft.getMajoritySentIndex(), nowNs),
                 transitDelay.measureNs(raft.getRound(), raft.getConfirmedRound(), nowNs) - MAX_ROUND_TRIP_NS));
-        cpu.addSample(Math.max(0, nowNs - lastSampleNs - tickIntervalNs));
+        long latenessNs = Math.max(0, nowNs - lastSampleNs - tickIntervalNs);
+cpu.addSample(latenessNs);
+if (Math.max(lagNs, latenessNs) >= QUEUE_THRESHOLD_NS) { delayExpiryNs = nowNs + WINDOW_COUNT * WINDOW_NS; }
         lastSampleNs = nowNs;
         if (nowNs - windowStartNs < WINDOW_NS) {
             return false;
@@ -73,7 +76,10 @@ final class SlownessDetector {
         return true;
     }
 
-    VoterHealth getHealth() {
+    /** Returns whether any sample of the last second had a long delay. Unlike a condition, this needs no persistence. */
+boolean hasRecentDelay() { return lastSampleNs - delayExpiryNs < 0; }
+
+VoterHealth getHealth() {
         return new VoterHealth(
                 raft.getVoterState(),
                 getSlowness(),
