@@ -1,5 +1,6 @@
 package io.ruthven.cli.local;
 
+import java.util.concurrent.CompletionException;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.Polling;
 import io.ruthven.cli.framework.UsageException;
@@ -197,8 +198,12 @@ public final class LocalCluster implements AutoCloseable {
                 waitForStatus(replicas, current -> current.unreachable().isEmpty());
         if (status.replicas().stream().allMatch(replica -> replica.term() == 0)) {
             try (RuthvenClient client = RuthvenClient.connect(ClusterConfig.load(configFile), ClientSettings.DEFAULT)) {
-                client.bootstrap().join();
-            }
+                client.bootstrap().join(); } catch (CompletionException e) {
+// A replica that fails late in its start closes its connections just before it exits. Its log has the cause.
+Polling.waitUntil(STATUS_TIMEOUT, () -> !replicas.stream().allMatch(LocalReplica::isRunning));
+replicas.forEach(LocalReplica::checkRunning);
+throw e;
+}
         }
     }
 

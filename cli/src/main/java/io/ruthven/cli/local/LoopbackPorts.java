@@ -1,5 +1,8 @@
 package io.ruthven.cli.local;
 
+import java.util.Arrays;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.client.config.ReplicaAddress;
 import java.io.IOException;
@@ -15,18 +18,19 @@ import java.util.stream.IntStream;
 final class LoopbackPorts {
     private static final String HOST = "127.0.0.1";
     private static final int HTTP_OFFSET = 50;
-    private static final int MIN_FREE_BASE_PORT = 10_000;
-    /** Outgoing connections use ports from 32768, and could take that of a replica while it restarts. */
-    private static final int MAX_FREE_BASE_PORT = 32_600;
+    private static final int PORTS_PER_CLUSTER = 100;
+private static final int MIN_FREE_BASE_PORT = 10_000;
+private static final int MAX_FREE_BASE_PORT = 65_536 - PORTS_PER_CLUSTER;
+private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
     private static final int MAX_ATTEMPTS = 200;
     private static final int CONNECT_TIMEOUT_MS = 1000;
 
     private LoopbackPorts() {}
 
-    static List<ReplicaAddress> assignAddresses(int replicaCount, int requestedBasePort) {
+    static List<ReplicaAddress> assignAddresses(int replicaCount, int requestedBasePort) throws IOException {
         int basePort = requestedBasePort == LocalClusterSettings.FREE_PORTS
-                ? findFreeBasePort(replicaCount)
+                ? findFreeBasePort(replicaCount, Files.readAllLines(EPHEMERAL_RANGE_FILE).get(0))
                 : requestedBasePort;
         return IntStream.range(0, replicaCount)
                 .mapToObj(index -> new ReplicaAddress(
@@ -55,12 +59,15 @@ final class LoopbackPorts {
         }
     }
 
-    private static int findFreeBasePort(int replicaCount) {
-        return ThreadLocalRandom.current()
-                .ints(MAX_ATTEMPTS, MIN_FREE_BASE_PORT, MAX_FREE_BASE_PORT)
+    /** Avoids {@code ephemeralRange} if possible: an outgoing connection could take a port before its replica binds it. */
+static int findFreeBasePort(int replicaCount, String ephemeralRange) {
+int[] bounds = Arrays.stream(ephemeralRange.split("\\s+")).mapToInt(Integer::parseInt).toArray();
+IntStream preferred = drawBasePorts().filter(base -> base + PORTS_PER_CLUSTER <= bounds[0] || base > bounds[1]);
+return IntStream.concat(preferred, drawBasePorts())
                 .filter(base -> IntStream.range(base, base + replicaCount)
                         .allMatch(port -> isFree(port) && isFree(port + HTTP_OFFSET)))
                 .findFirst()
-                .orElseThrow(() -> new CommandFailedException("found no free loopback ports; pass --base-port"));
-    }
+                .orElseThrow(() -> new CommandFailedException("found no free loopback ports; pass --base-port")); }
+
+private static IntStream drawBasePorts() { return ThreadLocalRandom.current().ints(MAX_ATTEMPTS, MIN_FREE_BASE_PORT, MAX_FREE_BASE_PORT); }
 }

@@ -33,8 +33,8 @@ record Listener(
             loop.getPlatform().trackChannel(channel);
             return new Listener(loop, channel, handlerFactory);
         } catch (IOException e) {
-            throw new UncheckedIOException(
-                    "cannot listen on " + Sockets.formatAddress(address) + ": " + e.getMessage(), e);
+            String message = "cannot listen on " + Sockets.formatAddress(address) + ": " + e.getMessage();
+throw new UncheckedIOException(message, new IOException(message, e));
         }
     }
 
