@@ -69,10 +69,13 @@ final class ElectionTimeout {
         allStalls.addInterval(intervalNs, nowNs);
     }
 
-    /** An exponentially decaying sum of stalls. One stall alone never raises its timeout, however long it is. */
+    /** An exponentially decaying sum of stalls. After start-up, one stall alone never raises its timeout. */
     private final class StallSum {
         private long sumNs;
         private long lastStallNs;
+
+/** A busy machine also stalls when the first load arrives, so its start-up lasts until its stalls pause. */
+private long prolongedStartUpEndNs;
 
         /** Returns true if {@code intervalNs} raises the timeout above the minimum. */
         boolean addInterval(long intervalNs, long nowNs) {
@@ -84,10 +87,11 @@ final class ElectionTimeout {
             boolean wasMinimal = computeTimeoutNs(nowNs) == minTimeoutNs;
             sumNs = computeSumNs(nowNs) + Math.min(stallNs, minTimeoutNs);
             lastStallNs = nowNs;
+if (nowNs < Math.max(startUpEndNs, prolongedStartUpEndNs)) { prolongedStartUpEndNs = nowNs + START_UP_NS; }
             return wasMinimal && computeTimeoutNs(nowNs) > minTimeoutNs;
         }
 
-        long computeTimeoutNs(long nowNs) {
+        long computeTimeoutNs(long nowNs) { if (nowNs < prolongedStartUpEndNs) { return maxTimeoutNs; }
             return Math.max(minTimeoutNs, Math.min(maxTimeoutNs, computeSumNs(nowNs) - minTimeoutNs));
         }
 
