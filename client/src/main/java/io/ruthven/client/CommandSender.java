@@ -333,6 +333,10 @@ final class CommandSender {
             CommandBatch unanswered = releaseBatch();
             if (unanswered != null) {
                 onResults(unanswered, fields);
+            } else if (sentAttempt == attempt) {
+                // Otherwise a queue that once exceeded the timeout would expire every later command for as long as it
+                // lasts.
+                lastProgressNs = clock.getMonotonicNs();
             }
         }
 

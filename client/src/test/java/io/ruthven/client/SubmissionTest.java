@@ -178,6 +178,23 @@ class SubmissionTest {
     }
 
     @Test
+    void lateResultOfTimedOutCommandCountsAsProgress() {
+        var expired = client.submit(createFill("a"));
+        Call late = leader.takeCall();
+        cluster.advanceMs(2000);
+        var queued = client.submit(createFill("b"));
+        Call following = leader.takeCall();
+        cluster.advanceMs(9000);
+        assertThat(expired).isCompletedWithValue(Result.ofUnknown(Reason.TIMEOUT));
+
+        late.sendResults(1, Result.ofApplied(1));
+        cluster.advanceMs(2000);
+        following.sendResults(2, Result.ofApplied(2));
+
+        assertThat(queued).isCompletedWithValue(Result.ofApplied(2));
+    }
+
+    @Test
     void probesOverloadedLeaderWithOldestBatchOnly() {
         var first = client.submit(createFill("a"));
         Call refused = leader.takeCall();

@@ -74,8 +74,8 @@ final class ElectionTimeout {
         private long sumNs;
         private long lastStallNs;
 
-/** A busy machine also stalls when the first load arrives, so its start-up lasts until its stalls pause. */
-private long prolongedStartUpEndNs;
+        /** A busy machine also stalls when the first load arrives, so its start-up lasts until its stalls pause. */
+        private long prolongedStartUpEndNs;
 
         /** Returns true if {@code intervalNs} raises the timeout above the minimum. */
         boolean addInterval(long intervalNs, long nowNs) {
@@ -87,11 +87,16 @@ private long prolongedStartUpEndNs;
             boolean wasMinimal = computeTimeoutNs(nowNs) == minTimeoutNs;
             sumNs = computeSumNs(nowNs) + Math.min(stallNs, minTimeoutNs);
             lastStallNs = nowNs;
-if (nowNs < Math.max(startUpEndNs, prolongedStartUpEndNs)) { prolongedStartUpEndNs = nowNs + START_UP_NS; }
+            if (nowNs < Math.max(startUpEndNs, prolongedStartUpEndNs)) {
+                prolongedStartUpEndNs = nowNs + START_UP_NS;
+            }
             return wasMinimal && computeTimeoutNs(nowNs) > minTimeoutNs;
         }
 
-        long computeTimeoutNs(long nowNs) { if (nowNs < prolongedStartUpEndNs) { return maxTimeoutNs; }
+        long computeTimeoutNs(long nowNs) {
+            if (nowNs < prolongedStartUpEndNs) {
+                return maxTimeoutNs;
+            }
             return Math.max(minTimeoutNs, Math.min(maxTimeoutNs, computeSumNs(nowNs) - minTimeoutNs));
         }
 

@@ -20,17 +20,17 @@ class ElectionTimeoutTest extends ThreeVoterFixture {
     }
 
     @Test
-void startUpLastsWhileStallsContinue() {
-for (int count = 0; count < 4; count++) {
-stallAllVoters(50);
-cluster.runForMillis(START_UP_MS / 2);
-}
-stallLeader(600);
-assertNoElection();
-}
+    void startUpLastsWhileStallsContinue() {
+        for (int count = 0; count < 4; count++) {
+            stallAllVoters(50);
+            cluster.runForMillis(START_UP_MS / 2);
+        }
+        stallLeader(600);
+        assertNoElection();
+    }
 
-@Test
-void configuredTimeoutAppliesAfterStartUp() {
+    @Test
+    void configuredTimeoutAppliesAfterStartUp() {
         stallAllVoters(100);
         cluster.runForMillis(START_UP_MS);
 

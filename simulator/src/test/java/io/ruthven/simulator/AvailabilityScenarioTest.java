@@ -1,11 +1,11 @@
 package io.ruthven.simulator;
 
-import io.ruthven.simulator.cluster.SimulatedClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.ClusterHealth.Condition;
+import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import java.time.Duration;
 import java.util.List;
@@ -60,26 +60,27 @@ class AvailabilityScenarioTest extends ThreeReplicaFixture {
 
         assertThat(getHealth().voters()).allMatch(voter -> voter.isSafeToStop() == (voter.id() == b.getId()));
         for (var client : scenario.workload.getClients()) {
-            assertThat(measureRead(client))
-                    .isLessThan(NORMAL_LATENCY.dividedBy(2));
+            assertThat(measureRead(client)).isLessThan(NORMAL_LATENCY.dividedBy(2));
         }
         assertThat(cluster.awaitResult(scenario.client.callAsOperator(client -> client.transferLeadership(0))))
                 .contains(c.getId());
     }
 
     @Test
-void readsLeaveASlowFollowerBeforeItIsNamed() {
-scenario.workload.start(Duration.ofMillis(20));
-cluster.runFor(Duration.ofSeconds(1));
-b.getProcess().throttleThreads("sequencer", 90_000_000);
-cluster.runFor(Duration.ofMillis(300));
+    void readsLeaveASlowFollowerBeforeItIsNamed() {
+        scenario.workload.start(Duration.ofMillis(20));
+        cluster.runFor(Duration.ofSeconds(1));
+        b.getProcess().throttleThreads("sequencer", 90_000_000);
+        cluster.runFor(Duration.ofMillis(300));
 
-for (var client : scenario.workload.getClients()) {
-assertThat(measureRead(client)).isLessThan(NORMAL_LATENCY.dividedBy(2));
-}
-}
+        for (var client : scenario.workload.getClients()) {
+            assertThat(measureRead(client)).isLessThan(NORMAL_LATENCY.dividedBy(2));
+        }
+    }
 
-/** F34. */ @Test void slowLeaderDoesNotWaitForAFollowerThatIsBehind() {
+    /** F34. */
+    @Test
+    void slowLeaderDoesNotWaitForAFollowerThatIsBehind() {
         scenario.workload.start(Duration.ofMillis(20));
         b.kill();
         b.start();
@@ -171,10 +172,11 @@ assertThat(measureRead(client)).isLessThan(NORMAL_LATENCY.dividedBy(2));
     }
 
     private Duration measureRead(SimulatedClient client) {
-return measureDuration(() -> assertThat(cluster.awaitResult(client.callAsOperator(RuthvenClient::listAccounts))).isPresent());
-}
+        return measureDuration(() -> assertThat(cluster.awaitResult(client.callAsOperator(RuthvenClient::listAccounts)))
+                .isPresent());
+    }
 
-private Duration measureDuration(Runnable action) {
+    private Duration measureDuration(Runnable action) {
         long startNs = cluster.getScheduler().getNowNs();
         action.run();
         return Duration.ofNanos(cluster.getScheduler().getNowNs() - startNs);

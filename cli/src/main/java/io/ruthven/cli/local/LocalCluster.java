@@ -1,6 +1,5 @@
 package io.ruthven.cli.local;
 
-import java.util.concurrent.CompletionException;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.Polling;
 import io.ruthven.cli.framework.UsageException;
@@ -23,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -198,12 +198,14 @@ public final class LocalCluster implements AutoCloseable {
                 waitForStatus(replicas, current -> current.unreachable().isEmpty());
         if (status.replicas().stream().allMatch(replica -> replica.term() == 0)) {
             try (RuthvenClient client = RuthvenClient.connect(ClusterConfig.load(configFile), ClientSettings.DEFAULT)) {
-                client.bootstrap().join(); } catch (CompletionException e) {
-// A replica that fails late in its start closes its connections just before it exits. Its log has the cause.
-Polling.waitUntil(STATUS_TIMEOUT, () -> !replicas.stream().allMatch(LocalReplica::isRunning));
-replicas.forEach(LocalReplica::checkRunning);
-throw e;
-}
+                client.bootstrap().join();
+            } catch (CompletionException e) {
+                // A replica that fails late in its start closes its connections just before it exits. Its log has the
+                // cause.
+                Polling.waitUntil(STATUS_TIMEOUT, () -> !replicas.stream().allMatch(LocalReplica::isRunning));
+                replicas.forEach(LocalReplica::checkRunning);
+                throw e;
+            }
         }
     }
 

@@ -1,8 +1,5 @@
 package io.ruthven.cli.local;
 
-import java.util.Arrays;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.client.config.ReplicaAddress;
 import java.io.IOException;
@@ -10,6 +7,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -19,9 +19,9 @@ final class LoopbackPorts {
     private static final String HOST = "127.0.0.1";
     private static final int HTTP_OFFSET = 50;
     private static final int PORTS_PER_CLUSTER = 100;
-private static final int MIN_FREE_BASE_PORT = 10_000;
-private static final int MAX_FREE_BASE_PORT = 65_536 - PORTS_PER_CLUSTER;
-private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+    private static final int MIN_FREE_BASE_PORT = 10_000;
+    private static final int MAX_FREE_BASE_PORT = 65_536 - PORTS_PER_CLUSTER;
+    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
     private static final int MAX_ATTEMPTS = 200;
     private static final int CONNECT_TIMEOUT_MS = 1000;
@@ -30,7 +30,8 @@ private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_
 
     static List<ReplicaAddress> assignAddresses(int replicaCount, int requestedBasePort) throws IOException {
         int basePort = requestedBasePort == LocalClusterSettings.FREE_PORTS
-                ? findFreeBasePort(replicaCount, Files.readAllLines(EPHEMERAL_RANGE_FILE).get(0))
+                ? findFreeBasePort(
+                        replicaCount, Files.readAllLines(EPHEMERAL_RANGE_FILE).get(0))
                 : requestedBasePort;
         return IntStream.range(0, replicaCount)
                 .mapToObj(index -> new ReplicaAddress(
@@ -60,14 +61,19 @@ private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_
     }
 
     /** Avoids {@code ephemeralRange} if possible: an outgoing connection could take a port before its replica binds it. */
-static int findFreeBasePort(int replicaCount, String ephemeralRange) {
-int[] bounds = Arrays.stream(ephemeralRange.split("\\s+")).mapToInt(Integer::parseInt).toArray();
-IntStream preferred = drawBasePorts().filter(base -> base + PORTS_PER_CLUSTER <= bounds[0] || base > bounds[1]);
-return IntStream.concat(preferred, drawBasePorts())
+    static int findFreeBasePort(int replicaCount, String ephemeralRange) {
+        int[] bounds = Arrays.stream(ephemeralRange.split("\\s+"))
+                .mapToInt(Integer::parseInt)
+                .toArray();
+        IntStream preferred = drawBasePorts().filter(base -> base + PORTS_PER_CLUSTER <= bounds[0] || base > bounds[1]);
+        return IntStream.concat(preferred, drawBasePorts())
                 .filter(base -> IntStream.range(base, base + replicaCount)
                         .allMatch(port -> isFree(port) && isFree(port + HTTP_OFFSET)))
                 .findFirst()
-                .orElseThrow(() -> new CommandFailedException("found no free loopback ports; pass --base-port")); }
+                .orElseThrow(() -> new CommandFailedException("found no free loopback ports; pass --base-port"));
+    }
 
-private static IntStream drawBasePorts() { return ThreadLocalRandom.current().ints(MAX_ATTEMPTS, MIN_FREE_BASE_PORT, MAX_FREE_BASE_PORT); }
+    private static IntStream drawBasePorts() {
+        return ThreadLocalRandom.current().ints(MAX_ATTEMPTS, MIN_FREE_BASE_PORT, MAX_FREE_BASE_PORT);
+    }
 }

@@ -34,7 +34,7 @@ record Listener(
             return new Listener(loop, channel, handlerFactory);
         } catch (IOException e) {
             String message = "cannot listen on " + Sockets.formatAddress(address) + ": " + e.getMessage();
-throw new UncheckedIOException(message, new IOException(message, e));
+            throw new UncheckedIOException(message, new IOException(message, e));
         }
     }
 

@@ -53,7 +53,8 @@ final class HealthMonitor {
     }
 
     /** Returns whether readers should prefer other replicas. That costs little, so one long delay suffices. */
-boolean isSlow() { return slowness != Condition.HEALTHY || peers.getSlownessDetector().hasRecentDelay();
+    boolean isSlow() {
+        return slowness != Condition.HEALTHY || peers.getSlownessDetector().hasRecentDelay();
     }
 
     /** Must be called once per tick interval. */

@@ -42,7 +42,7 @@ final class SlownessDetector {
     private long lastSampleNs;
     private long windowStartNs;
     private long lagNs;
-private long delayExpiryNs;
+    private long delayExpiryNs;
 
     SlownessDetector(RaftNode raft, RaftLog log, long tickIntervalNs, long nowNs) {
         this.raft = raft;
@@ -50,7 +50,8 @@ private long delayExpiryNs;
         this.tickIntervalNs = tickIntervalNs;
         lastSampleNs = nowNs;
         windowStartNs = nowNs;
-delayExpiryNs = nowNs; }
+        delayExpiryNs = nowNs;
+    }
 
     /** Must be scheduled every {@code tickIntervalNs}. Returns whether the sample completed a window. */
     boolean takeSample(long nowNs) {
@@ -62,8 +63,10 @@ delayExpiryNs = nowNs; }
                 linkDelay.measureNs(log.getLastIndex(), raft.getMajoritySentIndex(), nowNs),
                 transitDelay.measureNs(raft.getRound(), raft.getConfirmedRound(), nowNs) - MAX_ROUND_TRIP_NS));
         long latenessNs = Math.max(0, nowNs - lastSampleNs - tickIntervalNs);
-cpu.addSample(latenessNs);
-if (Math.max(lagNs, latenessNs) >= QUEUE_THRESHOLD_NS) { delayExpiryNs = nowNs + WINDOW_COUNT * WINDOW_NS; }
+        cpu.addSample(latenessNs);
+        if (Math.max(lagNs, latenessNs) >= QUEUE_THRESHOLD_NS) {
+            delayExpiryNs = nowNs + WINDOW_COUNT * WINDOW_NS;
+        }
         lastSampleNs = nowNs;
         if (nowNs - windowStartNs < WINDOW_NS) {
             return false;
@@ -77,9 +80,11 @@ if (Math.max(lagNs, latenessNs) >= QUEUE_THRESHOLD_NS) { delayExpiryNs = nowNs +
     }
 
     /** Returns whether any sample of the last second had a long delay. Unlike a condition, this needs no persistence. */
-boolean hasRecentDelay() { return lastSampleNs - delayExpiryNs < 0; }
+    boolean hasRecentDelay() {
+        return lastSampleNs - delayExpiryNs < 0;
+    }
 
-VoterHealth getHealth() {
+    VoterHealth getHealth() {
         return new VoterHealth(
                 raft.getVoterState(),
                 getSlowness(),
