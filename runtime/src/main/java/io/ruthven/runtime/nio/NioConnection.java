@@ -1,5 +1,6 @@
 package io.ruthven.runtime.nio;
 
+import java.util.concurrent.Executor;
 import io.ruthven.runtime.Connection;
 import io.ruthven.runtime.ConnectionHandler;
 import io.ruthven.runtime.EventLoop;
@@ -33,7 +34,7 @@ final class NioConnection implements Connection {
     /** Until an outgoing connection is established: the address being tried, then the other ones of {@link #peer}. */
     private List<InetSocketAddress> candidates = List.of();
 
-    private @Nullable SelectionKey key;
+    private @Nullable BackgroundWriter backgroundWriter; private @Nullable SelectionKey key;
     private @Nullable Runnable pendingMove;
     private int frameLimit = MAX_FRAME_BYTES;
     private boolean isReadEnabled = true;
@@ -93,7 +94,7 @@ final class NioConnection implements Connection {
             return;
         }
         try {
-            isSocketFull = !transport.write(output);
+            isSocketFull = !(backgroundWriter == null ? transport.write(output) : backgroundWriter.writeOutput(output));
             if (isSocketFull) {
                 updateInterest();
             }
@@ -108,13 +109,15 @@ final class NioConnection implements Connection {
     }
 
     @Override
-    public int getPartialByteCount() {
+    public void enableBackgroundWrites() { Executor workers = loop.getPlatform().findSocketWriters(); if (backgroundWriter == null && workers != null && transport instanceof TcpTransport tcp) { backgroundWriter = new BackgroundWriter(tcp, workers, () -> executeOnOwner(this::scheduleFlush)); } }
+
+@Override public int getPartialByteCount() {
         return partialByteCount;
     }
 
     @Override
     public int getUnsentBytes() {
-        return output.getSize() + (transport == null ? 0 : transport.getBufferedBytes());
+        return output.getSize() + (transport == null ? 0 : transport.getBufferedBytes()) + (backgroundWriter == null ? 0 : backgroundWriter.getUnsentBytes());
     }
 
     /** Disabling is lazy: the selector is told only if data arrives meanwhile, so a short pause is free. */
@@ -201,7 +204,7 @@ final class NioConnection implements Connection {
 
     void shrinkBuffers() {
         input.shrink();
-        output.shrink();
+        output.shrink(); if (backgroundWriter != null) { backgroundWriter.shrinkBuffer(); }
         if (transport != null) {
             transport.shrinkBuffers();
         }

@@ -204,7 +204,7 @@ final class PeerLink implements DialHandler {
 
     private void startConnection(Connection authenticated) {
         dialAttempt = null;
-        connection = authenticated;
+        connection = authenticated; authenticated.enableBackgroundWrites();
         sendPeerStatus();
     }
 
