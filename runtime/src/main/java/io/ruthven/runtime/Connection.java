@@ -14,8 +14,8 @@ public interface Connection {
     /** Writes buffered output now instead of at the end of the loop iteration. Never blocks. */
     void flush();
 
-/** Lets another thread make the large writes of this established connection, which {@link #close} may then cut short. */
-default void enableBackgroundWrites() {}
+    /** Lets another thread make the large writes of this established connection, which {@link #close} may then cut short. */
+    default void enableBackgroundWrites() {}
 
     /** Returns the number of bytes that the socket has not accepted yet. Senders use it to bound their output. */
     int getUnsentBytes();

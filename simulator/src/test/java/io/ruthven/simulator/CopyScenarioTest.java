@@ -1,21 +1,21 @@
 package io.ruthven.simulator;
 
-import io.ruthven.protocol.command.OpeningPosition;
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.PutAccount;
-import java.math.BigDecimal;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.ClientSettings;
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.simulator.cluster.SimulatedClient;
+import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -62,22 +62,33 @@ class CopyScenarioTest extends ThreeReplicaFixture {
         assertThat(cluster.awaitResult(copies.get(4)).reason()).isEqualTo(Reason.NONE);
     }
 
-    @Test void copyOfARejectedFillInFlightIsUnknownUntilItIsSubmittedAgain() {
- scenario.submitCommand(new PutAccount(new Account(999, "opened-tomorrow", "")));
- FillId id = fills.get(3).id(); int instrumentId = fills.get(3).execution().instrumentId();
- scenario.submitCommand(new OpeningPosition(FillId.ofBackOffice(id.tradeDate().plusDays(1), "opening"), 999, instrumentId, BigDecimal.ONE, BigDecimal.ZERO, "migration"));
- fills.set(3, Fill.of(id, 999, instrumentId, BigDecimal.ONE, BigDecimal.TEN));
- List<CompletableFuture<Result>> originals = submitWithoutCommit();
- List<CompletableFuture<Result>> copies = submitFills(dropCopy, fills);
- resumeCommits();
+    @Test
+    void copyOfAFillThatAConcurrentOpeningRejectsIsUnknownUntilSubmittedAgain() {
+        scenario.submitCommand(new PutAccount(new Account(999, "opened-tomorrow", "")));
+        FillId id = fills.get(3).id();
+        int instrumentId = fills.get(3).execution().instrumentId();
+        var unused = scenario.client.submitCommand(new OpeningPosition(
+                FillId.ofBackOffice(id.tradeDate().plusDays(1), "opening"),
+                999,
+                instrumentId,
+                BigDecimal.ONE,
+                BigDecimal.ZERO,
+                "migration"));
+        fills.set(3, Fill.of(id, 999, instrumentId, BigDecimal.ONE, BigDecimal.TEN));
+        List<CompletableFuture<Result>> originals = submitWithoutCommit();
+        List<CompletableFuture<Result>> copies = submitFills(dropCopy, fills);
+        resumeCommits();
 
- assertThat(cluster.awaitResult(originals.get(3)).reason()).isEqualTo(Reason.ROW_HAS_BALANCE);
- assertThat(cluster.awaitResult(copies.get(3))).isEqualTo(Result.ofUnknown(Reason.OUT_OF_ORDER));
- assertThat(cluster.awaitResult(copies.get(4)).position()).isEqualTo(cluster.awaitResult(originals.get(4)).position());
- assertThat(cluster.awaitResult(dropCopy.submitCommand(fills.get(3))).reason()).isEqualTo(Reason.ROW_HAS_BALANCE);
-}
+        assertThat(cluster.awaitResult(originals.get(3)).reason()).isEqualTo(Reason.ROW_HAS_BALANCE);
+        assertThat(cluster.awaitResult(copies.get(3))).isEqualTo(Result.ofUnknown(Reason.OUT_OF_ORDER));
+        assertThat(cluster.awaitResult(copies.get(4)).position())
+                .isEqualTo(cluster.awaitResult(originals.get(4)).position());
+        assertThat(cluster.awaitResult(dropCopy.submitCommand(fills.get(3))).reason())
+                .isEqualTo(Reason.ROW_HAS_BALANCE);
+    }
 
-@Test void copiesKeepTheirOrderIfTheLeaderOfTheirOriginalsIsLost() {
+    @Test
+    void copiesKeepTheirOrderIfTheLeaderOfTheirOriginalsIsLost() {
         submitWithoutCommit();
         List<CompletableFuture<Result>> copies = submitFills(dropCopy, fills);
         Result next = cluster.awaitResult(dropCopy.submitCommand(scenario.createFill()));

@@ -30,9 +30,15 @@ final class BackgroundWriter implements Runnable {
 
     /** Returns false if the socket is full. */
     boolean writeOutput(ByteQueue output) throws IOException {
-        if (isWriting) { return true; }
-        if (!transport.write(bytes)) { return false; }
-        if (output.getSize() < MIN_BYTES) { return transport.write(output); }
+        if (isWriting) {
+            return true;
+        }
+        if (!transport.write(bytes)) {
+            return false;
+        }
+        if (output.getSize() < MIN_BYTES) {
+            return transport.write(output);
+        }
         bytes.swapContents(output);
         handedOverBytes = bytes.getSize();
         isWriting = true;
@@ -40,9 +46,15 @@ final class BackgroundWriter implements Runnable {
         return true;
     }
 
-    int getUnsentBytes() { return isWriting ? handedOverBytes : bytes.getSize(); }
+    int getUnsentBytes() {
+        return isWriting ? handedOverBytes : bytes.getSize();
+    }
 
-    void shrinkBuffer() { if (!isWriting) { bytes.shrink(); } }
+    void shrinkBuffer() {
+        if (!isWriting) {
+            bytes.shrink();
+        }
+    }
 
     @Override
     public void run() {

@@ -69,9 +69,20 @@ final class ByteQueue {
         }
     }
 
-    void swapContents(ByteQueue other) { ByteBuffer ownView = view; int ownHead = head; int ownTail = tail; view = other.view; head = other.head; tail = other.tail; other.view = ownView; other.head = ownHead; other.tail = ownTail; peakDemand = Math.max(peakDemand, getSize()); }
+    void swapContents(ByteQueue other) {
+        ByteBuffer ownView = view;
+        int ownHead = head;
+        int ownTail = tail;
+        view = other.view;
+        head = other.head;
+        tail = other.tail;
+        other.view = ownView;
+        other.head = ownHead;
+        other.tail = ownTail;
+        peakDemand = Math.max(peakDemand, getSize());
+    }
 
-/** Releases capacity if less than a quarter of it was required since the previous call. */
+    /** Releases capacity if less than a quarter of it was required since the previous call. */
     void shrink() {
         int capacity = Math.max(MIN_CAPACITY, peakDemand);
         if (capacity < view.capacity() / 4) {

@@ -1,6 +1,5 @@
 package io.ruthven.runtime.nio;
 
-import java.util.concurrent.Executor;
 import io.ruthven.runtime.Connection;
 import io.ruthven.runtime.ConnectionHandler;
 import io.ruthven.runtime.EventLoop;
@@ -11,6 +10,7 @@ import java.nio.channels.SocketChannel;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,8 @@ final class NioConnection implements Connection {
     /** Until an outgoing connection is established: the address being tried, then the other ones of {@link #peer}. */
     private List<InetSocketAddress> candidates = List.of();
 
-    private @Nullable BackgroundWriter backgroundWriter; private @Nullable SelectionKey key;
+    private @Nullable BackgroundWriter backgroundWriter;
+    private @Nullable SelectionKey key;
     private @Nullable Runnable pendingMove;
     private int frameLimit = MAX_FRAME_BYTES;
     private boolean isReadEnabled = true;
@@ -109,15 +110,23 @@ final class NioConnection implements Connection {
     }
 
     @Override
-    public void enableBackgroundWrites() { Executor workers = loop.getPlatform().findSocketWriters(); if (backgroundWriter == null && workers != null && transport instanceof TcpTransport tcp) { backgroundWriter = new BackgroundWriter(tcp, workers, () -> executeOnOwner(this::scheduleFlush)); } }
+    public void enableBackgroundWrites() {
+        Executor workers = loop.getPlatform().findSocketWriters();
+        if (backgroundWriter == null && workers != null && transport instanceof TcpTransport tcp) {
+            backgroundWriter = new BackgroundWriter(tcp, workers, () -> executeOnOwner(this::scheduleFlush));
+        }
+    }
 
-@Override public int getPartialByteCount() {
+    @Override
+    public int getPartialByteCount() {
         return partialByteCount;
     }
 
     @Override
     public int getUnsentBytes() {
-        return output.getSize() + (transport == null ? 0 : transport.getBufferedBytes()) + (backgroundWriter == null ? 0 : backgroundWriter.getUnsentBytes());
+        return output.getSize()
+                + (transport == null ? 0 : transport.getBufferedBytes())
+                + (backgroundWriter == null ? 0 : backgroundWriter.getUnsentBytes());
     }
 
     /** Disabling is lazy: the selector is told only if data arrives meanwhile, so a short pause is free. */
@@ -204,7 +213,10 @@ final class NioConnection implements Connection {
 
     void shrinkBuffers() {
         input.shrink();
-        output.shrink(); if (backgroundWriter != null) { backgroundWriter.shrinkBuffer(); }
+        output.shrink();
+        if (backgroundWriter != null) {
+            backgroundWriter.shrinkBuffer();
+        }
         if (transport != null) {
             transport.shrinkBuffers();
         }

@@ -30,7 +30,8 @@ public final class NioPlatform implements Platform {
     private final List<StartedThread> threads = new CopyOnWriteArrayList<>();
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
     private final Executor connector;
-    private final HostResolver resolver; private @Nullable Executor socketWriters;
+    private final HostResolver resolver;
+    private @Nullable Executor socketWriters;
 
     private record StartedThread(Thread thread, Runnable wakeup) {}
 
@@ -142,9 +143,14 @@ public final class NioPlatform implements Platform {
     }
 
     /** Returns the pool for {@link BackgroundWriter}, or null if there are no cores to spare. */
-synchronized @Nullable Executor findSocketWriters() { if (socketWriters == null && Platform.hasSpareCores(Runtime.getRuntime().availableProcessors())) { socketWriters = startWorkerPool("socket-writer", 2); } return socketWriters; }
+    synchronized @Nullable Executor findSocketWriters() {
+        if (socketWriters == null && Platform.hasSpareCores(Runtime.getRuntime().availableProcessors())) {
+            socketWriters = startWorkerPool("socket-writer", 2);
+        }
+        return socketWriters;
+    }
 
-/** Ensures that {@code channel} closes with the platform, even while it is in transit between threads. */
+    /** Ensures that {@code channel} closes with the platform, even while it is in transit between threads. */
     void trackChannel(Channel channel) {
         channels.add(channel);
         if (isClosed()) {

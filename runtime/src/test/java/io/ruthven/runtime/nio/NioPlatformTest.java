@@ -1,7 +1,5 @@
 package io.ruthven.runtime.nio;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +25,8 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
 class NioPlatformTest {
@@ -42,14 +42,22 @@ class NioPlatformTest {
         platform.close();
     }
 
-    @ParameterizedTest @ValueSource(booleans = {false, true}) void echoesFramesOfEverySizeInOrder(boolean writesInBackground) throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void echoesFramesOfEverySizeInOrder(boolean writesInBackground) throws Exception {
         List<byte[]> frames = new ArrayList<>(List.of(new byte[0], new byte[Connection.MAX_FRAME_BYTES]));
         Random random = new Random(1);
         for (int index = 0; index < 1000; index++) {
             frames.add(new byte[random.nextInt(1 << random.nextInt(20))]);
         }
         frames.forEach(random::nextBytes);
-        InetSocketAddress address = listen(connection -> createHandler(frame -> { if (writesInBackground) { connection.enableBackgroundWrites(); } connection.send(frame, 0, frame.length); })); sendFrames(address, frames, false);
+        InetSocketAddress address = listen(connection -> createHandler(frame -> {
+            if (writesInBackground) {
+                connection.enableBackgroundWrites();
+            }
+            connection.send(frame, 0, frame.length);
+        }));
+        sendFrames(address, frames, false);
         for (byte[] expected : frames) {
             assertThat(Arrays.mismatch(replies.take(), expected)).isEqualTo(-1);
         }

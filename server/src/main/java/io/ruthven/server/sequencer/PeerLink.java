@@ -204,7 +204,8 @@ final class PeerLink implements DialHandler {
 
     private void startConnection(Connection authenticated) {
         dialAttempt = null;
-        connection = authenticated; authenticated.enableBackgroundWrites();
+        connection = authenticated;
+        authenticated.enableBackgroundWrites();
         sendPeerStatus();
     }
 

@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Test;
 class CopyFilterTest {
     private static final int SOURCE = 7;
     private static final int BATCH_SIZE = 100;
-    private static final CommandPermissions GATEWAY = new CommandPermissions(category -> true, source -> source == SOURCE);
+    private static final CommandPermissions GATEWAY =
+            new CommandPermissions(category -> true, source -> source == SOURCE);
 
     private final CopyTable table = new CopyTable();
     private final CopyFilter publisher = table.createFilter();
@@ -44,7 +45,8 @@ class CopyFilterTest {
 
     @Test
     void gatewayOfAnotherSourceLearnsNothing() {
-        assertThat(findCopyPositions(encodeFills(1, 4), new CommandPermissions(category -> true, source -> false))).isEmpty();
+        assertThat(findCopyPositions(encodeFills(1, 4), new CommandPermissions(category -> true, source -> false)))
+                .isEmpty();
     }
 
     @Test

@@ -96,7 +96,8 @@ final class InstrumentTable implements InstrumentView {
     }
 
     /** Returns false if no opening position or split of the instrument is dated after {@code epochDay}. */
-    boolean mayPrecedeBoundary(int index, int epochDay) {
+    @Override
+    public boolean mayPrecedeBoundary(int index, int epochDay) {
         return epochDay < maxBoundaryEpochDay && epochDay < getField(index, SCALES) >>> BOUNDARY_SHIFT;
     }
 

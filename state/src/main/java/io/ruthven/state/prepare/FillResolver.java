@@ -62,7 +62,10 @@ public final class FillResolver {
 
         for (int index = 0; index < count; index++) {
             int instrument = batch.getFills().getInstrumentIndex(index);
-            if (!instruments.hasRows(instrument) || !effects.tryAddAmounts(instruments, instrument)) {
+            if (!instruments.hasRows(instrument)
+                    || instruments.mayPrecedeBoundary(
+                            instrument, batch.getFills().getEpochDay(index))
+                    || !effects.tryAddAmounts(instruments, instrument)) {
                 break;
             }
         }

@@ -16,6 +16,9 @@ public interface InstrumentView {
     /** Loads the units for resolved {@code fills} with overlapping misses. The caller must use the result. */
     long prefetchUnits(FillList fills);
 
+    /** Returns whether an opening position or a split may follow {@code epochDay}. On another thread this is only a hint. */
+    boolean mayPrecedeBoundary(int index, int epochDay);
+
     int getQuantityScale(int index);
 
     int getPriceScale(int index);
