@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.OpeningPosition;
@@ -30,15 +31,15 @@ class CopyScenarioTest extends ThreeReplicaFixture {
     @BeforeEach
     void activateCopyTable() {
         List<Fill> earlier = createFills(40);
-        awaitResults(submitFills(scenario.client, earlier));
-        awaitResults(submitFills(dropCopy, earlier));
+        awaitResults(submitCommands(scenario.client, earlier));
+        awaitResults(submitCommands(dropCopy, earlier));
         cluster.runFor(Duration.ofSeconds(1));
     }
 
     @Test
     void copiesOfFillsInFlightAreNotLogged() {
-        List<CompletableFuture<Result>> originals = submitWithoutCommit();
-        List<CompletableFuture<Result>> copies = submitFills(dropCopy, fills);
+        List<CompletableFuture<Result>> originals = submitWithoutCommit(fills);
+        List<CompletableFuture<Result>> copies = submitCommands(dropCopy, fills);
         CompletableFuture<Result> next = dropCopy.submitCommand(scenario.createFill());
         resumeCommits();
 
@@ -52,8 +53,8 @@ class CopyScenarioTest extends ThreeReplicaFixture {
     @Test
     void copyInFlightReportsACancelThatPrecededItsOriginal() {
         scenario.submitCommand(createCancel(fills.get(3)));
-        submitWithoutCommit();
-        List<CompletableFuture<Result>> copies = submitFills(dropCopy, fills);
+        submitWithoutCommit(fills);
+        List<CompletableFuture<Result>> copies = submitCommands(dropCopy, fills);
         resumeCommits();
 
         assertThat(cluster.awaitResult(copies.get(3)))
@@ -67,16 +68,16 @@ class CopyScenarioTest extends ThreeReplicaFixture {
         scenario.submitCommand(new PutAccount(new Account(999, "opened-tomorrow", "")));
         FillId id = fills.get(3).id();
         int instrumentId = fills.get(3).execution().instrumentId();
-        var unused = scenario.client.submitCommand(new OpeningPosition(
+        submitWithoutCommit(List.of(new OpeningPosition(
                 FillId.ofBackOffice(id.tradeDate().plusDays(1), "opening"),
                 999,
                 instrumentId,
                 BigDecimal.ONE,
                 BigDecimal.ZERO,
-                "migration"));
+                "migration")));
         fills.set(3, Fill.of(id, 999, instrumentId, BigDecimal.ONE, BigDecimal.TEN));
-        List<CompletableFuture<Result>> originals = submitWithoutCommit();
-        List<CompletableFuture<Result>> copies = submitFills(dropCopy, fills);
+        List<CompletableFuture<Result>> originals = submitWithoutCommit(fills);
+        List<CompletableFuture<Result>> copies = submitCommands(dropCopy, fills);
         resumeCommits();
 
         assertThat(cluster.awaitResult(originals.get(3)).reason()).isEqualTo(Reason.ROW_HAS_BALANCE);
@@ -89,8 +90,8 @@ class CopyScenarioTest extends ThreeReplicaFixture {
 
     @Test
     void copiesKeepTheirOrderIfTheLeaderOfTheirOriginalsIsLost() {
-        submitWithoutCommit();
-        List<CompletableFuture<Result>> copies = submitFills(dropCopy, fills);
+        submitWithoutCommit(fills);
+        List<CompletableFuture<Result>> copies = submitCommands(dropCopy, fills);
         Result next = cluster.awaitResult(dropCopy.submitCommand(scenario.createFill()));
         resumeCommits();
 
@@ -99,24 +100,24 @@ class CopyScenarioTest extends ThreeReplicaFixture {
 
     @Test
     void laterCopiesSeeCancelsConflictsAndClosedDates() {
-        List<Result> originals = awaitResults(submitFills(scenario.client, fills));
+        List<Result> originals = awaitResults(submitCommands(scenario.client, fills));
         scenario.submitCommand(createCancel(fills.get(0)));
         Fill changed = new Fill(fills.get(1).id(), fills.get(2).execution());
 
-        assertThat(awaitResults(submitFills(dropCopy, List.of(fills.get(0), changed, fills.get(2)))))
+        assertThat(awaitResults(submitCommands(dropCopy, List.of(fills.get(0), changed, fills.get(2)))))
                 .containsExactly(
                         new Result(Status.DUPLICATE, originals.get(0).position(), Reason.CANCELLED),
                         Result.ofConflict(originals.get(1).position()),
                         Result.ofDuplicate(originals.get(2).position()));
         scenario.deleteHistory();
-        assertThat(awaitResults(submitFills(dropCopy, fills))).containsOnly(Result.ofUnknown(Reason.DATE_CLOSED));
+        assertThat(awaitResults(submitCommands(dropCopy, fills))).containsOnly(Result.ofUnknown(Reason.DATE_CLOSED));
     }
 
-    private List<CompletableFuture<Result>> submitWithoutCommit() {
+    private List<CompletableFuture<Result>> submitWithoutCommit(List<? extends Command> commands) {
         List<String> followerHosts = List.of(b.getHost(), c.getHost());
         cluster.getNetwork()
                 .setPartition((sender, recipient) -> sender.equals(a.getHost()) && followerHosts.contains(recipient));
-        List<CompletableFuture<Result>> results = submitFills(scenario.client, fills);
+        List<CompletableFuture<Result>> results = submitCommands(scenario.client, commands);
         cluster.runFor(Duration.ofMillis(10));
         return results;
     }
@@ -134,7 +135,8 @@ class CopyScenarioTest extends ThreeReplicaFixture {
         return new Cancel(new FillId(fill.id().tradeDate(), fill.id().source(), "cancel"), fill.id());
     }
 
-    private static List<CompletableFuture<Result>> submitFills(SimulatedClient client, List<Fill> batch) {
+    private static List<CompletableFuture<Result>> submitCommands(
+            SimulatedClient client, List<? extends Command> batch) {
         return batch.stream().map(client::submitCommand).toList();
     }
 
