@@ -31,7 +31,7 @@ record CheckpointFiles(DataDirectory directory, int requiredReportCount) {
         try (SealedFileWriter writer = new SealedFileWriter(directory, DataDirectory.SCRATCH + "/checkpoint", pacer)) {
             writer.write(prefix.getArray(), 0, prefix.getLength());
             snapshot.writeTo(writer);
-            return writer.seal(header.getFileName());
+            return writer.seal(header.getFileName(), header.getVersion());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -3,12 +3,10 @@ package io.ruthven.server.store;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.state.StateMachine;
 import io.ruthven.state.StateSnapshot;
 import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.state.history.HistorySegment;
 import io.ruthven.storage.file.DataFile;
-import io.ruthven.storage.file.UnsupportedFormatException;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.VerifiedDirectory;
@@ -39,7 +37,7 @@ record CheckpointHeader(
     /**
      * With the file list, which is hot, every required file but the checkpoint's own. Its logged checksum confirms them all.
      *
-     * @param version of the state machine; it comes first, so that a release can name a newer one
+     * @param version of the state machine; the footer repeats it, where every release checks it
      * @param hotFiles what a replica needs to apply commands
      * @param coldFiles what only readers of the past need, unless the file list names it
      * @param deletionPosition no command has deleted a file above this position
@@ -190,7 +188,7 @@ record CheckpointHeader(
                         header.checkpoints,
                         header.segments,
                         new Contents(
-                                decodeVersion(reader, header.getFileName()),
+                                reader.readVarInt(Integer.MAX_VALUE),
                                 reader.readList(CheckpointHeader::decodeFile),
                                 reader.readList(CheckpointHeader::decodeFile),
                                 reader.readVarLong(),
@@ -203,14 +201,6 @@ record CheckpointHeader(
                 reader.readVarLong(),
                 reader.readList(ByteReader::readVarLong),
                 reader.readList(input -> new HistorySegment(input.readVarLong(), input.readVarLong())));
-    }
-
-    private static int decodeVersion(ByteReader reader, String fileName) {
-        int version = reader.readVarInt(Integer.MAX_VALUE);
-        if (version > StateMachine.VERSION) {
-            throw new UnsupportedFormatException(fileName, version, StateMachine.VERSION);
-        }
-        return version;
     }
 
     private static void encodeFile(SealedFileInfo file, ByteWriter writer) {

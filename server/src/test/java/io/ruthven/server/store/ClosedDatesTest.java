@@ -17,8 +17,10 @@ import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.MemoryDirectory;
 import io.ruthven.storage.log.LogSettings;
+import io.ruthven.storage.sealed.Blocks;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -59,6 +61,16 @@ class ClosedDatesTest {
 
         peer.restart();
         assertThat(peer.log.getBaseIndex()).isEqualTo(40);
+    }
+
+    /** F27: release 0.1.0 stops at such a block before it publishes a download. */
+    @Test
+    void footerOfACheckpointHasItsStateMachineVersion() {
+        DataFile file = peer.directory.openFile(CheckpointFiles.formatName(applyCommand(peer, new Checkpoint())));
+        byte[] footer = new byte[DataFile.BLOCK_BYTES];
+        file.read(file.getSize() - footer.length, footer, 0, footer.length);
+
+        assertThat(Blocks.getFormatVersion(footer, 0)).isEqualTo(2);
     }
 
     @Test

@@ -29,6 +29,7 @@ public final class SealedFileWriter extends OutputStream {
     private long blockCount;
     private long syncedBlockCount;
     private long fileChecksum;
+    private int formatVersion = 1;
 
     /** Creates the file {@code scratchName}, which belongs in {@link SealedFileNames#SCRATCH}. */
     public SealedFileWriter(DataDirectory directory, String scratchName, IoPacer pacer) {
@@ -95,7 +96,13 @@ public final class SealedFileWriter extends OutputStream {
 
     /** Appends the footer, syncs and closes the file, and renames it to {@code name}. */
     public SealedFileInfo seal(String name) {
+        return seal(name, 1);
+    }
+
+    /** A release that does not support {@code footerVersion} refuses the file by name, also during its download. */
+    public SealedFileInfo seal(String name, int footerVersion) {
         endBlock(Blocks.DATA);
+        formatVersion = footerVersion;
         long checksum = fileChecksum;
         ByteWriter footer = new ByteWriter().writeLong(checksum).writeString(name);
         write(footer.getArray(), 0, footer.getLength());
@@ -117,7 +124,7 @@ public final class SealedFileWriter extends OutputStream {
         if (payloadLength == 0) {
             return;
         }
-        Blocks.writeTrailer(buffer, blockOffset, payloadLength, type, blockCount++);
+        Blocks.writeTrailer(buffer, blockOffset, payloadLength, type, blockCount++, formatVersion);
         fileChecksum = Blocks.extendFileChecksum(fileChecksum, Blocks.getChecksum(buffer, blockOffset));
         payloadLength = 0;
         blockOffset += BLOCK_BYTES;
