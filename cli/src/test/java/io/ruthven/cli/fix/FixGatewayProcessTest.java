@@ -169,11 +169,12 @@ class FixGatewayProcessTest {
             startGateway(fixture, settings, venue);
         }
         venue.awaitDelivery();
-        // Batches are booked in order, so every earlier report has an outcome once this one has.
-        String lastId = "last-" + event;
-        venue.sendReport(createFields("FIX.4.4", lastId, 1), false);
-        waitUntil(() -> isBooked(client, lastId));
-        expectedBookingCount++;
+        // A batch stores its unbooked reports after booking the others, and before the next batch starts.
+        for (String lastId : List.of("last-" + event, "next-batch-" + event)) {
+            venue.sendReport(createFields("FIX.4.4", lastId, 1), false);
+            waitUntil(() -> isBooked(client, lastId));
+            expectedBookingCount++;
+        }
         accountForReports(fixture, settings, client, event != SessionEvent.DISCONNECT);
     }
 
