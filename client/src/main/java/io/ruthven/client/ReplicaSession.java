@@ -21,6 +21,7 @@ final class ReplicaSession implements RequestConnection.Observer {
     private static final long MAX_RECONNECT_DELAY_NS = 500_000_000;
     private static final long PROBE_INTERVAL_NS = 1_000_000_000;
     private static final long PROBE_TIMEOUT_NS = 2_000_000_000;
+    private static final long MAX_PROBE_LATENCY_NS = 500_000_000;
     private static final LeaderNotice NO_NOTICE = new LeaderNotice(0, 0, false);
 
     private final ClusterSessions cluster;
@@ -85,9 +86,11 @@ final class ReplicaSession implements RequestConnection.Observer {
         frameCountAtTimeout = connection == null ? -1 : connection.getReceivedFrameCount();
     }
 
-    /** Returns whether nothing has arrived since a query timed out. */
+    /** Returns whether nothing has arrived since a query timed out, or for a while after a probe. */
     boolean isSilent() {
-        return connection != null && connection.getReceivedFrameCount() == frameCountAtTimeout;
+        boolean isProbeOverdue =
+                isProbing && deadlineNs - clock.getMonotonicNs() < PROBE_TIMEOUT_NS - MAX_PROBE_LATENCY_NS;
+        return connection != null && (isProbeOverdue || connection.getReceivedFrameCount() == frameCountAtTimeout);
     }
 
     boolean tracksClients() {

@@ -11,17 +11,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Retirement;
+import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +76,18 @@ class RetirementTest {
 
         assertThat(StateFixture.getResults(batch)).containsOnly(Result.ofRejected(Reason.UNKNOWN_INSTRUMENT));
         assertThat(state.getRows()).isEmpty();
+    }
+
+    @Test
+    void supersededExpiryOfARetiredInstrumentIsNotReversed() {
+        StateFixture upgraded = new StateFixture(1);
+        Expiry superseded = createExpiry(1, OPTION);
+        upgraded.requireApplied(superseded, createExpiry(0, OPTION), new Genesis(new UUID(1, 2), 0, 2));
+        upgraded.closeDatesBefore(1);
+        upgraded.requireApplied(createRetirement(1, OPTION));
+
+        upgraded.requireRejected(
+                new Reversal(createBackOfficeId(1, "undo"), superseded.id(), "mistake"), Reason.UNKNOWN_INSTRUMENT);
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.runtime.EventLoop;
+import io.ruthven.storage.file.CorruptFileException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -57,7 +58,13 @@ final class ChecksumAudit {
         if (!applier.isLoaded() || applier.getState().getPosition() < own.position()) {
             return;
         }
-        String confirmed = applier.getState().findChecksum(own.subject(), own.position());
+        String confirmed;
+        try {
+            confirmed = applier.getState().findChecksum(own.subject(), own.position());
+        } catch (CorruptFileException e) {
+            // The catalog is being repaired, and the next retry compares again.
+            return;
+        }
         if (confirmed == null || confirmed.equals(own.checksum())) {
             unconfirmed.remove(own);
         } else if (!confirmed.isEmpty()) {

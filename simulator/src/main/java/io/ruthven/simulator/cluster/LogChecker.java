@@ -64,7 +64,7 @@ final class LogChecker {
         }
     }
 
-    void checkAppliedEntry(RaftStatus replica, LogEntry entry, long position) {
+    void checkAppliedEntry(int replicaId, long replicaTerm, LogEntry entry, long position) {
         if (entry.index() == commits.size() + 1L) {
             if (entry.type() == EntryType.COMMAND) {
                 model.beginEntry();
@@ -72,7 +72,7 @@ final class LogChecker {
                         entry.payload(),
                         (buffer, offset, length, principal) -> applyCommands(new ByteReader(buffer, offset, length)));
             }
-            commits.add(new Commit(entry, replica.term(), model.getPosition()));
+            commits.add(new Commit(entry, replicaTerm, model.getPosition()));
             if (entry.index() % DURABILITY_CHECK_INTERVAL == 0) {
                 durability.checkCommit(entry);
             }
@@ -81,7 +81,7 @@ final class LogChecker {
         if (expected.entry().term() != entry.term()
                 || !Arrays.equals(expected.entry().payload(), entry.payload())
                 || expected.position() != position) {
-            throw new AssertionError("state machine safety: at index " + entry.index() + ", replica " + replica.nodeId()
+            throw new AssertionError("state machine safety: at index " + entry.index() + ", replica " + replicaId
                     + " applied term " + entry.term() + " up to position " + position + "; expected term "
                     + expected.entry().term() + ", the same payload and position " + expected.position());
         }

@@ -340,7 +340,15 @@ public final class SimulatedReplica {
             if (isLearner()) {
                 cluster.getLogChecker().checkLearnedEntry(entry);
             }
-            cluster.getLogChecker().checkAppliedEntry(Objects.requireNonNull(status), entry, position);
+            // A learner replays its own log before it reports any status.
+            cluster.getLogChecker()
+                    .checkAppliedEntry(
+                            id,
+                            isLearner() && status == null
+                                    ? entry.term()
+                                    : Objects.requireNonNull(status).term(),
+                            entry,
+                            position);
         }
 
         @Override

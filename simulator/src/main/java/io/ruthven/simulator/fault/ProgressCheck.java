@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
+import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.platform.Network;
 import io.ruthven.simulator.trace.Counter;
 import io.ruthven.simulator.workload.Workload;
@@ -69,8 +70,7 @@ public final class ProgressCheck {
             requireSuccess("a fill", submitFill(probe), MAX_LATENCY);
             requireSuccess("a read", probe.readPositions(1, 0, 0).thenApply(Optional::isPresent), MAX_LATENCY);
         }
-        requireSuccess(
-                "a cut", probe.createCut("progress").thenApply(Optional::isPresent), MAX_LATENCY.multipliedBy(3));
+        requireSuccess("a cut", createCut(probe), MAX_LATENCY.multipliedBy(3));
         undo.run();
         cluster.getTrace().countEvent(Counter.PROGRESS_VERIFIED);
     }
@@ -78,6 +78,13 @@ public final class ProgressCheck {
     private CompletableFuture<Boolean> submitFill(SimulatedClient probe) {
         return probe.submitCommand(workload.getGenerator().createFill())
                 .thenApply(result -> result.status() != Status.UNKNOWN || result.reason() == Reason.DATE_CLOSED);
+    }
+
+    /** The workload may release the cut before its download. */
+    private CompletableFuture<Boolean> createCut(SimulatedClient probe) {
+        ReferenceModel model = cluster.getModel();
+        return probe.createCut("progress")
+                .thenApply(cut -> cut.isPresent() || model.mayBeExpired(model.findCutPosition("progress")));
     }
 
     /** Returns the action that ends the fault. */

@@ -242,7 +242,7 @@ public final class ReferenceModel {
         } else if (command instanceof CloseDates close) {
             return closeDates(close);
         } else if (command instanceof MarksChunk chunk) {
-            return stageMarks(chunk.version());
+            return stageMarks(chunk);
         } else if (command instanceof CommitMarks commit) {
             return commitMarks(commit.version(), false);
         } else if (command instanceof CommitDatedMarks dated) {
@@ -290,12 +290,15 @@ public final class ReferenceModel {
         return true;
     }
 
-    private Result stageMarks(String version) {
-        Long committed = marksPositions.get(version);
+    private Result stageMarks(MarksChunk chunk) {
+        Long committed = marksPositions.get(chunk.version());
         if (committed != null) {
             return Result.ofDuplicate(committed);
         }
-        stagedMarksVersions.add(version);
+        if (chunk.marks().stream().anyMatch(mark -> book.retiredIds.contains(mark.instrumentId()))) {
+            return REJECTED;
+        }
+        stagedMarksVersions.add(chunk.version());
         return Result.ofApplied(position);
     }
 
@@ -344,9 +347,8 @@ public final class ReferenceModel {
         if (!marksVersionsByCut.containsKey(cutPosition) || releasedCuts.contains(cutPosition)) {
             pastCutRequests.put(cutPosition, position);
         }
-        // Version 1 deletes the checkpoint of a released cut, from which the history after it would be replayed.
-        boolean mayLackCheckpoint =
-                cutPosition <= lastVersion1Position && releasedCuts.contains(version1DeletedPosition);
+        // Once it has closed a date, version 1 can delete any segment, and each checkpoint without a cut.
+        boolean mayLackCheckpoint = cutPosition <= lastVersion1Position && version1DeletedPosition > 0;
         if (isRebuildable(cutPosition) && !mayLackCheckpoint) {
             releasedCuts.remove(cutPosition);
         } else if (!marksVersionsByCut.containsKey(cutPosition)) {

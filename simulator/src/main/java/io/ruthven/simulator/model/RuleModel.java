@@ -84,6 +84,7 @@ final class RuleModel implements Booking.Visitor, CorporateAction.ActionVisitor 
         Book.require(!book.isClosed(originalId) && !book.reversedIds.contains(originalId));
         Book.require(!(original.booking() instanceof Reversal || original.booking() instanceof Retirement));
         if (original.booking() instanceof CorporateAction action) {
+            book.requireInstrument(action.instrumentId());
             book.requireUndoable(action.instrumentId(), original.position(), originalId.tradeDate());
         }
         if (original.booking() instanceof Expiry expiry && expiry.delivery() != null) {

@@ -30,8 +30,7 @@ public final class Network {
     private final long typicalLatencyNs;
     private final Map<String, Listener> listeners = new HashMap<>();
     private final Set<String> unpoweredHosts = new HashSet<>();
-    private final Map<String, Long> bytesPerSecondByHost = new HashMap<>();
-    private final Map<String, Long> busyUntilNsByHost = new HashMap<>();
+    private final Map<String, LimitedLink> limitedLinks = new HashMap<>();
     private final List<Runnable> retransmissions = new ArrayList<>();
     private BiPredicate<String, String> blockedLinks = (sender, recipient) -> false;
     private FrameInterceptor interceptor = FrameInterceptor.NONE;
@@ -60,25 +59,24 @@ public final class Network {
 
     /** Limits what {@code host} sends on all its connections together. */
     public void limitBandwidth(String host, long bytesPerSecond) {
-        bytesPerSecondByHost.put(host, bytesPerSecond);
+        limitedLinks.computeIfAbsent(host, key -> new LimitedLink(scheduler)).setBytesPerSecond(bytesPerSecond);
     }
 
     public void removeBandwidthLimit(String host) {
-        bytesPerSecondByHost.remove(host);
-        busyUntilNsByHost.remove(host);
+        LimitedLink link = limitedLinks.remove(host);
+        if (link != null) {
+            link.releasePackets();
+        }
     }
 
     /** Runs {@code departure} once the link of {@code host} has transmitted {@code byteCount} more bytes. */
     void transmitBytes(String host, int byteCount, Runnable departure) {
-        Long bytesPerSecond = bytesPerSecondByHost.get(host);
-        if (bytesPerSecond == null) {
+        LimitedLink link = limitedLinks.get(host);
+        if (link == null) {
             departure.run();
-            return;
+        } else {
+            link.addPacket(byteCount, departure);
         }
-        long endNs = Math.max(scheduler.getNowNs(), busyUntilNsByHost.getOrDefault(host, 0L))
-                + byteCount * 1_000_000_000L / bytesPerSecond;
-        busyUntilNsByHost.put(host, endNs);
-        scheduler.scheduleEvent(endNs - scheduler.getNowNs(), departure);
     }
 
     FrameInterceptor getInterceptor() {

@@ -78,6 +78,8 @@ final class ActionRules {
 
     /** Rejects the reversal of the action at {@code position} if a later action has used its result. */
     void checkReversal(CorporateAction action, long position) {
+        // Retiring an instrument discards the later actions that would forbid the reversal.
+        context.requireInstrument(action.instrumentId());
         context.rejectIfSuperseded(action.instrumentId(), position, action.id().getEpochDay());
         Expiry.Delivery delivery = action instanceof Expiry expiry ? expiry.delivery() : null;
         if (delivery != null) {

@@ -20,6 +20,10 @@ final class ExtentIndex {
 
     private static final class SegmentState {
         final Segment segment;
+
+        /** Includes the truncated batches, which recovery also reads. */
+        final List<Extent> extents = new ArrayList<>();
+
         long baseIndex;
         int blockCount;
         boolean corrupt;
@@ -30,6 +34,15 @@ final class ExtentIndex {
         SegmentState(Segment segment, long baseIndex) {
             this.segment = segment;
             this.baseIndex = baseIndex;
+        }
+
+        /** Adds {@code extent}, or replaces the one that it extends. */
+        void putLastExtent(Extent extent) {
+            if (extent.firstBlock < blockCount) {
+                extents.remove(extents.size() - 1);
+            }
+            extents.add(extent);
+            blockCount = extent.endBlock;
         }
     }
 
@@ -62,12 +75,12 @@ final class ExtentIndex {
                 fingerprint = last.fingerprint;
             }
         }
-        state.blockCount = endBlock;
+
         lastIndex = batch.getLastIndex();
-        extentsByPreviousIndex.put(
-                previousIndex,
-                new Extent(
-                        segment, firstBlock, endBlock, previousIndex, lastIndex, batch.extendFingerprint(fingerprint)));
+        Extent extent = new Extent(
+                segment, firstBlock, endBlock, previousIndex, lastIndex, batch.extendFingerprint(fingerprint));
+        extentsByPreviousIndex.put(previousIndex, extent);
+        state.putLastExtent(extent);
     }
 
     synchronized @Nullable Extent findExtent(long index) {
@@ -76,7 +89,7 @@ final class ExtentIndex {
     }
 
     synchronized List<Extent> listExtents() {
-        return List.copyOf(extentsByPreviousIndex.values());
+        return segments.stream().flatMap(state -> state.extents.stream()).toList();
     }
 
     /** Returns the index before the first segment's entries, or 0 without a segment. */

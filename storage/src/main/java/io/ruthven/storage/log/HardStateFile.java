@@ -28,7 +28,7 @@ final class HardStateFile {
 
     private final byte[] buffer = new byte[BLOCK_COUNT * BLOCK_BYTES];
     private final DataFile file;
-    private long generation;
+    private volatile long generation;
     private int formatVersion = 1;
     private @Nullable HardState hardState;
     private long compactedIndex;
@@ -71,10 +71,11 @@ final class HardStateFile {
     /** A release that does not support {@code newFormatVersion} refuses the data directory from then on. */
     synchronized void saveHardState(HardState newHardState, int newFormatVersion) {
         formatVersion = newFormatVersion;
-        ByteWriter writer = new ByteWriter().writeLong(generation + 1);
+        long nextGeneration = generation + 1;
+        ByteWriter writer = new ByteWriter().writeLong(nextGeneration);
         newHardState.encode(writer);
         writer.writeLong(compactedIndex);
-        long firstBlock = (generation + 1) % 2 * COPY_COUNT;
+        long firstBlock = nextGeneration % 2 * COPY_COUNT;
         for (int i = 0; i < COPY_COUNT; i++) {
             System.arraycopy(writer.getArray(), 0, buffer, i * BLOCK_BYTES, writer.getLength());
             Blocks.writeTrailer(
@@ -82,7 +83,7 @@ final class HardStateFile {
         }
         file.write(firstBlock * BLOCK_BYTES, buffer, 0, COPY_COUNT * BLOCK_BYTES);
         file.sync();
-        generation++;
+        generation = nextGeneration;
         hardState = newHardState;
     }
 
@@ -91,7 +92,13 @@ final class HardStateFile {
         byte[] blocks = new byte[BLOCK_COUNT * BLOCK_BYTES];
         file.readOrZero(0, blocks, 0, blocks.length);
         return IntStream.range(0, BLOCK_COUNT)
-                .allMatch(index -> Blocks.isValid(blocks, index * BLOCK_BYTES, Blocks.HARD_STATE, index, NAME));
+                .allMatch(index -> Blocks.isValid(blocks, index * BLOCK_BYTES, Blocks.HARD_STATE, index, NAME)
+                        && Bytes.getLong(blocks, index * BLOCK_BYTES) == getGeneration(index / COPY_COUNT));
+    }
+
+    /** Returns the generation of the last update of {@code slot}. */
+    private long getGeneration(int slot) {
+        return generation - (generation + slot) % 2;
     }
 
     private void readNewestCopy() {

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Damage that leaves every block's checksum valid. A segment holds 8 entries. */
+/** Damage that the checksums of the entries' blocks do not reveal. A segment holds 8 entries. */
 class LogDamageTest {
     private final LogFixture fixture = createWithEntries(1, 30);
 
@@ -71,6 +71,32 @@ class LogDamageTest {
 
         assertThat(fixture.log.getHardState().damaged()).isTrue();
         assertThat(new LogReader(fixture.directory).getCorruption()).isNotNull();
+    }
+
+    @Test
+    void scrubReadsTruncatedBatches() {
+        fixture.log.truncateAfter(24);
+        fixture.appendDurably(1);
+        fixture.directory.replaceBlock(formatSegmentName(4), 4, null);
+
+        assertThat(fixture.log.scrubEntries(IoPacer.UNPACED)).isFalse();
+    }
+
+    @Test
+    void scrubReplacesStaleCopyOfTheHardState() {
+        byte[] block = new byte[DataFile.BLOCK_BYTES];
+        fixture.directory.openFile(HardStateFile.NAME).read(2L * block.length, block, 0, block.length);
+        for (int term = 2; term <= 3; term++) {
+            fixture.log.saveHardState(LogFixture.createHardState(term));
+            fixture.runAllTasks();
+        }
+        fixture.directory.replaceBlock(HardStateFile.NAME, 2, block);
+        fixture.log.scrubEntries(IoPacer.UNPACED);
+        fixture.runAllTasks();
+        fixture.directory.replaceBlock(HardStateFile.NAME, 3, null);
+        fixture.reopenLog();
+
+        assertThat(fixture.log.getHardState().term()).isEqualTo(3);
     }
 
     @Test
