@@ -141,7 +141,8 @@ final class Follower implements Role {
         }
         long delayNs = rank * settings.getTickIntervalNs();
         if (!leaderDisconnected && voters.getCount() > 1) {
-            delayNs += getElectionTimeoutNs() + jitterNs;
+            // The followers of one leader lose it at the same instant, so jitter would only disturb their order.
+            delayNs += getElectionTimeoutNs() + (leaderSlot == NO_SLOT ? jitterNs : 0);
         }
         return context.isRestoringState() ? delayNs + settings.electionTimeoutNs() : delayNs;
     }

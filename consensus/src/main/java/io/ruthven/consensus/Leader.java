@@ -91,7 +91,7 @@ final class Leader implements Role {
     boolean isUnanswered() {
         long silenceNs =
                 context.getRunningTimeNs() - QuorumTracker.selectHighest(lastMessageNs, context.voters.getMajority());
-        return silenceNs > 2 * context.settings.heartbeatIntervalNs() + context.settings.getTickIntervalNs();
+        return silenceNs > context.settings.getUnansweredTimeoutNs();
     }
 
     long getRound() {

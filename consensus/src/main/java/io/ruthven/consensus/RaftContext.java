@@ -109,7 +109,7 @@ final class RaftContext {
     long getUnansweredNs(int slot) {
         return slot == VoterSet.NO_SLOT || unansweredSinceNs[slot] == Long.MAX_VALUE
                 ? 0
-                : runningTimeNs - unansweredSinceNs[slot] + 2 * settings.heartbeatIntervalNs();
+                : runningTimeNs - unansweredSinceNs[slot] + settings.getUnansweredTimeoutNs();
     }
 
     boolean isDiskStalled() {

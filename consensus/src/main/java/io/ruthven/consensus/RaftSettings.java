@@ -41,6 +41,11 @@ public record RaftSettings(
         return heartbeatIntervalNs / 2;
     }
 
+    /** Returns the silence of its quorum after which a leader tells the followers: two heartbeats and a tick. */
+    long getUnansweredTimeoutNs() {
+        return 2 * heartbeatIntervalNs + getTickIntervalNs();
+    }
+
     public RaftSettings withByteLimits(int newMaxAppendBytes, int newMaxInFlightBytes) {
         return new RaftSettings(
                 heartbeatIntervalNs,

@@ -134,7 +134,7 @@ class ElectionTest extends ThreeVoterFixture {
             return b.node.isLeader() || c.node.isLeader();
         });
 
-        assertThat(elapsedMs).isLessThan(200);
+        assertThat(elapsedMs).isLessThan(155);
         cluster.commitEntries(1);
         cluster.runForMillis(1000);
         assertThat(a.node.isLeader()).isFalse();
