@@ -45,7 +45,7 @@ final class QuerySender {
     private int sessionIndex;
     private int avoidedLeaderId;
     private long lastFailureNs;
-    private long lastStreamReadIndexNs;
+    private long lastStreamReadIndexNs; private boolean hasStreamProbeSucceeded = true;
     private long lastReadPosition;
     private long fastestReadNs = Long.MAX_VALUE;
 
@@ -181,21 +181,25 @@ final class QuerySender {
 
     private void sendRead(Attempt attempt, RequestConnection connection, Watermark minimum) {
         Query query = attempt.pending.query;
-        ReadBarrier barrier = new ReadBarrier(minimum, !hasReadIndex || claimReadIndex(query));
+        ReadBarrier barrier = new ReadBarrier(minimum, !hasReadIndex || claimReadIndex(query, connection));
         connection.send(new Request.Read(barrier, query), response -> onResponse(attempt, response));
     }
 
-    /** A change stream needs a read index only to detect that its replica is isolated or behind. */
-    private boolean claimReadIndex(Query query) {
+    /**
+ * A change stream needs a read index only to detect that its replica is isolated or behind. It probes for one on the side,
+ * because a distant replica takes a round trip, and waits for one only if the last probe has not succeeded.
+ */
+ private boolean claimReadIndex(Query query, RequestConnection connection) {
         if (!(query instanceof Query.Changes)) {
             return !(query instanceof Query.Positions);
         }
         long nowNs = clock.getMonotonicNs();
-        boolean isDue = nowNs - lastStreamReadIndexNs >= STREAM_READ_INDEX_INTERVAL_NS;
-        if (isDue) {
-            lastStreamReadIndexNs = nowNs;
-        }
-        return isDue;
+        if (nowNs - lastStreamReadIndexNs < STREAM_READ_INDEX_INTERVAL_NS) { return false; }
+ lastStreamReadIndexNs = nowNs;
+ boolean mustWait = !hasStreamProbeSucceeded;
+ hasStreamProbeSucceeded = false;
+ connection.send(new Request.Read(new ReadBarrier(Watermark.NONE, true), new Query.Empty()), response -> hasStreamProbeSucceeded = response instanceof Response.Answer);
+ return mustWait;
     }
 
     /** Prefers a replica that knows a leader, because another may be partitioned, and then one that is not slow. */
@@ -282,7 +286,7 @@ final class QuerySender {
     private void leaveSession(ReplicaSession session) {
         sessionIndex = sessions.getSessions().indexOf(session) + 1;
         lastFailureNs = clock.getMonotonicNs();
-        lastStreamReadIndexNs = lastFailureNs - STREAM_READ_INDEX_INTERVAL_NS;
+        lastStreamReadIndexNs = lastFailureNs - STREAM_READ_INDEX_INTERVAL_NS; hasStreamProbeSucceeded = false;
     }
 
     private void failQuery(PendingQuery pending, Failure failure) {

@@ -1,5 +1,6 @@
 package io.ruthven.simulator;
 
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.ClientSettings;
@@ -175,7 +176,23 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
     }
 
     @Test
-    void learnerForwardsOnlyCuts() {
+ void lossOfBothRootsSendsFewLearnersToTheVoters() {
+   List<SimulatedReplica> others = cluster.addLearners(6);
+   cluster.runFor(FAILOVER_BOUND);
+   List.of(l, m).forEach(SimulatedReplica::kill);
+
+   Set<SimulatedReplica> fedByVoters = new HashSet<>();
+   for (int step = 0; step < 60; step++) {
+     cluster.runFor(FAILOVER_BOUND.dividedBy(60));
+     others.stream().filter(learner -> learner.getSourceId() != 0 && learner.getSourceId() < l.getId()).forEach(fedByVoters::add);
+   }
+
+   assertThat(fedByVoters).hasSizeLessThanOrEqualTo(1);
+   assertThat(others).allMatch(learner -> isReadAnswered(cluster, learner));
+   List.of(l, m).forEach(SimulatedReplica::start);
+ }
+
+ @Test void learnerForwardsOnlyCuts() {
         SimulatedClient client = startPinnedClient(cluster, n);
 
         assertThat(List.of(scenario.createFill(), new Checkpoint()))

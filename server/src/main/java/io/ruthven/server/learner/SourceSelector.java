@@ -23,7 +23,8 @@ final class SourceSelector {
     private static final long RETRY_DELAY_NS_PER_CANDIDATE = 50_000_000;
     private static final long IMPROVEMENT_INTERVAL_NS = 1_000_000_000;
 
-    private static final long DEMOTION_NS = 30_000_000_000L;
+    private static final long PARENT_TIMEOUT_NS_PER_RANK = 500_000_000;
+ private static final long DEMOTION_NS = 30_000_000_000L;
 
     private record Demotion(Integer sourceId, SourceSession.FeedFault fault, long endNs) {}
 
@@ -37,7 +38,7 @@ final class SourceSelector {
 
     private @Nullable SourceSession source;
     private int leaderId;
-    private long nextProbeNs;
+    private long sourceLostNs; private long nextProbeNs;
     private long nextRoundNs;
 
     SourceSelector(Sequencer.Environment environment, Supplier<@Nullable UUID> clusterId) {
@@ -47,7 +48,7 @@ final class SourceSelector {
                 .filter(learner -> learner.getId() == environment.replicaId())
                 .findFirst()
                 .orElseThrow();
-        restartRound(environment.platform().getClock().getMonotonicNs());
+        sourceLostNs = environment.platform().getClock().getMonotonicNs(); restartRound(sourceLostNs);
     }
 
     /** Returns why each voter failed as a source. */
@@ -65,8 +66,7 @@ final class SourceSelector {
                 if (fault != null) {
                     demotions.add(new Demotion(source.getSourceId(), fault, nowNs + DEMOTION_NS));
                 }
-                source = null;
-                restartRound(nowNs);
+                source = null; sourceLostNs = nowNs; restartRound(nowNs);
             } else {
                 recordLeader(source, nowNs);
             }
@@ -108,6 +108,7 @@ final class SourceSelector {
         if (candidateIds.isEmpty() && nowNs - nextRoundNs >= 0) {
             demotions.removeIf(demotion -> nowNs - demotion.endNs >= 0);
             candidateIds.addAll(source == null ? listSources() : listBetterSources(source));
+ restrictToParents(nowNs);
             nextRoundNs = nowNs
                     + (source == null ? candidateIds.size() * RETRY_DELAY_NS_PER_CANDIDATE : IMPROVEMENT_INTERVAL_NS);
         }
@@ -123,7 +124,18 @@ final class SourceSelector {
         }
     }
 
-    private boolean isBetter(SourceSession probe, SourceSession current) {
+    /**
+ * When a burst or a failure near the root delays a whole tree, its learners must not all turn to the voters. Each waits in
+ * proportion to its rank, so the first becomes a root and the others find it.
+ */
+ private void restrictToParents(long nowNs) {
+ List<Integer> parentIds = new ArrayList<>(SourceOrder.listParents(own, environment.config().getLearners()));
+ boolean isWaiting = nowNs - sourceLostNs < parentIds.size() * PARENT_TIMEOUT_NS_PER_RANK;
+ demotions.stream().filter(demotion -> demotion.fault == SourceSession.FeedFault.SILENT).forEach(demotion -> parentIds.remove(demotion.sourceId));
+ if (!parentIds.isEmpty() && (source == null ? isWaiting : parentIds.contains(source.getSourceId()))) { candidateIds.retainAll(parentIds); }
+ }
+
+ private boolean isBetter(SourceSession probe, SourceSession current) {
         return !probe.getNotice().isSlow() && listBetterSources(current).contains(probe.getSourceId());
     }
 
