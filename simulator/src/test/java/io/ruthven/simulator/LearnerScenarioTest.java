@@ -1,5 +1,6 @@
 package io.ruthven.simulator;
 
+import io.ruthven.client.changes.LiveBook;
 import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -190,6 +191,26 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
    assertThat(fedByVoters).hasSizeLessThanOrEqualTo(1);
    assertThat(others).allMatch(learner -> isReadAnswered(cluster, learner));
    List.of(l, m).forEach(SimulatedReplica::start);
+ }
+
+ @Test
+ void liveBookOfASiteEqualsACutAfterFailover() {
+   SimulatedClient client = cluster.startClient(SITE);
+   Cut firstCut = cluster.awaitResult(client.createCut("first")).orElseThrow();
+   List<Long> reloadPositions = new ArrayList<>();
+   LiveBook book = LiveBook.start(client.getUncheckedClient(), firstCut, Runnable::run, new LiveBook.Listener() {
+      @Override public void onReload(long position) { reloadPositions.add(position); } }, cluster::awaitResult);
+   for (SimulatedReplica replica : List.of(a, l, m, n)) {
+     replica.losePower();
+     scenario.commitFills(20);
+     long position = cluster.getModel().getPosition();
+     cluster.runUntil("the live book", () -> book.getPosition() >= position);
+     replica.start();
+   }
+
+   Cut cut = cluster.awaitResult(book.createCut("last", ""));
+   assertThat(cut.getChecksum()).isEqualTo(cluster.awaitResult(scenario.client.fetchCut(cut.getPosition())).orElseThrow().getChecksum());
+   assertThat(reloadPositions).isEmpty();
  }
 
  @Test void learnerForwardsOnlyCuts() {

@@ -1,5 +1,8 @@
 package io.ruthven.cli.security;
 
+import io.ruthven.cli.local.LocalReplica;
+import io.ruthven.cli.local.LocalCluster;
+import java.nio.file.Files;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
@@ -68,7 +71,11 @@ public final class LearnerCommand {
 
         @Override
         protected ExitStatus runCommand() throws IOException {
-            LearnerRegistration.removeLearner(configFile, id);
+            Path directory = configFile.resolveSibling(".");
+ // Afterwards 'local stop' would no longer know the process.
+ LocalReplica process = LocalCluster.existsIn(directory) && Files.exists(directory.resolve("replica-" + id + ".pid")) ? LocalCluster.open(directory).getReplica(id) : null;
+ LearnerRegistration.removeLearner(configFile, id);
+ if (process != null) { process.stop(); }
             printResult(describeChange(id, configFile));
             return ExitStatus.SUCCESS;
         }

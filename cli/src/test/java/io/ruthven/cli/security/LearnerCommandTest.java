@@ -51,7 +51,7 @@ class LearnerCommandTest {
             fixture.runJson("learner", "remove", LEARNER_ID);
             assertThat(fixture.runJson("credential", "list").findValuesAsString("role"))
                     .doesNotContain("learner");
-            fixture.getCluster().getReplica(LEARNER_ID).stop();
+            assertThat(fixture.getCluster().getReplica(LEARNER_ID).isRunning()).isFalse();
             fixture.runJson("learner", "add", "--address", address, "--id", 7, "--site", "london");
 
             try (LocalCluster extended = LocalCluster.open(configFile.resolveSibling("."))) {
