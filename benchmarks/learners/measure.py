@@ -15,6 +15,10 @@ ROOT = SOURCES.parents[1]
 LOAD_SECONDS = 25
 WARM_UP_SECONDS = 25
 DRAIN_SECONDS = 5
+JVM_OPTIONS = {
+    "Fills.java": [f"@{ROOT}/bin/jvm/server.options"],
+    "Consumers.java": ["-XX:+UseParallelGC", "-Xmx4g", "-Xmn2g", "-Druthven.tls.native=true"],
+}
 
 
 def parse_options():
@@ -45,8 +49,7 @@ def start_process(stack, *command):
 
 
 def start_java(stack, options, source_name, *arguments):
-    command = ["java", f"@{ROOT}/bin/jvm/common.options", f"@{ROOT}/bin/jvm/server.options"]
-    command += ["-cp", options.libraries / "*"]
+    command = ["java", f"@{ROOT}/bin/jvm/common.options", *JVM_OPTIONS[source_name], "-cp", options.libraries / "*"]
     return start_process(stack, *command, SOURCES / source_name, options.config, *arguments)
 
 
@@ -86,6 +89,7 @@ def run_phase(options, phase_index, start_time, replicas):
     phase = options.phases[phase_index]
     end_time = start_time + options.seconds
     with contextlib.ExitStack() as stack:
+        sleep_until(start_time - WARM_UP_SECONDS)
         consumers = None
         if options.learners and phase in ("cuts", "streams"):
             arguments = [phase, options.consumers, int(start_time * 1000), int(end_time * 1000), *options.learners]

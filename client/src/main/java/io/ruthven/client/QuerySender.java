@@ -45,7 +45,8 @@ final class QuerySender {
     private int sessionIndex;
     private int avoidedLeaderId;
     private long lastFailureNs;
-    private long lastStreamReadIndexNs; private boolean hasStreamProbeSucceeded = true;
+    private long lastStreamReadIndexNs;
+    private boolean hasStreamProbeSucceeded = true;
     private long lastReadPosition;
     private long fastestReadNs = Long.MAX_VALUE;
 
@@ -186,20 +187,24 @@ final class QuerySender {
     }
 
     /**
- * A change stream needs a read index only to detect that its replica is isolated or behind. It probes for one on the side,
- * because a distant replica takes a round trip, and waits for one only if the last probe has not succeeded.
- */
- private boolean claimReadIndex(Query query, RequestConnection connection) {
+     * A change stream needs a read index only to detect that its replica is isolated or behind. It probes for one on the side,
+     * because a distant replica takes a round trip, and waits for one only if the last probe has not succeeded.
+     */
+    private boolean claimReadIndex(Query query, RequestConnection connection) {
         if (!(query instanceof Query.Changes)) {
             return !(query instanceof Query.Positions);
         }
         long nowNs = clock.getMonotonicNs();
-        if (nowNs - lastStreamReadIndexNs < STREAM_READ_INDEX_INTERVAL_NS) { return false; }
- lastStreamReadIndexNs = nowNs;
- boolean mustWait = !hasStreamProbeSucceeded;
- hasStreamProbeSucceeded = false;
- connection.send(new Request.Read(new ReadBarrier(Watermark.NONE, true), new Query.Empty()), response -> hasStreamProbeSucceeded = response instanceof Response.Answer);
- return mustWait;
+        if (nowNs - lastStreamReadIndexNs < STREAM_READ_INDEX_INTERVAL_NS) {
+            return false;
+        }
+        lastStreamReadIndexNs = nowNs;
+        boolean mustWait = !hasStreamProbeSucceeded;
+        hasStreamProbeSucceeded = false;
+        connection.send(
+                new Request.Read(new ReadBarrier(Watermark.NONE, true), new Query.Empty()),
+                response -> hasStreamProbeSucceeded = response instanceof Response.Answer);
+        return mustWait;
     }
 
     /** Prefers a replica that knows a leader, because another may be partitioned, and then one that is not slow. */
@@ -286,7 +291,8 @@ final class QuerySender {
     private void leaveSession(ReplicaSession session) {
         sessionIndex = sessions.getSessions().indexOf(session) + 1;
         lastFailureNs = clock.getMonotonicNs();
-        lastStreamReadIndexNs = lastFailureNs - STREAM_READ_INDEX_INTERVAL_NS; hasStreamProbeSucceeded = false;
+        lastStreamReadIndexNs = lastFailureNs - STREAM_READ_INDEX_INTERVAL_NS;
+        hasStreamProbeSucceeded = false;
     }
 
     private void failQuery(PendingQuery pending, Failure failure) {

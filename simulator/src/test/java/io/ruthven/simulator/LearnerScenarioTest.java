@@ -1,10 +1,9 @@
 package io.ruthven.simulator;
 
-import io.ruthven.client.changes.LiveBook;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.ClientSettings;
+import io.ruthven.client.changes.LiveBook;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CreateCut;
@@ -20,6 +19,7 @@ import io.ruthven.storage.file.MemoryDirectory;
 import io.ruthven.storage.log.LogReader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -177,43 +177,58 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
     }
 
     @Test
- void lossOfBothRootsSendsFewLearnersToTheVoters() {
-   List<SimulatedReplica> others = cluster.addLearners(6);
-   cluster.runFor(FAILOVER_BOUND);
-   List.of(l, m).forEach(SimulatedReplica::kill);
+    void lossOfBothRootsSendsFewLearnersToTheVoters() {
+        List<SimulatedReplica> others = cluster.addLearners(6);
+        cluster.runFor(FAILOVER_BOUND);
+        List.of(l, m).forEach(SimulatedReplica::kill);
 
-   Set<SimulatedReplica> fedByVoters = new HashSet<>();
-   for (int step = 0; step < 60; step++) {
-     cluster.runFor(FAILOVER_BOUND.dividedBy(60));
-     others.stream().filter(learner -> learner.getSourceId() != 0 && learner.getSourceId() < l.getId()).forEach(fedByVoters::add);
-   }
+        Set<SimulatedReplica> fedByVoters = new HashSet<>();
+        for (int step = 0; step < 60; step++) {
+            cluster.runFor(FAILOVER_BOUND.dividedBy(60));
+            others.stream()
+                    .filter(learner -> learner.getSourceId() != 0 && learner.getSourceId() < l.getId())
+                    .forEach(fedByVoters::add);
+        }
 
-   assertThat(fedByVoters).hasSizeLessThanOrEqualTo(1);
-   assertThat(others).allMatch(learner -> isReadAnswered(cluster, learner));
-   List.of(l, m).forEach(SimulatedReplica::start);
- }
+        assertThat(fedByVoters).hasSizeLessThanOrEqualTo(1);
+        assertThat(others).allMatch(learner -> isReadAnswered(cluster, learner));
+        List.of(l, m).forEach(SimulatedReplica::start);
+    }
 
- @Test
- void liveBookOfASiteEqualsACutAfterFailover() {
-   SimulatedClient client = cluster.startClient(SITE);
-   Cut firstCut = cluster.awaitResult(client.createCut("first")).orElseThrow();
-   List<Long> reloadPositions = new ArrayList<>();
-   LiveBook book = LiveBook.start(client.getUncheckedClient(), firstCut, Runnable::run, new LiveBook.Listener() {
-      @Override public void onReload(long position) { reloadPositions.add(position); } }, cluster::awaitResult);
-   for (SimulatedReplica replica : List.of(a, l, m, n)) {
-     replica.losePower();
-     scenario.commitFills(20);
-     long position = cluster.getModel().getPosition();
-     cluster.runUntil("the live book", () -> book.getPosition() >= position);
-     replica.start();
-   }
+    @Test
+    void liveBookOfASiteEqualsACutAfterFailover() {
+        SimulatedClient client = cluster.startClient(SITE);
+        Cut firstCut = cluster.awaitResult(client.createCut("first")).orElseThrow();
+        List<Long> reloadPositions = new ArrayList<>();
+        LiveBook book = LiveBook.start(
+                client.getUncheckedClient(),
+                firstCut,
+                Runnable::run,
+                new LiveBook.Listener() {
+                    @Override
+                    public void onReload(long position) {
+                        reloadPositions.add(position);
+                    }
+                },
+                cluster::awaitResult);
+        for (SimulatedReplica replica : List.of(a, l, m, n)) {
+            replica.losePower();
+            scenario.commitFills(20);
+            long position = cluster.getModel().getPosition();
+            cluster.runUntil("the live book", () -> book.getPosition() >= position);
+            replica.start();
+        }
 
-   Cut cut = cluster.awaitResult(book.createCut("last", ""));
-   assertThat(cut.getChecksum()).isEqualTo(cluster.awaitResult(scenario.client.fetchCut(cut.getPosition())).orElseThrow().getChecksum());
-   assertThat(reloadPositions).isEmpty();
- }
+        Cut cut = cluster.awaitResult(book.createCut("last", ""));
+        assertThat(cut.getChecksum())
+                .isEqualTo(cluster.awaitResult(scenario.client.fetchCut(cut.getPosition()))
+                        .orElseThrow()
+                        .getChecksum());
+        assertThat(reloadPositions).isEmpty();
+    }
 
- @Test void learnerForwardsOnlyCuts() {
+    @Test
+    void learnerForwardsOnlyCuts() {
         SimulatedClient client = startPinnedClient(cluster, n);
 
         assertThat(List.of(scenario.createFill(), new Checkpoint()))

@@ -1,16 +1,16 @@
 package io.ruthven.cli.security;
 
-import io.ruthven.cli.local.LocalReplica;
-import io.ruthven.cli.local.LocalCluster;
-import java.nio.file.Files;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
+import io.ruthven.cli.local.LocalCluster;
+import io.ruthven.cli.local.LocalReplica;
 import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.server.security.LearnerRegistration;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -72,10 +72,15 @@ public final class LearnerCommand {
         @Override
         protected ExitStatus runCommand() throws IOException {
             Path directory = configFile.resolveSibling(".");
- // Afterwards 'local stop' would no longer know the process.
- LocalReplica process = LocalCluster.existsIn(directory) && Files.exists(directory.resolve("replica-" + id + ".pid")) ? LocalCluster.open(directory).getReplica(id) : null;
- LearnerRegistration.removeLearner(configFile, id);
- if (process != null) { process.stop(); }
+            // Afterwards 'local stop' would no longer know the process.
+            LocalReplica process =
+                    LocalCluster.existsIn(directory) && Files.exists(directory.resolve("replica-" + id + ".pid"))
+                            ? LocalCluster.open(directory).getReplica(id)
+                            : null;
+            LearnerRegistration.removeLearner(configFile, id);
+            if (process != null) {
+                process.stop();
+            }
             printResult(describeChange(id, configFile));
             return ExitStatus.SUCCESS;
         }

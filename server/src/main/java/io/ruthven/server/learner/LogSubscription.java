@@ -80,7 +80,7 @@ final class LogSubscription {
             awaitedIndex = readIndex;
             awaitedSinceNs = nowNs;
         } else if (nowNs - awaitedSinceNs > MAX_DELAY_NS) {
-            source.closeForFeed(SourceSession.FeedFault.SLOW);
+            source.reportFeedFault(SourceSession.FeedFault.SLOW);
         }
     }
 
@@ -92,10 +92,10 @@ final class LogSubscription {
             return;
         }
         if (current.frameCount == previous.frameCount && current.partialByteCount == previous.partialByteCount) {
-            source.closeForFeed(SourceSession.FeedFault.SILENT);
+            source.reportFeedFault(SourceSession.FeedFault.SILENT);
         } else if (copy.getLastIndex() < previous.readIndex
                 && current.missingEntryCount >= previous.missingEntryCount) {
-            source.closeForFeed(SourceSession.FeedFault.SLOW);
+            source.reportFeedFault(SourceSession.FeedFault.SLOW);
         }
     }
 

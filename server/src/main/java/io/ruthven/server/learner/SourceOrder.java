@@ -23,7 +23,8 @@ final class SourceOrder {
      */
     static List<Integer> listSources(
             LearnerAddress own, List<LearnerAddress> learners, List<Integer> voterIds, int leaderId) {
-        int rank = listLowerIds(own, learners).size(); Set<Integer> sourceIds = new LinkedHashSet<>(listParents(own, learners));
+        int rank = listLowerIds(own, learners).size();
+        Set<Integer> sourceIds = new LinkedHashSet<>(listParents(own, learners));
         sourceIds.addAll(
                 rotateLeft(voterIds.stream().filter(id -> id != leaderId).toList(), rank));
         sourceIds.addAll(voterIds);
@@ -33,18 +34,23 @@ final class SourceOrder {
     }
 
     /** Returns the parent and then the site's other learners with lower IDs; none for a root. */
- static List<Integer> listParents(LearnerAddress own, List<LearnerAddress> learners) {
- List<Integer> lowerIds = listLowerIds(own, learners);
- return lowerIds.size() < ROOT_COUNT ? List.of() : rotateLeft(lowerIds, (lowerIds.size() - ROOT_COUNT) / CHILD_COUNT); }
+    static List<Integer> listParents(LearnerAddress own, List<LearnerAddress> learners) {
+        List<Integer> lowerIds = listLowerIds(own, learners);
+        return lowerIds.size() < ROOT_COUNT
+                ? List.of()
+                : rotateLeft(lowerIds, (lowerIds.size() - ROOT_COUNT) / CHILD_COUNT);
+    }
 
- private static List<Integer> rotateLeft(List<Integer> ids, int distance) {
+    private static List<Integer> rotateLeft(List<Integer> ids, int distance) {
         List<Integer> rotated = new ArrayList<>(ids);
         Collections.rotate(rotated, -distance);
         return rotated;
     }
 
-private static List<Integer> listLowerIds(LearnerAddress own, List<LearnerAddress> learners) { return learners.stream()
+    private static List<Integer> listLowerIds(LearnerAddress own, List<LearnerAddress> learners) {
+        return learners.stream()
                 .filter(learner -> learner.site().equals(own.site()) && learner.getId() < own.getId())
                 .map(LearnerAddress::getId)
-                .toList();}
+                .toList();
+    }
 }

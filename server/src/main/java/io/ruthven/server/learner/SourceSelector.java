@@ -24,7 +24,7 @@ final class SourceSelector {
     private static final long IMPROVEMENT_INTERVAL_NS = 1_000_000_000;
 
     private static final long PARENT_TIMEOUT_NS_PER_RANK = 500_000_000;
- private static final long DEMOTION_NS = 30_000_000_000L;
+    private static final long DEMOTION_NS = 30_000_000_000L;
 
     private record Demotion(Integer sourceId, SourceSession.FeedFault fault, long endNs) {}
 
@@ -38,7 +38,8 @@ final class SourceSelector {
 
     private @Nullable SourceSession source;
     private int leaderId;
-    private long sourceLostNs; private long nextProbeNs;
+    private long sourceLostNs;
+    private long nextProbeNs;
     private long nextRoundNs;
 
     SourceSelector(Sequencer.Environment environment, Supplier<@Nullable UUID> clusterId) {
@@ -48,7 +49,8 @@ final class SourceSelector {
                 .filter(learner -> learner.getId() == environment.replicaId())
                 .findFirst()
                 .orElseThrow();
-        sourceLostNs = environment.platform().getClock().getMonotonicNs(); restartRound(sourceLostNs);
+        sourceLostNs = environment.platform().getClock().getMonotonicNs();
+        restartRound(sourceLostNs);
     }
 
     /** Returns why each voter failed as a source. */
@@ -61,12 +63,11 @@ final class SourceSelector {
     SourceSession selectSource(long nowNs) {
         if (source != null) {
             source.checkTimeout(nowNs);
+            demoteIfFaulty(source, nowNs);
             if (source.isClosed()) {
-                SourceSession.FeedFault fault = source.getFeedFault();
-                if (fault != null) {
-                    demotions.add(new Demotion(source.getSourceId(), fault, nowNs + DEMOTION_NS));
-                }
-                source = null; sourceLostNs = nowNs; restartRound(nowNs);
+                source = null;
+                sourceLostNs = nowNs;
+                restartRound(nowNs);
             } else {
                 recordLeader(source, nowNs);
             }
@@ -76,6 +77,17 @@ final class SourceSelector {
         }
         startProbeIfDue(nowNs);
         return source;
+    }
+
+    /** Repeated slowness changes no rank, so a learner that is itself too slow settles on one source. */
+    private void demoteIfFaulty(SourceSession session, long nowNs) {
+        SourceSession.FeedFault fault = session.pollFeedFault();
+        if (fault == SourceSession.FeedFault.SILENT
+                || (fault != null
+                        && demotions.stream().noneMatch(demotion -> demotion.sourceId == session.getSourceId()))) {
+            demotions.add(new Demotion(session.getSourceId(), fault, nowNs + DEMOTION_NS));
+            restartRound(nowNs);
+        }
     }
 
     /** Returns whether the probe has ended. */
@@ -108,7 +120,7 @@ final class SourceSelector {
         if (candidateIds.isEmpty() && nowNs - nextRoundNs >= 0) {
             demotions.removeIf(demotion -> nowNs - demotion.endNs >= 0);
             candidateIds.addAll(source == null ? listSources() : listBetterSources(source));
- restrictToParents(nowNs);
+            restrictToParents(nowNs);
             nextRoundNs = nowNs
                     + (source == null ? candidateIds.size() * RETRY_DELAY_NS_PER_CANDIDATE : IMPROVEMENT_INTERVAL_NS);
         }
@@ -125,17 +137,22 @@ final class SourceSelector {
     }
 
     /**
- * When a burst or a failure near the root delays a whole tree, its learners must not all turn to the voters. Each waits in
- * proportion to its rank, so the first becomes a root and the others find it.
- */
- private void restrictToParents(long nowNs) {
- List<Integer> parentIds = new ArrayList<>(SourceOrder.listParents(own, environment.config().getLearners()));
- boolean isWaiting = nowNs - sourceLostNs < parentIds.size() * PARENT_TIMEOUT_NS_PER_RANK;
- demotions.stream().filter(demotion -> demotion.fault == SourceSession.FeedFault.SILENT).forEach(demotion -> parentIds.remove(demotion.sourceId));
- if (!parentIds.isEmpty() && (source == null ? isWaiting : parentIds.contains(source.getSourceId()))) { candidateIds.retainAll(parentIds); }
- }
+     * When a burst or a failure near the root delays a whole tree, its learners must not all turn to the voters. Each waits in
+     * proportion to its rank, so the first becomes a root and the others find it.
+     */
+    private void restrictToParents(long nowNs) {
+        List<Integer> parentIds = new ArrayList<>(
+                SourceOrder.listParents(own, environment.config().getLearners()));
+        boolean isWaiting = nowNs - sourceLostNs < parentIds.size() * PARENT_TIMEOUT_NS_PER_RANK;
+        demotions.stream()
+                .filter(demotion -> demotion.fault == SourceSession.FeedFault.SILENT)
+                .forEach(demotion -> parentIds.remove(demotion.sourceId));
+        if (!parentIds.isEmpty() && (source == null ? isWaiting : parentIds.contains(source.getSourceId()))) {
+            candidateIds.retainAll(parentIds);
+        }
+    }
 
- private boolean isBetter(SourceSession probe, SourceSession current) {
+    private boolean isBetter(SourceSession probe, SourceSession current) {
         return !probe.getNotice().isSlow() && listBetterSources(current).contains(probe.getSourceId());
     }
 

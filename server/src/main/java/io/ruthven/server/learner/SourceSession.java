@@ -11,7 +11,6 @@ import io.ruthven.runtime.Clock;
 import io.ruthven.server.sequencer.Sequencer;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.UUID;
@@ -113,15 +112,19 @@ final class SourceSession implements RequestConnection.Observer {
         }
     }
 
-    /** Closes the session for a fault that another probe of this source would not reveal. */
-    void closeForFeed(FeedFault fault) {
+    /** Records a fault that a probe of this source would not reveal. A slow feed continues until another is found. */
+    void reportFeedFault(FeedFault fault) {
         feedFault = fault;
-        close("its feed is " + fault.name().toLowerCase(Locale.ROOT));
+        if (fault == FeedFault.SILENT) {
+            close("its feed is silent");
+        }
     }
 
     @Nullable
-    FeedFault getFeedFault() {
-        return feedFault;
+    FeedFault pollFeedFault() {
+        FeedFault fault = feedFault;
+        feedFault = null;
+        return fault;
     }
 
     void close(String reason) {
