@@ -18,9 +18,6 @@ final class RecentFills {
     /** Roughly the fills that the ring holds. Caching stops this many positions after the last copy, and then costs nothing. */
     private static final int WINDOW_POSITIONS = 1 << 14;
 
-    /** Random retries of recent fills are sparser than this, so they do not activate the cache. */
-    private static final int MAX_COPY_DISTANCE = 32;
-
     private static final int SLOT_BITS = 16;
     private static final int RING_BYTES = 1 << 20;
     private static final int MAX_RECORD_BYTES = Long.BYTES + 0xFF;
@@ -32,21 +29,16 @@ final class RecentFills {
     private long endOffset = 2L * RING_BYTES;
 
     private long lastActivePosition;
-    private long lastCopyPosition;
 
-    /** Reports a duplicate at {@code position}. Frequent ones that closely follow their originals activate the cache. */
+    /** Reports a duplicate at {@code position}. One that closely follows its original activates the cache. */
     void recordDuplicate(long position, long originalPosition) {
-        if (position - originalPosition >= WINDOW_POSITIONS) {
-            return;
-        }
-        if (position - lastCopyPosition < MAX_COPY_DISTANCE) {
+        if (position - originalPosition < WINDOW_POSITIONS) {
             lastActivePosition = position + WINDOW_POSITIONS;
             if (slots.length == 0) {
                 slots = new long[1 << SLOT_BITS];
                 ring = new byte[RING_BYTES + MAX_RECORD_BYTES];
             }
         }
-        lastCopyPosition = position;
     }
 
     /** Adds the fills of {@code batch} from {@code start} to {@code end} exclusive, at consecutive positions. */
