@@ -6,7 +6,7 @@ import io.ruthven.loadgen.measure.Latency;
 import io.ruthven.loadgen.run.JobSettings;
 import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.run.Period;
-import io.ruthven.runtime.nio.HeapPretouch;
+import io.ruthven.server.process.HeapTuning;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,8 +31,7 @@ public final class Fills {
                         "--duration",
                         "PT" + arguments[3] + "S")
                 .createSettings(0, Duration.ZERO, ClientSettings.DEFAULT.timeout());
-        HeapPretouch.touchYoungGeneration();
-        HeapPretouch.touchOldGeneration(PRETOUCH_BYTES);
+        HeapTuning.startThreads(PRETOUCH_BYTES);
         try (RuthvenTarget target = new RuthvenTarget(RuthvenClient.connect(Path.of(arguments[0])), null, 1);
                 MainJob job = new MainJob(target, settings, System.err::println)) {
             job.loadBook();

@@ -1,5 +1,6 @@
 package io.ruthven.protocol;
 
+import java.util.concurrent.atomic.AtomicLong;
 /** Arrays that fill one heap region of {@code bin/jvm/server.options}, so that the collector never copies them. */
 public final class Slabs {
     private static final int REGION_BYTES = 4 << 20;
@@ -7,7 +8,9 @@ public final class Slabs {
     /** The region, less the array header. A shorter array would make the collector write a filler behind it. */
     public static final int BYTES = REGION_BYTES - 16;
 
-    private Slabs() {}
+    private static final AtomicLong ALLOCATED_BYTES = new AtomicLong();
+
+private Slabs() {}
 
     /** Extends {@code byteCount} to the end of its last region, if an array of that length gets regions of its own. */
     public static int roundUpLength(int byteCount) {
@@ -20,6 +23,8 @@ public final class Slabs {
      * takes up to 10 ms. Threads that grow their pools therefore queue here, and not ahead of the sequencer at that lock.
      */
     public static synchronized byte[] allocateSlab() {
-        return new byte[BYTES];
-    }
+        ALLOCATED_BYTES.addAndGet(REGION_BYTES); return new byte[BYTES]; }
+
+/** Returns the size of all slabs that this process has ever allocated. */
+public static long getAllocatedBytes() { return ALLOCATED_BYTES.get(); }
 }

@@ -1,5 +1,6 @@
 package io.ruthven.cli.bench;
 
+import io.ruthven.server.process.HeapTuning;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.framework.ExitStatus;
@@ -7,7 +8,7 @@ import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.JobSettings;
 import io.ruthven.loadgen.verify.VerificationException;
-import io.ruthven.runtime.nio.HeapPretouch;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -21,13 +22,10 @@ public abstract class BenchmarkCommand extends BaseCommand {
 
     protected abstract BenchmarkResults runBenchmark() throws IOException;
 
-    /** Shortens the collection pauses of a polling generator, which count as latency of the measured system. */
+    /** The page faults of a polling generator count as latency of the measured system. */
     protected static void pretouchHeap(JobSettings settings) {
-        if (settings.pollingLoopCount() > 0) {
-            HeapPretouch.touchYoungGeneration();
-            HeapPretouch.touchOldGeneration(PRETOUCH_BASE_BYTES
-                    + PRETOUCH_BYTES_PER_ROW * settings.bookSize().rowCount());
-        }
+        long byteCount = PRETOUCH_BASE_BYTES + PRETOUCH_BYTES_PER_ROW * settings.bookSize().rowCount();
+        HeapTuning.startThreads(settings.pollingLoopCount() > 0 ? byteCount : 0);
     }
 
     @Override

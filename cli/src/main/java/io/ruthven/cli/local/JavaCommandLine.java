@@ -1,5 +1,7 @@
 package io.ruthven.cli.local;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ruthven.cli.Main;
@@ -21,7 +23,7 @@ public final class JavaCommandLine {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(readOptions("common.options"));
-        command.addAll(readOptions(profile + ".options"));
+        command.addAll(readOptions(profile + ".options")); if (profile.equals("server") && !hasShenandoah()) { command.addAll(readOptions("g1.options")); }
         Pattern.compile("\\S+")
                 .matcher(Objects.requireNonNullElse(System.getenv("RUTHVEN_JAVA_OPTIONS"), ""))
                 .results()
@@ -31,7 +33,10 @@ public final class JavaCommandLine {
         return command;
     }
 
-    /** The build copies the files of bin/jvm into this package. */
+    private static boolean hasShenandoah() {
+try { ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("ShenandoahGCHeuristics"); return true; } catch (IllegalArgumentException e) { return false; } }
+
+/** The build copies the files of bin/jvm into this package. */
     private static List<String> readOptions(String resourceName) {
         try (InputStream input = Objects.requireNonNull(JavaCommandLine.class.getResourceAsStream(resourceName))) {
             return new String(input.readAllBytes(), UTF_8)

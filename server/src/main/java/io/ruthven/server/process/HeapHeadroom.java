@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the memory resident that the old generation grows into next; G1 fills it from the start of the heap. A page fault
+ * Keeps the memory resident that the heap grows into next; the collector fills it from its start. A page fault
  * would otherwise happen in a collection or under the allocation lock, where it stops every thread for up to 10 ms. A fault
  * inside {@code madvise} stops only the caller. See journal/large-books.md.
  */
@@ -35,36 +35,36 @@ final class HeapHeadroom {
     }
 
     private final Mapping heap;
-    private final LongSupplier oldGenerationBytes;
+    private final LongSupplier occupiedBytes;
     private final PagePopulator populator;
-    private long residentBytes;
+    private long minResidentBytes; private long residentBytes;
 
-    HeapHeadroom(Mapping heap, LongSupplier oldGenerationBytes, PagePopulator populator) {
+    HeapHeadroom(Mapping heap, LongSupplier occupiedBytes, PagePopulator populator) {
         this.heap = heap;
-        this.oldGenerationBytes = oldGenerationBytes;
+        this.occupiedBytes = occupiedBytes;
         this.populator = populator;
     }
 
-    /** Runs on {@code loop}, which it blocks during page faults. A failure costs only latency, so it is just logged. */
-    static void startPopulating(EventLoop loop) {
-        try {
-            createForThisProcess().populatePeriodically(loop);
-        } catch (IOException | LinkageError e) {
-            logFailure(e);
-        }
-    }
-
-    private static HeapHeadroom createForThisProcess() throws IOException {
-        MemoryPoolMXBean oldGeneration = ManagementFactory.getMemoryPoolMXBeans().stream()
-                .filter(pool -> pool.getName().equals("G1 Old Gen"))
-                .findAny()
-                .orElseThrow(() -> new IOException("the collector is not G1"));
-        Mapping heap = findHeapMapping(Files.readString(Path.of("/proc/self/maps")));
-        LinuxCalls linux = new LinuxCalls();
-        return new HeapHeadroom(
-                heap,
-                () -> oldGeneration.getUsage().getUsed(),
-                address -> linux.populateMemory(address, HUGE_PAGE_BYTES));
+    /**
+     * Runs on {@code loop}, which it blocks during page faults. A failure costs only latency, so it is just logged.
+     *
+     * @param firstBytes the start of the heap that becomes resident whatever its usage
+     * @param lastBytes the same for its end
+     */
+    static void startPopulating(EventLoop loop, LongSupplier occupiedBytes, long firstBytes, long lastBytes) {
+        loop.execute(() -> {
+            try {
+                Mapping heap = findHeapMapping(Files.readString(Path.of("/proc/self/maps")));
+                if (heap.length < Runtime.getRuntime().totalMemory() / 2) { throw new IOException("the heap is not one anonymous mapping"); }
+                LinuxCalls linux = new LinuxCalls();
+                HeapHeadroom headroom = new HeapHeadroom(heap, occupiedBytes, address -> linux.populateMemory(address, HUGE_PAGE_BYTES));
+                headroom.minResidentBytes = firstBytes;
+                headroom.populateEnd(lastBytes);
+                headroom.populatePeriodically(loop);
+            } catch (IOException | LinkageError e) {
+                logFailure(e);
+            }
+        });
     }
 
     /** Returns the largest writable anonymous mapping in the text of {@code /proc/self/maps}. */
@@ -82,9 +82,9 @@ final class HeapHeadroom {
 
     /** Returns false if the whole headroom is already resident. */
     boolean populateNextPage() throws IOException {
-        long usedBytes = oldGenerationBytes.getAsLong() / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+        long usedBytes = occupiedBytes.getAsLong() / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
         residentBytes = Math.max(residentBytes, usedBytes);
-        if (residentBytes + HUGE_PAGE_BYTES > Math.min(usedBytes + HEADROOM_BYTES, heap.length)) {
+        if (residentBytes + HUGE_PAGE_BYTES > Math.min(Math.max(minResidentBytes, usedBytes + HEADROOM_BYTES), heap.length)) {
             return false;
         }
         populator.populateHugePage(heap.address + residentBytes);
@@ -92,7 +92,10 @@ final class HeapHeadroom {
         return true;
     }
 
-    private void populatePeriodically(EventLoop loop) {
+    private void populateEnd(long byteCount) throws IOException {
+for (long distance = HUGE_PAGE_BYTES; distance <= Math.min(byteCount, heap.length); distance += HUGE_PAGE_BYTES) { populator.populateHugePage(heap.address + heap.length - distance); } }
+
+private void populatePeriodically(EventLoop loop) {
         try {
             loop.schedule(populateNextPage() ? 0 : INTERVAL_NS, () -> populatePeriodically(loop));
         } catch (IOException e) {
@@ -101,6 +104,6 @@ final class HeapHeadroom {
     }
 
     private static void logFailure(Throwable failure) {
-        LOG.info("The heap beyond server.pretouch_mb is not touched in advance: {}", failure.toString());
+        LOG.info("The heap is not touched in advance: {}", failure.toString());
     }
 }

@@ -1,5 +1,6 @@
 package io.ruthven.server.process;
 
+import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.EventLoop;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -12,12 +13,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops fills as soon as the old generation exceeds the limit, because page splits and copies can use up the reserve for
+ * Stops fills as soon as the retained memory exceeds the limit, because page splits and copies can use up the reserve for
  * an end of day during one collection. Resumes them once the whole heap is below it. It never waits for a collection.
  */
 final class HeapMonitor {
     /** The figures of a heap, in bytes, and its collector. */
-    record Heap(LongSupplier usedBytes, LongSupplier oldGenerationBytes, Supplier<Future<?>> collector) {}
+    record Heap(LongSupplier usedBytes, LongSupplier retainedBytes, Supplier<Future<?>> collector) {}
 
     private static final long COLLECTION_INTERVAL_NS = 500_000_000;
     private static final long MIN_INTERVAL_NS = 5_000_000;
@@ -46,17 +47,11 @@ final class HeapMonitor {
         this.onMemoryLow = onMemoryLow;
     }
 
-    static void startMonitor(EventLoop loop, Consumer<Boolean> onMemoryLow) {
+    static void startMonitor(Platform platform, long pretouchBytes, Consumer<Boolean> onMemoryLow) {
+        EventLoop loop = platform.startEventLoop("heap-monitor", 0);
         loop.execute(() -> {
-            Optional<MemoryPoolMXBean> oldGeneration = ManagementFactory.getMemoryPoolMXBeans().stream()
-                    .filter(pool -> pool.getName().endsWith("Old Gen"))
-                    .findAny();
-            Heap heap = new Heap(
-                    HeapMonitor::getUsedBytes,
-                    () -> oldGeneration.map(pool -> pool.getUsage().getUsed()).orElse(0L),
-                    () -> CompletableFuture.runAsync(System::gc));
-            new HeapMonitor(heap, computeLimitBytes(Runtime.getRuntime().maxMemory()), onMemoryLow)
-                    .samplePeriodically(loop);
+            Heap heap = new Heap(HeapMonitor::getUsedBytes, HeapTuning.startThreads(platform, pretouchBytes), () -> CompletableFuture.runAsync(System::gc));
+            new HeapMonitor(heap, computeLimitBytes(Runtime.getRuntime().maxMemory()), onMemoryLow).samplePeriodically(loop);
         });
     }
 
@@ -71,7 +66,7 @@ final class HeapMonitor {
             collection = null;
             collectionDelayNs = COLLECTION_INTERVAL_NS;
         }
-        long freeBytes = limitBytes - heap.oldGenerationBytes.getAsLong();
+        long freeBytes = limitBytes - heap.retainedBytes.getAsLong();
         boolean isAboveLimit = heap.usedBytes.getAsLong() > limitBytes;
         if (isLow != (freeBytes < 0 || (isAboveLimit && (isLow || hasCollected)))) {
             isLow = !isLow;
@@ -110,7 +105,7 @@ final class HeapMonitor {
                 <= computeLimitBytes(Runtime.getRuntime().maxMemory());
     }
 
-    private static long getUsedBytes() {
+    static long getUsedBytes() {
         return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 }

@@ -7,7 +7,7 @@ import io.ruthven.client.config.TlsCredentials;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
-import io.ruthven.runtime.nio.HeapPretouch;
+
 import io.ruthven.server.Replica;
 import io.ruthven.server.security.PrincipalFile;
 import io.ruthven.server.sequencer.ReplicaListener;
@@ -60,14 +60,6 @@ public final class ReplicaProcess {
             // Otherwise the sequencer does this after the log recovery, before it can connect to a peer.
             platform.startWorkerPool("tls-loader", 1).execute(tls::prepareEngines);
         }
-        if (settings.pretouchBytes() > 0) {
-            HeapPretouch.touchYoungGeneration();
-            EventLoop pretouchLoop = platform.startEventLoop("pretouch", 0);
-            pretouchLoop.execute(() -> {
-                HeapPretouch.touchOldGeneration(settings.pretouchBytes());
-                HeapHeadroom.startPopulating(pretouchLoop);
-            });
-        }
         try {
             replica = new Replica(
                     replicaId,
@@ -88,7 +80,7 @@ public final class ReplicaProcess {
         }
         replica.reserveCutMemory(FIRST_CUT_BYTES);
         replica.setHeapCheck(HeapMonitor::hasFreeBytes);
-        HeapMonitor.startMonitor(platform.startEventLoop("heap-monitor", 0), replica::setMemoryLow);
+        HeapMonitor.startMonitor(platform, settings.pretouchBytes(), replica::setMemoryLow);
         LOG.info(
                 "Replica {} listens on {} with data directory {}",
                 replicaId,

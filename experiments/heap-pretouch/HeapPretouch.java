@@ -1,5 +1,3 @@
-package io.ruthven.runtime.nio;
-
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
