@@ -7,7 +7,7 @@ import io.ruthven.state.collection.Prefetch;
  * does, so the cache misses of different keys overlap.
  */
 final class GroupLookup {
-    static final int MAX_KEY_COUNT = Long.SIZE;
+    static final int MAX_KEY_COUNT = Long.SIZE; private static final int MAX_HINT_COUNT = 1 << 20;
 
     private final PagePool pool;
     private final long[] keys = new long[MAX_KEY_COUNT];
@@ -15,13 +15,19 @@ final class GroupLookup {
     private final int[] pageIndexes = new int[MAX_KEY_COUNT];
     private final int[] pageIds = new int[MAX_KEY_COUNT];
     private final int[] slots = new int[MAX_KEY_COUNT];
-    private int keyCount;
+    private final int[] missedIndexes = new int[MAX_KEY_COUNT];
+/** By the hash of a key: the slot in which such a key was last found. */
+private byte[] slotHints = new byte[MAX_KEY_COUNT];
+
+private int keyCount;
 
     GroupLookup(PagePool pool) {
         this.pool = pool;
     }
 
-    void setKeys(long[] deltas, int offset, int count) {
+    void reserveHints(int rowCount) { if (slotHints.length / 2 < rowCount && slotHints.length < MAX_HINT_COUNT) { slotHints = new byte[4 * slotHints.length]; } }
+
+void setKeys(long[] deltas, int offset, int count) {
         keyCount = count;
         for (int index = 0; index < count; index++) {
             keys[index] = deltas[offset + index * PositionTable.DELTA_LENGTH];
@@ -42,9 +48,7 @@ final class GroupLookup {
         for (int index = 0; index < keyCount; index++) {
             pageIds[index] = directories[directoryIndexes[index]].pageIds[pageIndexes[index]];
         }
-        for (int step = Page.ROW_CAPACITY / 2; step > 0; step /= 2) {
-            probePages(step);
-        }
+        findSlots();
         int sum = 0;
         for (int index = 0; index < keyCount; index++) {
             sum += Page.touchColumns(pool.getSlab(pageIds[index]), Page.getBase(pageIds[index]), slots[index]);
@@ -81,11 +85,29 @@ final class GroupLookup {
         }
     }
 
-    private void probePages(int step) {
+    /** A binary search of a page takes five cache misses, and the check of a hint only one. */
+    private void findSlots() {
+        for (int index = 0; index < keyCount; index++) { slots[index] = slotHints[getHintIndex(index)] & 0xFF; }
+        int missCount = 0;
         for (int index = 0; index < keyCount; index++) {
-            long probedKey =
-                    Page.getKey(pool.getSlab(pageIds[index]), Page.getBase(pageIds[index]), slots[index] + step);
-            slots[index] += SortedKeys.selectStep(step, probedKey, keys[index]);
+            long difference = getPageKey(index, slots[index]) ^ keys[index];
+            int missMask = (int) ((difference | -difference) >> 63);
+            missedIndexes[missCount] = index;
+            missCount -= missMask;
+            slots[index] &= ~missMask;
+        }
+        for (int step = Page.ROW_CAPACITY / 2; step > 0; step /= 2) { probePages(missCount, step); }
+        for (int miss = 0; miss < missCount; miss++) { slotHints[getHintIndex(missedIndexes[miss])] = (byte) slots[missedIndexes[miss]]; }
+    }
+
+    private void probePages(int missCount, int step) {
+        for (int miss = 0; miss < missCount; miss++) {
+            int index = missedIndexes[miss];
+            slots[index] += SortedKeys.selectStep(step, getPageKey(index, slots[index] + step), keys[index]);
         }
     }
+
+    private long getPageKey(int index, int slot) { return Page.getKey(pool.getSlab(pageIds[index]), Page.getBase(pageIds[index]), slot); }
+
+    private int getHintIndex(int index) { return IdHash.hash(keys[index]) & (slotHints.length - 1); }
 }

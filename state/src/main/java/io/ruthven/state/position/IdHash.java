@@ -7,7 +7,7 @@ final class IdHash {
     private IdHash() {}
 
     /** Returns a non-negative hash of {@code id}. */
-    static int hash(int id) {
+    static int hash(long id) {
         long mixed = id * GOLDEN_RATIO;
         return (int) (((mixed ^ (mixed >>> 32)) * GOLDEN_RATIO) >>> 33);
     }
