@@ -95,7 +95,7 @@ final class FillFastPath {
 
     private int checkIdentities(PreparedBatch batch, int start, int end) {
         int index = start;
-        while (index < end && !context.mayBeBooked(batch, index) && !repeatsHash(batch.getFills(), start, index)) {
+        while (index < end && !context.mayBeBooked(batch, index) && !batch.getFills().repeatsHash(start, index)) {
             index++;
         }
         return index;
@@ -103,7 +103,7 @@ final class FillFastPath {
 
     /** Checks that each fill's date is open and that no pending amendment names it. */
     private int checkDatesAndAmendments(FillList fills, int start, int end) {
-        ClosedDates closedDates = catalogs.getClosedDates();
+        ClosedDates closedDates = catalogs.getClosedDates(); if (pendingFilter.isEmpty() && !closedDates.isClosed(fills.getMinEpochDay())) { return end; }
         int index = start;
         while (index < end
                 && !closedDates.isClosed(fills.getEpochDay(index))
@@ -152,12 +152,4 @@ final class FillFastPath {
         }
     }
 
-    private static boolean repeatsHash(FillList fills, int firstIndex, int index) {
-        for (int earlier = firstIndex; earlier < index; earlier++) {
-            if (fills.getHash(earlier) == fills.getHash(index)) {
-                return true;
-            }
-        }
-        return false;
-    }
 }

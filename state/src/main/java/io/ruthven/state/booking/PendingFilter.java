@@ -19,7 +19,9 @@ final class PendingFilter {
         this.history = history;
     }
 
-    boolean mayAwait(long originalHash) {
+    boolean isEmpty() { return originalCount == 0; }
+
+boolean mayAwait(long originalHash) {
         return originalCount > 0 && slots[findSlot(toEntry(originalHash), toEntry(originalHash))] != 0;
     }
 

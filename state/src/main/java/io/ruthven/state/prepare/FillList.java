@@ -25,7 +25,7 @@ public final class FillList {
 
     private long[] fields = new long[INITIAL_CAPACITY * FIELD_COUNT];
     private long[] hashes = new long[INITIAL_CAPACITY];
-    private int count;
+    private int count; private int minEpochDay = Integer.MAX_VALUE;
 
     FillList() {}
 
@@ -34,7 +34,7 @@ public final class FillList {
         if (count == hashes.length) {
             setCapacity(2 * count);
         }
-        int offset = count++ * FIELD_COUNT;
+        minEpochDay = Math.min(minEpochDay, fill.getEpochDay()); int offset = count++ * FIELD_COUNT;
         fields[offset + LAYOUT] = ((long) fill.getKeyOffset() << 32)
                 | (fill.getKeyLength() << 24)
                 | (fill.getBodyLength() << 16)
@@ -47,7 +47,7 @@ public final class FillList {
     }
 
     /** Also frees the memory that large groups have taken. */
-    void clear() {
+    void clear() { minEpochDay = Integer.MAX_VALUE;
         count = 0;
         if (hashes.length > MAX_RETAINED_CAPACITY) {
             setCapacity(MAX_RETAINED_CAPACITY);
@@ -125,7 +125,13 @@ public final class FillList {
         return hashes[index];
     }
 
-    void setHints(int index, boolean mayBeOld, int instrumentIndex) {
+    /** Returns whether a fill from {@code firstIndex} on, before {@code index}, has the hash of that at {@code index}. */
+public boolean repeatsHash(int firstIndex, int index) { for (int earlier = firstIndex; earlier < index; earlier++) { if (hashes[earlier] == hashes[index]) { return true; } } return false; }
+
+/** Returns a lower bound on the dates of all fills. */
+public int getMinEpochDay() { return minEpochDay; }
+
+void setHints(int index, boolean mayBeOld, int instrumentIndex) {
         fields[index * FIELD_COUNT + HINTS] = (getField(index, HINTS) & (MAY_BE_OLD - 1))
                 | (mayBeOld ? MAY_BE_OLD : 0)
                 | ((long) instrumentIndex << INSTRUMENT_INDEX_SHIFT);
