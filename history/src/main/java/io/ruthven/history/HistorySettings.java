@@ -23,7 +23,7 @@ public record HistorySettings(long cacheBytes, int bufferBytes, int memtableSlot
 
     private static final int BYTES_PER_BLOCK_POINTER_ENTRY = 7;
 
-public HistorySettings {
+    public HistorySettings {
         if (bufferBytes <= 0 || bufferBytes > 16 << 20 || bufferBytes % BLOCK_BYTES != 0) {
             throw new IllegalArgumentException(
                     "bufferBytes " + bufferBytes + " is not a positive multiple of 4096 up to 16 MiB");
@@ -47,14 +47,16 @@ public HistorySettings {
     }
 
     /**
- * Keeps block pointers for as long as the table fits a sixth of the heap, between 134 and 537 million entries. The
- * upper limit takes less memory than a billion run pointers.
- */
-public HistorySettings withPointersForHeap(long heapBytes) {
- long count = Long.highestOneBit(heapBytes / 6 / BYTES_PER_BLOCK_POINTER_ENTRY);
- return new HistorySettings(cacheBytes, bufferBytes, memtableSlotCount, Math.max(1L << 27, Math.min(count, 1L << 29)) - 1); }
+     * Keeps block pointers for as long as the table fits a sixth of the heap, between 134 and 537 million entries. The
+     * upper limit takes less memory than a billion run pointers.
+     */
+    public HistorySettings withPointersForHeap(long heapBytes) {
+        long count = Long.highestOneBit(heapBytes / 6 / BYTES_PER_BLOCK_POINTER_ENTRY);
+        return new HistorySettings(
+                cacheBytes, bufferBytes, memtableSlotCount, Math.max(1L << 27, Math.min(count, 1L << 29)) - 1);
+    }
 
-/** Returns the size of each range of {@link DiskFillHistory#openParallelCursors}: 512 KiB by default. */
+    /** Returns the size of each range of {@link DiskFillHistory#openParallelCursors}: 512 KiB by default. */
     int getBlocksPerCursor() {
         return bufferBytes / BLOCK_BYTES / 16 + 1;
     }

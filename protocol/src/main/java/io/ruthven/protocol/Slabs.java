@@ -1,6 +1,7 @@
 package io.ruthven.protocol;
 
 import java.util.concurrent.atomic.AtomicLong;
+
 /** Arrays that fill one heap region of {@code bin/jvm/server.options}, so that the collector never copies them. */
 public final class Slabs {
     private static final int REGION_BYTES = 4 << 20;
@@ -10,7 +11,7 @@ public final class Slabs {
 
     private static final AtomicLong ALLOCATED_BYTES = new AtomicLong();
 
-private Slabs() {}
+    private Slabs() {}
 
     /** Extends {@code byteCount} to the end of its last region, if an array of that length gets regions of its own. */
     public static int roundUpLength(int byteCount) {
@@ -23,8 +24,12 @@ private Slabs() {}
      * takes up to 10 ms. Threads that grow their pools therefore queue here, and not ahead of the sequencer at that lock.
      */
     public static synchronized byte[] allocateSlab() {
-        ALLOCATED_BYTES.addAndGet(REGION_BYTES); return new byte[BYTES]; }
+        ALLOCATED_BYTES.addAndGet(REGION_BYTES);
+        return new byte[BYTES];
+    }
 
-/** Returns the size of all slabs that this process has ever allocated. */
-public static long getAllocatedBytes() { return ALLOCATED_BYTES.get(); }
+    /** Returns the size of all slabs that this process has ever allocated. */
+    public static long getAllocatedBytes() {
+        return ALLOCATED_BYTES.get();
+    }
 }

@@ -1,6 +1,5 @@
 package io.ruthven.cli.bench;
 
-import io.ruthven.server.process.HeapTuning;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.framework.ExitStatus;
@@ -8,7 +7,7 @@ import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.JobSettings;
 import io.ruthven.loadgen.verify.VerificationException;
-
+import io.ruthven.server.process.HeapTuning;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -24,7 +23,8 @@ public abstract class BenchmarkCommand extends BaseCommand {
 
     /** The page faults of a polling generator count as latency of the measured system. */
     protected static void pretouchHeap(JobSettings settings) {
-        long byteCount = PRETOUCH_BASE_BYTES + PRETOUCH_BYTES_PER_ROW * settings.bookSize().rowCount();
+        long byteCount = PRETOUCH_BASE_BYTES
+                + PRETOUCH_BYTES_PER_ROW * settings.bookSize().rowCount();
         HeapTuning.startThreads(settings.pollingLoopCount() > 0 ? byteCount : 0);
     }
 

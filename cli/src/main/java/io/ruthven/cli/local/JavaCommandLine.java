@@ -1,13 +1,13 @@
 package io.ruthven.cli.local;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
-import java.lang.management.ManagementFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.ruthven.cli.Main;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,10 @@ public final class JavaCommandLine {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(readOptions("common.options"));
-        command.addAll(readOptions(profile + ".options")); if (profile.equals("server") && !hasShenandoah()) { command.addAll(readOptions("g1.options")); }
+        command.addAll(readOptions(profile + ".options"));
+        if (profile.equals("server") && !hasShenandoah()) {
+            command.addAll(readOptions("g1.options"));
+        }
         Pattern.compile("\\S+")
                 .matcher(Objects.requireNonNullElse(System.getenv("RUTHVEN_JAVA_OPTIONS"), ""))
                 .results()
@@ -34,9 +37,15 @@ public final class JavaCommandLine {
     }
 
     private static boolean hasShenandoah() {
-try { ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("ShenandoahGCHeuristics"); return true; } catch (IllegalArgumentException e) { return false; } }
+        try {
+            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("ShenandoahGCHeuristics");
+            return true;
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
+    }
 
-/** The build copies the files of bin/jvm into this package. */
+    /** The build copies the files of bin/jvm into this package. */
     private static List<String> readOptions(String resourceName) {
         try (InputStream input = Objects.requireNonNull(JavaCommandLine.class.getResourceAsStream(resourceName))) {
             return new String(input.readAllBytes(), UTF_8)

@@ -32,7 +32,8 @@ final class CollectionTrigger {
 
     /** Runs on {@code loop}, which it blocks during each cycle. */
     static CollectionTrigger start(EventLoop loop) {
-        CollectionTrigger trigger = new CollectionTrigger(Runtime.getRuntime().maxMemory(), HeapMonitor::getUsedBytes, Slabs::getAllocatedBytes, System::gc);
+        CollectionTrigger trigger = new CollectionTrigger(
+                Runtime.getRuntime().maxMemory(), HeapMonitor::getUsedBytes, Slabs::getAllocatedBytes, System::gc);
         loop.execute(() -> trigger.collectPeriodically(loop));
         return trigger;
     }
@@ -45,9 +46,13 @@ final class CollectionTrigger {
 
     void collectIfDue() {
         long growthBytes = usedBytes.getAsLong() - lastCollection.usedBytes;
-        if (growthBytes >= garbageLimitBytes) { collector.run(); }
+        if (growthBytes >= garbageLimitBytes) {
+            collector.run();
+        }
         // The usage also falls after a cycle that something else has started.
-        if (growthBytes >= garbageLimitBytes || growthBytes < 0) { lastCollection = new Sample(usedBytes.getAsLong(), slabBytes.getAsLong()); }
+        if (growthBytes >= garbageLimitBytes || growthBytes < 0) {
+            lastCollection = new Sample(usedBytes.getAsLong(), slabBytes.getAsLong());
+        }
     }
 
     private void collectPeriodically(EventLoop loop) {

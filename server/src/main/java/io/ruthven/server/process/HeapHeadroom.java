@@ -2,8 +2,6 @@ package io.ruthven.server.process;
 
 import io.ruthven.runtime.EventLoop;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -37,7 +35,8 @@ final class HeapHeadroom {
     private final Mapping heap;
     private final LongSupplier occupiedBytes;
     private final PagePopulator populator;
-    private long minResidentBytes; private long residentBytes;
+    private long minResidentBytes;
+    private long residentBytes;
 
     HeapHeadroom(Mapping heap, LongSupplier occupiedBytes, PagePopulator populator) {
         this.heap = heap;
@@ -55,9 +54,12 @@ final class HeapHeadroom {
         loop.execute(() -> {
             try {
                 Mapping heap = findHeapMapping(Files.readString(Path.of("/proc/self/maps")));
-                if (heap.length < Runtime.getRuntime().totalMemory() / 2) { throw new IOException("the heap is not one anonymous mapping"); }
+                if (heap.length < Runtime.getRuntime().totalMemory() / 2) {
+                    throw new IOException("the heap is not one anonymous mapping");
+                }
                 LinuxCalls linux = new LinuxCalls();
-                HeapHeadroom headroom = new HeapHeadroom(heap, occupiedBytes, address -> linux.populateMemory(address, HUGE_PAGE_BYTES));
+                HeapHeadroom headroom = new HeapHeadroom(
+                        heap, occupiedBytes, address -> linux.populateMemory(address, HUGE_PAGE_BYTES));
                 headroom.minResidentBytes = firstBytes;
                 headroom.populateEnd(lastBytes);
                 headroom.populatePeriodically(loop);
@@ -84,7 +86,8 @@ final class HeapHeadroom {
     boolean populateNextPage() throws IOException {
         long usedBytes = occupiedBytes.getAsLong() / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
         residentBytes = Math.max(residentBytes, usedBytes);
-        if (residentBytes + HUGE_PAGE_BYTES > Math.min(Math.max(minResidentBytes, usedBytes + HEADROOM_BYTES), heap.length)) {
+        if (residentBytes + HUGE_PAGE_BYTES
+                > Math.min(Math.max(minResidentBytes, usedBytes + HEADROOM_BYTES), heap.length)) {
             return false;
         }
         populator.populateHugePage(heap.address + residentBytes);
@@ -93,9 +96,14 @@ final class HeapHeadroom {
     }
 
     private void populateEnd(long byteCount) throws IOException {
-for (long distance = HUGE_PAGE_BYTES; distance <= Math.min(byteCount, heap.length); distance += HUGE_PAGE_BYTES) { populator.populateHugePage(heap.address + heap.length - distance); } }
+        for (long distance = HUGE_PAGE_BYTES;
+                distance <= Math.min(byteCount, heap.length);
+                distance += HUGE_PAGE_BYTES) {
+            populator.populateHugePage(heap.address + heap.length - distance);
+        }
+    }
 
-private void populatePeriodically(EventLoop loop) {
+    private void populatePeriodically(EventLoop loop) {
         try {
             loop.schedule(populateNextPage() ? 0 : INTERVAL_NS, () -> populatePeriodically(loop));
         } catch (IOException e) {

@@ -1,10 +1,7 @@
 package io.ruthven.server.process;
 
-import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.EventLoop;
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.util.Optional;
+import io.ruthven.runtime.Platform;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -50,8 +47,12 @@ final class HeapMonitor {
     static void startMonitor(Platform platform, long pretouchBytes, Consumer<Boolean> onMemoryLow) {
         EventLoop loop = platform.startEventLoop("heap-monitor", 0);
         loop.execute(() -> {
-            Heap heap = new Heap(HeapMonitor::getUsedBytes, HeapTuning.startThreads(platform, pretouchBytes), () -> CompletableFuture.runAsync(System::gc));
-            new HeapMonitor(heap, computeLimitBytes(Runtime.getRuntime().maxMemory()), onMemoryLow).samplePeriodically(loop);
+            Heap heap = new Heap(
+                    HeapMonitor::getUsedBytes,
+                    HeapTuning.startThreads(platform, pretouchBytes),
+                    () -> CompletableFuture.runAsync(System::gc));
+            new HeapMonitor(heap, computeLimitBytes(Runtime.getRuntime().maxMemory()), onMemoryLow)
+                    .samplePeriodically(loop);
         });
     }
 

@@ -5,9 +5,7 @@ import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.client.config.TlsCredentials;
 import io.ruthven.protocol.wire.ReplicaStatus;
-import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
-
 import io.ruthven.server.Replica;
 import io.ruthven.server.security.PrincipalFile;
 import io.ruthven.server.sequencer.ReplicaListener;

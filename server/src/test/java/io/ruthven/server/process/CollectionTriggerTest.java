@@ -9,7 +9,8 @@ class CollectionTriggerTest {
     private long objectBytes = 1000;
     private long slabBytes;
     private long garbageBytes;
-    private final CollectionTrigger trigger = new CollectionTrigger(24L << 30, () -> objectBytes + slabBytes + garbageBytes, () -> slabBytes, () -> garbageBytes = 0);
+    private final CollectionTrigger trigger = new CollectionTrigger(
+            24L << 30, () -> objectBytes + slabBytes + garbageBytes, () -> slabBytes, () -> garbageBytes = 0);
 
     @Test
     void collectsOnceTheHeapHasGrownByTheLimit() {

@@ -17,6 +17,8 @@ class HeapRegionSizeTest {
 
         assertThat(Integer.bitCount(regionBytes)).isOne();
         assertThat(Files.readAllLines(Path.of("../bin/jvm/server.options")))
-                .contains("-XX:ShenandoahMaxRegionSize=" + (regionBytes >> 20) + "m"); assertThat(Files.readAllLines(Path.of("../bin/jvm/g1.options"))).contains("-XX:G1HeapRegionSize=" + (regionBytes >> 20) + "m");
+                .contains("-XX:ShenandoahMaxRegionSize=" + (regionBytes >> 20) + "m");
+        assertThat(Files.readAllLines(Path.of("../bin/jvm/g1.options")))
+                .contains("-XX:G1HeapRegionSize=" + (regionBytes >> 20) + "m");
     }
 }

@@ -95,7 +95,9 @@ final class FillFastPath {
 
     private int checkIdentities(PreparedBatch batch, int start, int end) {
         int index = start;
-        while (index < end && !context.mayBeBooked(batch, index) && !batch.getFills().repeatsHash(start, index)) {
+        while (index < end
+                && !context.mayBeBooked(batch, index)
+                && !batch.getFills().repeatsHash(start, index)) {
             index++;
         }
         return index;
@@ -103,7 +105,10 @@ final class FillFastPath {
 
     /** Checks that each fill's date is open and that no pending amendment names it. */
     private int checkDatesAndAmendments(FillList fills, int start, int end) {
-        ClosedDates closedDates = catalogs.getClosedDates(); if (pendingFilter.isEmpty() && !closedDates.isClosed(fills.getMinEpochDay())) { return end; }
+        ClosedDates closedDates = catalogs.getClosedDates();
+        if (pendingFilter.isEmpty() && !closedDates.isClosed(fills.getMinEpochDay())) {
+            return end;
+        }
         int index = start;
         while (index < end
                 && !closedDates.isClosed(fills.getEpochDay(index))
@@ -151,5 +156,4 @@ final class FillFastPath {
                     fills, index, effects.getQuantity(index), effects.getCashHigh(index), effects.getCashLow(index));
         }
     }
-
 }

@@ -19,9 +19,11 @@ final class PendingFilter {
         this.history = history;
     }
 
-    boolean isEmpty() { return originalCount == 0; }
+    boolean isEmpty() {
+        return originalCount == 0;
+    }
 
-boolean mayAwait(long originalHash) {
+    boolean mayAwait(long originalHash) {
         return originalCount > 0 && slots[findSlot(toEntry(originalHash), toEntry(originalHash))] != 0;
     }
 

@@ -7,7 +7,8 @@ import io.ruthven.state.collection.Prefetch;
  * does, so the cache misses of different keys overlap.
  */
 final class GroupLookup {
-    static final int MAX_KEY_COUNT = Long.SIZE; private static final int MAX_HINT_COUNT = 1 << 20;
+    static final int MAX_KEY_COUNT = Long.SIZE;
+    private static final int MAX_HINT_COUNT = 1 << 20;
 
     private final PagePool pool;
     private final long[] keys = new long[MAX_KEY_COUNT];
@@ -16,18 +17,22 @@ final class GroupLookup {
     private final int[] pageIds = new int[MAX_KEY_COUNT];
     private final int[] slots = new int[MAX_KEY_COUNT];
     private final int[] missedIndexes = new int[MAX_KEY_COUNT];
-/** By the hash of a key: the slot in which such a key was last found. */
-private byte[] slotHints = new byte[MAX_KEY_COUNT];
+    /** By the hash of a key: the slot in which such a key was last found. */
+    private byte[] slotHints = new byte[MAX_KEY_COUNT];
 
-private int keyCount;
+    private int keyCount;
 
     GroupLookup(PagePool pool) {
         this.pool = pool;
     }
 
-    void reserveHints(int rowCount) { if (slotHints.length / 2 < rowCount && slotHints.length < MAX_HINT_COUNT) { slotHints = new byte[4 * slotHints.length]; } }
+    void reserveHints(int rowCount) {
+        if (slotHints.length / 2 < rowCount && slotHints.length < MAX_HINT_COUNT) {
+            slotHints = new byte[4 * slotHints.length];
+        }
+    }
 
-void setKeys(long[] deltas, int offset, int count) {
+    void setKeys(long[] deltas, int offset, int count) {
         keyCount = count;
         for (int index = 0; index < count; index++) {
             keys[index] = deltas[offset + index * PositionTable.DELTA_LENGTH];
@@ -87,7 +92,9 @@ void setKeys(long[] deltas, int offset, int count) {
 
     /** A binary search of a page takes five cache misses, and the check of a hint only one. */
     private void findSlots() {
-        for (int index = 0; index < keyCount; index++) { slots[index] = slotHints[getHintIndex(index)] & 0xFF; }
+        for (int index = 0; index < keyCount; index++) {
+            slots[index] = slotHints[getHintIndex(index)] & 0xFF;
+        }
         int missCount = 0;
         for (int index = 0; index < keyCount; index++) {
             long difference = getPageKey(index, slots[index]) ^ keys[index];
@@ -96,8 +103,12 @@ void setKeys(long[] deltas, int offset, int count) {
             missCount -= missMask;
             slots[index] &= ~missMask;
         }
-        for (int step = Page.ROW_CAPACITY / 2; step > 0; step /= 2) { probePages(missCount, step); }
-        for (int miss = 0; miss < missCount; miss++) { slotHints[getHintIndex(missedIndexes[miss])] = (byte) slots[missedIndexes[miss]]; }
+        for (int step = Page.ROW_CAPACITY / 2; step > 0; step /= 2) {
+            probePages(missCount, step);
+        }
+        for (int miss = 0; miss < missCount; miss++) {
+            slotHints[getHintIndex(missedIndexes[miss])] = (byte) slots[missedIndexes[miss]];
+        }
     }
 
     private void probePages(int missCount, int step) {
@@ -107,7 +118,11 @@ void setKeys(long[] deltas, int offset, int count) {
         }
     }
 
-    private long getPageKey(int index, int slot) { return Page.getKey(pool.getSlab(pageIds[index]), Page.getBase(pageIds[index]), slot); }
+    private long getPageKey(int index, int slot) {
+        return Page.getKey(pool.getSlab(pageIds[index]), Page.getBase(pageIds[index]), slot);
+    }
 
-    private int getHintIndex(int index) { return IdHash.hash(keys[index]) & (slotHints.length - 1); }
+    private int getHintIndex(int index) {
+        return IdHash.hash(keys[index]) & (slotHints.length - 1);
+    }
 }

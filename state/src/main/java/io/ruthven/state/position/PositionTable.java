@@ -65,7 +65,8 @@ final class PositionTable {
 
     /** Adds up to {@link GroupLookup#MAX_KEY_COUNT} deltas, in any order because addition commutes. Creates missing rows. */
     void addDeltas(long[] deltas, int offset, int count) {
-        lookup.reserveHints(rowCount); lookup.setKeys(deltas, offset, count);
+        lookup.reserveHints(rowCount);
+        lookup.setKeys(deltas, offset, count);
         lookup.locateRows(lowerBounds, directories, directoryCount);
         long deferredBits = 0;
         for (int index = 0; index < count; index++) {

@@ -25,7 +25,8 @@ public final class FillList {
 
     private long[] fields = new long[INITIAL_CAPACITY * FIELD_COUNT];
     private long[] hashes = new long[INITIAL_CAPACITY];
-    private int count; private int minEpochDay = Integer.MAX_VALUE;
+    private int count;
+    private int minEpochDay = Integer.MAX_VALUE;
 
     FillList() {}
 
@@ -34,7 +35,8 @@ public final class FillList {
         if (count == hashes.length) {
             setCapacity(2 * count);
         }
-        minEpochDay = Math.min(minEpochDay, fill.getEpochDay()); int offset = count++ * FIELD_COUNT;
+        minEpochDay = Math.min(minEpochDay, fill.getEpochDay());
+        int offset = count++ * FIELD_COUNT;
         fields[offset + LAYOUT] = ((long) fill.getKeyOffset() << 32)
                 | (fill.getKeyLength() << 24)
                 | (fill.getBodyLength() << 16)
@@ -47,7 +49,8 @@ public final class FillList {
     }
 
     /** Also frees the memory that large groups have taken. */
-    void clear() { minEpochDay = Integer.MAX_VALUE;
+    void clear() {
+        minEpochDay = Integer.MAX_VALUE;
         count = 0;
         if (hashes.length > MAX_RETAINED_CAPACITY) {
             setCapacity(MAX_RETAINED_CAPACITY);
@@ -126,12 +129,21 @@ public final class FillList {
     }
 
     /** Returns whether a fill from {@code firstIndex} on, before {@code index}, has the hash of that at {@code index}. */
-public boolean repeatsHash(int firstIndex, int index) { for (int earlier = firstIndex; earlier < index; earlier++) { if (hashes[earlier] == hashes[index]) { return true; } } return false; }
+    public boolean repeatsHash(int firstIndex, int index) {
+        for (int earlier = firstIndex; earlier < index; earlier++) {
+            if (hashes[earlier] == hashes[index]) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-/** Returns a lower bound on the dates of all fills. */
-public int getMinEpochDay() { return minEpochDay; }
+    /** Returns a lower bound on the dates of all fills. */
+    public int getMinEpochDay() {
+        return minEpochDay;
+    }
 
-void setHints(int index, boolean mayBeOld, int instrumentIndex) {
+    void setHints(int index, boolean mayBeOld, int instrumentIndex) {
         fields[index * FIELD_COUNT + HINTS] = (getField(index, HINTS) & (MAY_BE_OLD - 1))
                 | (mayBeOld ? MAY_BE_OLD : 0)
                 | ((long) instrumentIndex << INSTRUMENT_INDEX_SHIFT);

@@ -79,7 +79,8 @@ public final class FillResolver {
             if (batch.hasOnlyFills(index)) {
                 int fillIndex = batch.getFirstFill(index);
                 int slot = (int) (batch.getFills().getHash(fillIndex) >>> (Long.SIZE - SLOT_BITS));
-                if ((lastBatchNumbers[slot] == batchNumber && batch.getFills().repeatsHash(0, fillIndex)) || batch.getFills().mayBeOld(fillIndex)) {
+                if ((lastBatchNumbers[slot] == batchNumber && batch.getFills().repeatsHash(0, fillIndex))
+                        || batch.getFills().mayBeOld(fillIndex)) {
                     batch.markForSingleApply(index);
                 }
                 lastBatchNumbers[slot] = batchNumber;
