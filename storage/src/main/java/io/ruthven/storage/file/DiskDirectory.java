@@ -107,10 +107,13 @@ public final class DiskDirectory implements DataDirectory {
         return Files.isRegularFile(root.resolve(name));
     }
 
-    /** Unlike the methods of {@link Files}, this one allocates nothing for each call. */
+    /**
+ * Calls {@code access}, without allocation. After a {@code stat}, Linux 6.13 and later give the next write a
+ * fine-grained timestamp, and its sync may then write the inode too.
+ */
     @Override
     public BooleanSupplier createPresenceCheck(String name) {
-        return root.resolve(name).toFile()::isFile;
+        return root.resolve(name).toFile()::canRead;
     }
 
     @Override
