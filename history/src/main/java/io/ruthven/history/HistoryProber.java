@@ -10,6 +10,7 @@ import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.KeyFilter;
 import io.ruthven.state.history.KeyProber;
 import io.ruthven.storage.file.CorruptFileException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,11 @@ final class HistoryProber implements KeyProber {
     private byte[] loadedBytes = new byte[BLOCK_BYTES];
     private long firstLoadedBlock;
     private int loadedBlockCount;
+
+    /** Ascending: the blocks that the index names for the announced lookups. */
+    private long[] plannedBlocks = {};
+
+    private int plannedCount;
     /** The block of the latest match. */
     private long lastBlock;
 
@@ -54,6 +60,21 @@ final class HistoryProber implements KeyProber {
     }
 
     @Override
+    public void planReads(long[] hashes, int count) {
+        plannedCount = 0;
+        for (int hashIndex = 0; hashIndex < count; hashIndex++) {
+            Candidates candidates = indexProber.findCandidates(hashes[hashIndex]);
+            for (int i = 0; i < candidates.getBlockCount(); i++) {
+                if (plannedCount == plannedBlocks.length) {
+                    plannedBlocks = Arrays.copyOf(plannedBlocks, plannedCount + count);
+                }
+                plannedBlocks[plannedCount++] = candidates.getBlock(i);
+            }
+        }
+        Arrays.sort(plannedBlocks, 0, plannedCount);
+    }
+
+    @Override
     public boolean needsRead(long hash) {
         Candidates candidates = indexProber.findCandidates(hash);
         return candidates.getBlockCount() > 0 ? !log.isCached(candidates.getBlock(0)) : !candidates.isEmpty();
@@ -63,6 +84,9 @@ final class HistoryProber implements KeyProber {
     public @Nullable HistoryRecord find(long hash, byte[] key, int offset, int length, int maxReadBlockCount) {
         Candidates candidates = indexProber.findCandidates(hash);
         HistoryRecord record = null;
+        for (int i = 0; record == null && candidates.getBlockCount() > 1 && i < candidates.getBlockCount(); i++) {
+            record = searchLoadedBlock(candidates.getBlock(i), key, offset, length);
+        }
         try {
             for (int i = 0; record == null && i < candidates.getBlockCount(); i++) {
                 record = searchBlock(candidates.getBlock(i), key, offset, length, maxReadBlockCount);
@@ -107,21 +131,33 @@ final class HistoryProber implements KeyProber {
         return searchLoadedBlock(block, key, offset, length);
     }
 
-    /** Replayed fills arrive in their original order, so a read close after the previous match reads ahead. */
     private void loadBlocks(long block, int maxReadBlockCount) {
         searcher.reset();
         firstLoadedBlock = block;
         loadedBlockCount = log.copyCachedBlocks(block, 1, loadedBytes);
         if (loadedBlockCount == 0 && maxReadBlockCount > 0) {
-            boolean isSequential = block > lastBlock && block <= lastBlock + MAX_GAP_BLOCKS;
-            int count = isSequential
-                    ? log.countWrittenBlocks(block, Math.min(maxReadBlockCount, RecordLog.BLOCKS_PER_STEP))
-                    : 1;
+            int count = countUsefulBlocks(block, Math.min(maxReadBlockCount, RecordLog.BLOCKS_PER_STEP));
+            count = count > 1 ? log.countWrittenBlocks(block, count) : 1;
             if (loadedBytes.length < count * BLOCK_BYTES) {
                 loadedBytes = new byte[RecordLog.BLOCKS_PER_STEP * BLOCK_BYTES];
             }
             loadedBlockCount = segments.readBlocks(block, count, loadedBytes) ? count : 0;
         }
+    }
+
+    /** Without a plan, a read close after the previous match reads ahead, because a replay keeps the original order. */
+    private int countUsefulBlocks(long block, int maxCount) {
+        int next = Arrays.binarySearch(plannedBlocks, 0, plannedCount, block);
+        if (next < 0) {
+            return block > lastBlock && block <= lastBlock + MAX_GAP_BLOCKS ? maxCount : 1;
+        }
+        long last = block;
+        while (next < plannedCount
+                && plannedBlocks[next] <= last + MAX_GAP_BLOCKS
+                && plannedBlocks[next] < block + maxCount) {
+            last = plannedBlocks[next++];
+        }
+        return (int) (last - block) + 1;
     }
 
     private @Nullable HistoryRecord searchLoadedBlock(long block, byte[] key, int offset, int length) {

@@ -16,6 +16,9 @@ public interface KeyProber {
     /** Returns false if no key that was appended before this call has this hash. */
     boolean mayContain(long hash);
 
+    /** Announces lookups of the first {@code count} hashes, so that {@link #find} can combine their reads. */
+    default void planReads(long[] hashes, int count) {}
+
     /** Returns whether {@link #find} would probably read from disk. */
     boolean needsRead(long hash);
 

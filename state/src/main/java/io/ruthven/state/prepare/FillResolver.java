@@ -55,7 +55,7 @@ public final class FillResolver {
         FillEffects effects = batch.getEffects();
         effects.reset(batch.getFills(), 0);
         int count = Math.min(batch.getFills().getCount(), PreparedBatch.MAX_COMMAND_COUNT);
-        if (count < MIN_EFFECT_COUNT) {
+        if (count < MIN_EFFECT_COUNT || batch.isLikelyReplay()) {
             return;
         }
         Prefetch.keepLoads(instruments.prefetchUnits(batch.getFills()));

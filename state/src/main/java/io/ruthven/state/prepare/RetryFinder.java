@@ -110,6 +110,10 @@ public final class RetryFinder {
         @Override
         public void run() {
             RetryMatcher matcher = takeMatcher();
+            if (commandCount > MAX_INLINE_LOOKUP_COUNT) {
+                matcher.prober.planReads(
+                        batch.getFills().getHashes(), batch.getFills().getCount());
+            }
             for (int i = 0; i < commandCount; i++) {
                 matcher.answerRetry(batch, commands[i], commandCount - i);
             }

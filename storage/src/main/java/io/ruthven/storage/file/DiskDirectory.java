@@ -108,9 +108,9 @@ public final class DiskDirectory implements DataDirectory {
     }
 
     /**
- * Calls {@code access}, without allocation. After a {@code stat}, Linux 6.13 and later give the next write a
- * fine-grained timestamp, and its sync may then write the inode too.
- */
+     * Calls {@code access}, without allocation. After a {@code stat}, Linux 6.13 and later give the next write a
+     * fine-grained timestamp, and its sync may then write the inode too.
+     */
     @Override
     public BooleanSupplier createPresenceCheck(String name) {
         return root.resolve(name).toFile()::canRead;
