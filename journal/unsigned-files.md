@@ -23,6 +23,6 @@ sides in an unknown language under a header such as `Note`.
 
 ## An unavailable cluster
 
-Fetching reference data before reading any row was considered, so that a missing quorum has one place to appear. It would
-fetch both whole tables for a file of IDs, which `ignored-columns.md` had removed. Fetching and resolving the rows are
-therefore one step, `tryResolveRows`, whose failure counts each row as unknown, also for a pipe.
+Fetching both whole tables first would give a missing quorum one place to appear, but a file of IDs does not need them.
+`fetchReferenceData` loads what the headers call for, and a name in an ID column can still cause a later fetch. Both are
+inside `tryResolveRows`, whose failure counts each row as unknown, also for a pipe.

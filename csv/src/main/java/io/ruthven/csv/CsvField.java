@@ -216,10 +216,14 @@ public final class CsvField implements InputField {
     /** Returns whether a currency sign or code accompanies the number. */
     public boolean hasCurrencySign() {
         requireValue();
-        return parseDigits() < 0
-                && numberParser.parsePlainNumber(row.getCharacters(), row.getOffset(index), row.getLength(index))
-                        == null
-                && CurrencySign.findSign(row.getString(index)).isPresent();
+        char[] characters = row.getCharacters();
+        for (int i = row.getOffset(index), end = i + row.getLength(index); i < end; i++) {
+            // The digits, signs and separators of a plain number are all in this range.
+            if (characters[i] < '+' || characters[i] > '9') {
+                return CurrencySign.findSign(row.getString(index)).isPresent();
+            }
+        }
+        return false;
     }
 
     /** Returns whether the value is spelled as a number, under either decimal separator. */

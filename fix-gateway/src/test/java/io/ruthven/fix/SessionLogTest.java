@@ -13,8 +13,11 @@ class SessionLogTest {
         WeakReference<String> report = logReport(log);
         System.gc();
 
-        assertThat(report.get()).isNull();
-        Reference.reachabilityFence(log);
+        try {
+            assertThat(report.get()).isNull();
+        } finally {
+            Reference.reachabilityFence(log);
+        }
     }
 
     private static WeakReference<String> logReport(SessionLog log) {

@@ -23,6 +23,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +104,7 @@ abstract class CsvLoadCommand extends BaseCommand {
 
     /**
      * Fetches the reference data that the rows need, and turns them into {@code commands}. Returns false if the cluster
-     * is unavailable. Only a row can show that it needs a whole table, because an ID column may hold names.
+     * is unavailable. A row can cause a further fetch, because an ID column may hold names.
      */
     private boolean tryResolveRows(RuthvenClient client, CsvInput input, CheckedInput commands) throws IOException {
         FieldResolver resolver =
@@ -124,6 +125,9 @@ abstract class CsvLoadCommand extends BaseCommand {
     private List<CommandSource> splitInput(CsvInput input, FieldResolver resolver) {
         int segmentCount = createCheckedParser(input, resolver).getMaxSegmentCount();
         input.requireOverridesUsed();
+        CompletableFuture<Void> referenceData = CompletableFuture.allOf(
+                fetchReferenceData(input, ReferenceIndex.ACCOUNT_COLUMN, resolver.accounts()),
+                fetchReferenceData(input, ReferenceIndex.INSTRUMENT_COLUMN, resolver.instruments()));
         List<CommandSource> segments = new ArrayList<>();
         for (Supplier<CsvInput> opener : input.splitRows(segmentCount, MIN_SEGMENT_BYTES)) {
             segments.add(consumer -> {
@@ -132,7 +136,17 @@ abstract class CsvLoadCommand extends BaseCommand {
                 }
             });
         }
+        referenceData.join();
         return segments;
+    }
+
+    /** Runs beside the other table's fetch and the search for segment boundaries. */
+    private CompletableFuture<Void> fetchReferenceData(CsvInput input, CsvColumn column, ReferenceIndex index) {
+        return input.findRequestedField(column)
+                .filter(field -> !definesReferenceData())
+                .map(field -> CompletableFuture.runAsync(
+                        () -> index.loadEntries(field), task -> new Thread(task, "reference-data").start()))
+                .orElseGet(CompletableFuture::allOf);
     }
 
     /** Reads a new segment, which has none of the checks that need reference data. */

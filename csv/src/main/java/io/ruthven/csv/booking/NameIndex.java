@@ -56,7 +56,7 @@ public final class NameIndex {
         return OptionalInt.of(exactMatches.get(0).number());
     }
 
-    private NameTable getUniqueNames() {
+    NameTable getUniqueNames() {
         NameTable table = uniqueNames;
         return table != null ? table : buildUniqueNames();
     }

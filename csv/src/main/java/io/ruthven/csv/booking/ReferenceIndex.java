@@ -133,6 +133,15 @@ public final class ReferenceIndex {
                 "account", loader, numericLoader, (Account account) -> new Entry(account.id(), account.name(), null));
     }
 
+    /** Loads what the header of {@code field} shows that its values need. */
+    public void loadEntries(InputField field) {
+        if (field.getKeyKind() != KeyKind.ID) {
+            allEntries.get().names.getUniqueNames();
+        } else if (!field.hasExactIds()) {
+            numericEntries.get();
+        }
+    }
+
     /** Like {@link #findId(InputField)}, but an unknown ID or name is an input error. */
     public int getId(InputField field) {
         int id = findId(field);
