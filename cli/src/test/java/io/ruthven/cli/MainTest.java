@@ -33,7 +33,8 @@ class MainTest {
             String[] arguments = command.replace("LINK", link.toString())
                     .replace("FILE", file.toString())
                     .split(" ", -1);
-            assertThat(runCommand(arguments).assertExitStatus(2).err()).contains("would overwrite");
+            assertThat(runCommand((Object[]) arguments).assertExitStatus(2).err())
+                    .contains("would overwrite");
         }
         assertThat(file).hasContent("contents");
     }

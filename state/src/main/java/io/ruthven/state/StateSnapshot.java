@@ -40,6 +40,16 @@ public final class StateSnapshot implements AutoCloseable {
         return catalogs.getLog().getPosition();
     }
 
+    /** Returns the retained checkpoints that the file list lacks, in ascending order. The last is this one. */
+    public List<Long> getRetainedCheckpoints() {
+        return getCheckpoints().getRecentCheckpoints();
+    }
+
+    /** Returns the retained history segments that the file list lacks, in ascending order. */
+    public List<HistorySegment> getRetainedSegments() {
+        return getCheckpoints().getRecentSegments();
+    }
+
     /** Returns the files that must be kept while this checkpoint is in use. The host writes a file list at this position. */
     public CheckpointCatalog getCheckpoints() {
         return catalogs.getCheckpoints();

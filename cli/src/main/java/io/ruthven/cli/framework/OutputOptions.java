@@ -29,7 +29,7 @@ final class OutputOptions {
     }
 
     private static boolean isSameFile(Path first, Path second) throws IOException {
-        return Files.exists(first) && Files.exists(second)
+        return (Files.exists(first) && Files.exists(second))
                 ? Files.isSameFile(first, second)
                 : first.toAbsolutePath()
                         .normalize()

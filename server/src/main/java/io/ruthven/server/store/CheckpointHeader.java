@@ -64,7 +64,7 @@ record CheckpointHeader(
             VerifiedDirectory directory) {
         CheckpointCatalog files = snapshot.getCheckpoints();
         CheckpointHeader header = new CheckpointHeader(
-                metadata, snapshot.getPosition(), files.getRecentCheckpoints(), files.getRecentSegments());
+                metadata, snapshot.getPosition(), snapshot.getRetainedCheckpoints(), snapshot.getRetainedSegments());
         if (version == 1) {
             return header;
         }

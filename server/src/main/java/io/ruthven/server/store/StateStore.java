@@ -240,7 +240,7 @@ public final class StateStore {
 
     private void limitReplay(List<Long> checkpointIndexes) {
         if (checkpointIndexes.size() > MAX_REPLAYED_CHECKPOINT_COUNT) {
-            log.raiseBaseIndex(checkpointIndexes.get(0));
+            log.discardThrough(checkpointIndexes.get(0));
         }
     }
 

@@ -129,10 +129,10 @@ final class ExtentIndex {
     }
 
     /**
-     * Removes the segments that end at or below {@code index}, except for intact trailing segments. {@code sink} runs
+     * Removes the segments that end at or below {@code index}, except the last {@code trailingCount} if intact. {@code sink} runs
      * under the lock, so it receives the segments of concurrent calls in order.
      */
-    synchronized void removeSegmentsThrough(long index, Consumer<List<Segment>> sink) {
+    synchronized void removeSegmentsThrough(long index, int trailingCount, Consumer<List<Segment>> sink) {
         int coveredCount = 0;
         int corruptCount = 0;
         while (coveredCount + 1 < segments.size()
@@ -142,7 +142,7 @@ final class ExtentIndex {
                 corruptCount = coveredCount;
             }
         }
-        int count = Math.max(corruptCount, coveredCount - settings.trailingSegments());
+        int count = Math.max(corruptCount, coveredCount - trailingCount);
         while (count > 0 && segments.get(count).baseTruncated) {
             count--;
         }

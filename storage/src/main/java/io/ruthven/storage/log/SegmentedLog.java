@@ -191,8 +191,18 @@ public final class SegmentedLog implements RaftLog {
 
     @Override
     public void compact(long index) {
+        removeSegments(index, settings.trailingSegments());
+    }
+
+    /** Like {@link #compact}, but leaves no entry through {@code index} for followers. */
+    public void discardThrough(long index) {
+        removeSegments(index, 0);
+        raiseBaseIndex(Math.min(index, getDurableIndex()));
+    }
+
+    private void removeSegments(long index, int trailingCount) {
         long limit = Math.min(index, getDurableIndex());
-        extentIndex.removeSegmentsThrough(limit, segments -> {
+        extentIndex.removeSegmentsThrough(limit, trailingCount, segments -> {
             // The allocator runs its tasks in order, so the index is durable before the first segment is removed.
             executors.allocator().execute(() -> hardStateFile.saveCompactedIndex(limit));
             allocator.releaseSegments(segments);
@@ -200,9 +210,7 @@ public final class SegmentedLog implements RaftLog {
         raiseBaseIndex(Math.min(limit, extentIndex.getBaseIndex()));
     }
 
-    /** Hides the entries through {@code index}, which a checkpoint covers, even if their segment stays on disk. */
-    public void raiseBaseIndex(long index) {
-        long newBaseIndex = Math.min(index, getDurableIndex());
+    private void raiseBaseIndex(long newBaseIndex) {
         if (newBaseIndex > baseIndex) {
             baseIndex = newBaseIndex;
             termIndex.discardBefore(baseIndex);

@@ -32,8 +32,12 @@ public final class SealedFileNames {
 
     /** Returns the number in a result of {@link #formatName}, or -1 for any other name. */
     public static long parseNumber(String name) {
-        String digits = name.substring(name.indexOf('/') + 1);
-        boolean valid = digits.length() == DIGIT_COUNT && digits.chars().allMatch(c -> c >= '0' && c <= '9');
-        return valid ? Long.parseLong(digits) : -1;
+        int start = name.indexOf('/') + 1;
+        long number = name.length() - start == DIGIT_COUNT ? 0 : -1;
+        for (int index = start; index < name.length() && number >= 0; index++) {
+            int digit = name.charAt(index) - '0';
+            number = (digit >= 0 && digit <= 9) ? 10 * number + digit : -1;
+        }
+        return number;
     }
 }
