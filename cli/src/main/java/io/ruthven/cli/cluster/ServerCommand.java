@@ -1,7 +1,7 @@
 package io.ruthven.cli.cluster;
 
 import ch.qos.logback.classic.Logger;
-import io.ruthven.cli.framework.BaseCommand;
+import io.ruthven.cli.framework.ConfigFileCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.http.HttpService;
 import io.ruthven.http.ReplicaMetrics;
@@ -19,16 +19,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "server",
         description = "Run one replica in the foreground. On SIGTERM a leader first transfers leadership.")
-public final class ServerCommand extends BaseCommand {
+public final class ServerCommand extends ConfigFileCommand {
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
-
-    @Option(
-            names = "--config",
-            required = true,
-            paramLabel = "FILE",
-            defaultValue = "${env:RUTHVEN_CONFIG}",
-            description = "The cluster.properties file (default: RUTHVEN_CONFIG).")
-    private Path configFile;
 
     @Option(names = "--id", required = true, paramLabel = "K", description = "This replica's ID.")
     private int replicaId;

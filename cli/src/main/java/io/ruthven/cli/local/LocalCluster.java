@@ -12,7 +12,6 @@ import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.server.security.ClusterInitializer;
-import io.ruthven.server.security.LearnerRegistration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

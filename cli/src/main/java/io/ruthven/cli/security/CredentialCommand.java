@@ -1,5 +1,6 @@
 package io.ruthven.cli.security;
 
+import io.ruthven.cli.framework.ConfigFileCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;

@@ -12,7 +12,6 @@ import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.VoterState;
 import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.runtime.Clock;
-import io.ruthven.server.sequencer.Sequencer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +32,7 @@ public final class LearnerNode implements ReplicatedLog {
 
     private record LagSample(long readIndex, long receivedNs) {}
 
-    private final Sequencer.Environment environment;
+    private final LearnerEnvironment environment;
     private final RaftLog log;
     private final RaftHost host;
     private final Clock clock;
@@ -49,7 +48,7 @@ public final class LearnerNode implements ReplicatedLog {
     private volatile int sourceId;
 
     /** Throws {@link IllegalArgumentException} if the data directory belongs to another replica. */
-    public LearnerNode(Sequencer.Environment environment, RaftHost host) {
+    public LearnerNode(LearnerEnvironment environment, RaftHost host) {
         this.environment = environment;
         this.host = host;
         log = environment.log();
@@ -58,12 +57,12 @@ public final class LearnerNode implements ReplicatedLog {
         incarnation = new UUID(random.nextLong(), random.nextLong());
         hardState = Objects.requireNonNullElse(
                 log.getHardState(),
-                new HardState(environment.replicaId(), environment.voterIds(), null, 0, null, false));
+                new HardState(environment.replicaId(), environment.getVoterIds(), null, 0, null, false));
         if (hardState.nodeId() != environment.replicaId()
-                || !hardState.voterIds().equals(environment.voterIds())) {
-            throw new IllegalArgumentException(
-                    "the data directory belongs to replica " + hardState.nodeId() + " of voters " + hardState.voterIds()
-                            + ", not to learner " + environment.replicaId() + " of voters " + environment.voterIds());
+                || !hardState.voterIds().equals(environment.getVoterIds())) {
+            throw new IllegalArgumentException("the data directory belongs to replica " + hardState.nodeId()
+                    + " of voters " + hardState.voterIds() + ", not to learner " + environment.replicaId()
+                    + " of voters " + environment.getVoterIds());
         }
         // The flag protects votes and acknowledgements, and a learner gives neither.
         hardState = hardState.withDamaged(false);

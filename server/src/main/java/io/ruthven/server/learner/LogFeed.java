@@ -8,7 +8,6 @@ import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.EventLoop;
-import io.ruthven.server.sequencer.Sequencer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -50,7 +49,7 @@ public final class LogFeed {
     private boolean isPaused;
 
     public LogFeed(
-            Sequencer.Environment environment,
+            LearnerEnvironment environment,
             ReplicatedLog replicatedLog,
             ReadIndexBarrier barrier,
             Supplier<List<Integer>> pathIds) {
@@ -60,7 +59,7 @@ public final class LogFeed {
         log = environment.log();
         loop = environment.loop();
         clock = environment.platform().getClock();
-        maxPageBytes = environment.settings().raft().maxAppendBytes();
+        maxPageBytes = environment.maxPageBytes();
     }
 
     /** Thread-safe. The pages are encoded on {@code connectionLoop}. */

@@ -5,7 +5,6 @@ import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
-import io.ruthven.server.sequencer.Sequencer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +32,7 @@ final class LogSubscription {
 
     private record Progress(long frameCount, int partialByteCount, long readIndex, long missingEntryCount) {}
 
-    LogSubscription(Sequencer.Environment environment, SourceSession source, LogCopy copy) {
+    LogSubscription(LearnerEnvironment environment, SourceSession source, LogCopy copy) {
         this.source = source;
         this.copy = copy;
         connection = new RequestConnection(

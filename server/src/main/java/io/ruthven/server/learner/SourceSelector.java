@@ -1,7 +1,6 @@
 package io.ruthven.server.learner;
 
 import io.ruthven.client.config.LearnerAddress;
-import io.ruthven.server.sequencer.Sequencer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,7 +27,7 @@ final class SourceSelector {
 
     private record Demotion(Integer sourceId, SourceSession.FeedFault fault, long endNs) {}
 
-    private final Sequencer.Environment environment;
+    private final LearnerEnvironment environment;
     private final LearnerAddress own;
     private final Supplier<@Nullable UUID> clusterId;
     private final Queue<Integer> candidateIds = new ArrayDeque<>();
@@ -42,7 +41,7 @@ final class SourceSelector {
     private long nextProbeNs;
     private long nextRoundNs;
 
-    SourceSelector(Sequencer.Environment environment, Supplier<@Nullable UUID> clusterId) {
+    SourceSelector(LearnerEnvironment environment, Supplier<@Nullable UUID> clusterId) {
         this.environment = environment;
         this.clusterId = clusterId;
         own = environment.config().getLearners().stream()
@@ -94,7 +93,7 @@ final class SourceSelector {
     private boolean completeProbe(SourceSession probe, long nowNs) {
         probe.checkTimeout(nowNs);
         if (probe.isClosed()) {
-            if (environment.voterIds().contains(probe.getSourceId())) {
+            if (environment.getVoterIds().contains(probe.getSourceId())) {
                 voterFailures.put(probe.getSourceId(), probe.getFailureText());
             }
             return true;
@@ -170,7 +169,7 @@ final class SourceSelector {
 
     private List<Integer> listSources() {
         List<Integer> sourceIds = new ArrayList<>(
-                SourceOrder.listSources(own, environment.config().getLearners(), environment.voterIds(), leaderId));
+                SourceOrder.listSources(own, environment.config().getLearners(), environment.getVoterIds(), leaderId));
         for (Demotion demotion : demotions) {
             sourceIds.remove(demotion.sourceId);
             // A slow feed may be due to this learner's own link, which is no reason to load the leader.

@@ -8,7 +8,6 @@ import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.Clock;
-import io.ruthven.server.sequencer.Sequencer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +39,7 @@ final class SourceSession implements RequestConnection.Observer {
     private String failureText = "";
     private @Nullable FeedFault feedFault;
 
-    SourceSession(Sequencer.Environment environment, int sourceId, @Nullable UUID clusterId) {
+    SourceSession(LearnerEnvironment environment, int sourceId, @Nullable UUID clusterId) {
         this.sourceId = sourceId;
         learnerId = environment.replicaId();
         clock = environment.platform().getClock();

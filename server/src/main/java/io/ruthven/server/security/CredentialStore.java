@@ -44,7 +44,7 @@ public final class CredentialStore implements Closeable {
         this(configFile, ClusterProperties.readFile(configFile));
     }
 
-    CredentialStore(Path configFile, ClusterProperties properties) throws IOException {
+    public CredentialStore(Path configFile, ClusterProperties properties) throws IOException {
         this.properties = properties;
         directory = properties.resolveCredentials(configFile);
         lockFile = FileChannel.open(

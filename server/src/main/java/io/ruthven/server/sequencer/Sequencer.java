@@ -22,6 +22,7 @@ import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.cut.CutService;
 import io.ruthven.server.history.HistoryService;
+import io.ruthven.server.learner.LearnerEnvironment;
 import io.ruthven.server.learner.LearnerNode;
 import io.ruthven.server.learner.LogFeed;
 import io.ruthven.server.security.ClusterMembership;
@@ -63,6 +64,17 @@ public final class Sequencer {
         public List<Integer> voterIds() {
             return config.getReplicaIds();
         }
+
+        LearnerEnvironment toLearnerEnvironment() {
+            return new LearnerEnvironment(
+                    replicaId,
+                    config,
+                    platform,
+                    loop,
+                    dialer,
+                    log,
+                    settings.raft().maxAppendBytes());
+        }
     }
 
     private record Subscriber(Outbox outbox, Consumer<LeaderNotice> onNotice) {}
@@ -99,7 +111,7 @@ public final class Sequencer {
         Callbacks callbacks = new Callbacks();
         clock = platform.getClock();
         raft = environment.config.isLearner(environment.replicaId)
-                ? new LearnerNode(environment, callbacks)
+                ? new LearnerNode(environment.toLearnerEnvironment(), callbacks)
                 : new RaftNode(
                         environment.replicaId,
                         environment.voterIds(),
@@ -145,7 +157,7 @@ public final class Sequencer {
         queries = new QueryService(applier, barriers, queryWorkers, new HistoryService(platform, environment.loop));
 
         control = new ControlService(raft, applier, internalCommands, store, role);
-        feed = new LogFeed(environment, raft, barriers::runAfterReadIndex, role::listPathIds);
+        feed = new LogFeed(environment.toLearnerEnvironment(), raft, barriers::runAfterReadIndex, role::listPathIds);
     }
 
     /**

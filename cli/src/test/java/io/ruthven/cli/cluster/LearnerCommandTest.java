@@ -1,4 +1,4 @@
-package io.ruthven.cli.security;
+package io.ruthven.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

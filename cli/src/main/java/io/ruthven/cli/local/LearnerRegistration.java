@@ -1,10 +1,12 @@
-package io.ruthven.server.security;
+package io.ruthven.cli.local;
 
 import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.ConfigException;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.client.file.OutputFile;
+import io.ruthven.server.security.CredentialStore;
+import io.ruthven.server.security.Principal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,9 +73,10 @@ public final class LearnerRegistration {
     }
 
     private static void revokeCredentials(CredentialStore store, int learnerId) throws IOException {
-        PrincipalRegistry registry = store.readRegistry();
-        store.writeRegistry(registry.withoutCredentials(
-                registry.getCredentials(Principal.ofLearner(learnerId).name())));
+        String name = Principal.ofLearner(learnerId).name();
+        if (!store.readRegistry().getCredentials(name).isEmpty()) {
+            store.revokeCredentials(name, false);
+        }
     }
 
     private static void replaceText(Path configFile, String text) throws IOException {

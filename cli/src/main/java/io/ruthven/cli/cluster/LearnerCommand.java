@@ -1,14 +1,15 @@
-package io.ruthven.cli.security;
+package io.ruthven.cli.cluster;
 
+import io.ruthven.cli.framework.ConfigFileCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
+import io.ruthven.cli.local.LearnerRegistration;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalReplica;
 import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
-import io.ruthven.server.security.LearnerRegistration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
