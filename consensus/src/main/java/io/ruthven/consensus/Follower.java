@@ -19,6 +19,12 @@ final class Follower implements Role {
     private boolean hasGrantedPreVote;
     private long lastContactNs;
 
+    /** When a message last showed that the leader receives: it had a new commit, or no acknowledged entry awaited one. */
+    private long lastProgressNs;
+
+    /** How long before its latest message the leader may have stopped receiving, without having reported it yet. */
+    private long unreportedNs;
+
     private long round;
     private long matchIndex;
     private long acknowledgedRound;
@@ -70,6 +76,7 @@ final class Follower implements Role {
             // Further entries would make this voter refuse the vote that its pre-vote has promised.
             if (!hasGrantedPreVote || context.getUnansweredNs(slot) == 0) {
                 recordLeaderContact(slot);
+                recordLeaderProgress(request.commitIndex());
                 onAppendRequest(request);
             }
         } else if (envelope.message() instanceof TimeoutNow) {
@@ -103,6 +110,7 @@ final class Follower implements Role {
     public void onPeerDisconnected(int slot) {
         if (slot == getLeaderSlot()) {
             leaderDisconnected = true;
+            unreportedNs = 0;
             lastContactNs = context.getRunningTimeNs();
         }
     }
@@ -118,7 +126,8 @@ final class Follower implements Role {
     }
 
     private long getSilenceNs() {
-        return Math.max(context.getRunningTimeNs() - lastContactNs, context.getUnansweredNs(getLeaderSlot()));
+        return Math.max(
+                context.getRunningTimeNs() - lastContactNs + unreportedNs, context.getUnansweredNs(getLeaderSlot()));
     }
 
     private long getElectionTimeoutNs() {
@@ -174,6 +183,14 @@ final class Follower implements Role {
         // The cluster ID and the term reach the disk before this leader's entries.
         context.persistent.saveChanges();
         context.reportRole("the leader is replica " + context.voters.getId(slot));
+    }
+
+    /** A leader that receives no TCP acknowledgements soon stops sending, often before it can report the cause. */
+    private void recordLeaderProgress(long commitIndex) {
+        if (commitIndex >= acknowledgedIndex || commitIndex > context.committed.getClusterCommitIndex()) {
+            lastProgressNs = lastContactNs;
+        }
+        unreportedNs = Math.min(lastContactNs - lastProgressNs, settings.electionTimeoutNs() / 3);
     }
 
     private void onAppendRequest(AppendRequest request) {

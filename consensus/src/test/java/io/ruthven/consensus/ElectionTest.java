@@ -127,6 +127,20 @@ class ElectionTest extends ThreeVoterFixture {
     }
 
     @Test
+    void leaderThatStopsReceivingAndThenSendingCostsOneElectionTimeout() {
+        cluster.commitEntries(1);
+        cluster.dropFilter = packet -> packet.recipientId() == a.id;
+        for (int elapsedMs = 0; elapsedMs < 40; elapsedMs++) {
+            cluster.proposeEntries(a, 1);
+            cluster.runForMillis(1);
+        }
+        a.paused = true;
+
+        assertThat(40 + cluster.runUntil(() -> b.node.isLeader() || c.node.isLeader()))
+                .isLessThan(155);
+    }
+
+    @Test
     void leaderThatReceivesNothingIsReplacedAndStepsDown() {
         cluster.dropFilter = packet -> packet.recipientId() == a.id;
         int elapsedMs = cluster.runUntil(() -> {
