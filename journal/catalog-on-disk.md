@@ -37,3 +37,5 @@ list of cuts found it in 2 of 300 seeds.
 The first version of paged listings went only upwards; HTTP and the metrics need the newest cuts. A
 descending page now scans ranges of doubling length. Streaming the tables also removed the splitting of other long
 answers, so a large account could again have exceeded the frame limit. Rereading found that; no test had.
+
+The retained files and the reads on the sequencer were later moved: see [file-list.md](file-list.md).

@@ -58,3 +58,4 @@ the tiers matter.
 
 An archived file's name ends in its checksum instead of starting with the cluster ID. A restore changes the ID, and would
 otherwise have to copy the whole archive. The price is that no cluster may delete an archived file.
+That was later reversed: see [file-list.md](file-list.md#the-archive).
