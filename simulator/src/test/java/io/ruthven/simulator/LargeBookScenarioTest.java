@@ -6,22 +6,27 @@ import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.Query;
+import io.ruthven.simulator.workload.CommandGenerator;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Sizes that no seed reaches: split pages and directories, index runs of several blocks, and fragmented answers. */
@@ -31,13 +36,40 @@ class LargeBookScenarioTest extends ThreeReplicaFixture {
     private static final int INSTRUMENT_COUNT = 300;
     private static final int GROUP_SIZE = 1000;
 
-    @Test
-    void largeBookSurvivesAPowerLossAndAReplacedDisk() {
-        cluster.restartWithHistorySettings(new HistorySettings(64 << 10, 32 << 10, 1 << 14, 128));
+    @BeforeEach
+    void defineReferenceData() {
         submitAll(IntStream.range(FIRST_ID, FIRST_ID + ACCOUNT_COUNT)
                 .mapToObj(id -> new PutAccount(new Account(id, "large-" + id, "desk-" + id % 3))));
         submitAll(IntStream.range(FIRST_ID, FIRST_ID + INSTRUMENT_COUNT)
                 .mapToObj(id -> new PutInstrument(new Instrument(id, "S" + id, BigDecimal.ONE))));
+    }
+
+    @Test
+    void retirementRemovesWholePages() {
+        CommandGenerator generator = scenario.workload.getGenerator();
+        LocalDate tradeDate = generator.getTradeDate();
+        submitAll(Stream.of(new Group(
+                IntStream.range(0, GROUP_SIZE).mapToObj(this::createFill).toList())));
+        submitAll(IntStream.range(FIRST_ID, FIRST_ID + INSTRUMENT_COUNT)
+                .mapToObj(id ->
+                        new Expiry(FillId.ofBackOffice(tradeDate, "expire-" + id), id, BigDecimal.TEN, "expired")));
+        scenario.runEndOfDay(tradeDate);
+        generator.advanceTradeDate();
+        scenario.runEndOfDay(generator.getTradeDate());
+        submitAll(IntStream.range(FIRST_ID, FIRST_ID + INSTRUMENT_COUNT)
+                .mapToObj(id -> new Retirement(
+                        FillId.ofBackOffice(generator.getTradeDate(), "retire-" + id), id, true, "expired")));
+
+        assertThat(cluster.awaitResult(scenario.client.readPositions(FIRST_ID, 0, 0))
+                        .orElseThrow()
+                        .value())
+                .as("the cash row")
+                .hasSize(1);
+    }
+
+    @Test
+    void largeBookSurvivesAPowerLossAndAReplacedDisk() {
+        cluster.restartWithHistorySettings(new HistorySettings(64 << 10, 32 << 10, 1 << 14, 128));
         List<Fill> fills = new ArrayList<>(IntStream.range(0, ACCOUNT_COUNT * INSTRUMENT_COUNT)
                 .mapToObj(this::createFill)
                 .toList());

@@ -125,8 +125,11 @@ public final class CutClient implements AutoCloseable {
     }
 
     private CompletableFuture<Cut> requestCut(String requestId, Command command) {
+        // A cut that is shared with a concurrent request is a duplicate, but newer than all that this client has seen.
+        long seenPosition = client.getHighestPosition();
+        long maxOldPosition = command instanceof CreateCut && seenPosition > 0 ? seenPosition : Long.MAX_VALUE;
         return submitCommand(requestId, command)
-                .thenCompose(result -> result.status() == Status.APPLIED
+                .thenCompose(result -> result.status() == Status.APPLIED || result.position() > maxOldPosition
                         ? completeCut(result.position(), KnownParts.NONE)
                         : getCut(result.position()));
     }

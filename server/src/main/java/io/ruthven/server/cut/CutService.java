@@ -18,9 +18,11 @@ import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.cut.RenderedCut;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -120,7 +122,7 @@ public final class CutService {
 
     /** Answers as soon as the part is rendered. The cut is retained only while the part is copied. Any thread. */
     public void getPart(GetCutPart request, Responder responder) {
-        awaitStage(requestCut(request.position()).rendered, responder, cut -> {
+        awaitStage(requestStage(request.position(), cached -> cached.rendered), responder, cut -> {
             if (request.partIndex() >= cut.getPartCount()) {
                 responder.fail(
                         ErrorCode.NOT_FOUND, "cut " + request.position() + " has no part " + request.partIndex());
@@ -140,7 +142,8 @@ public final class CutService {
     /** Answers once the cut is confirmed. Fails for a released cut, even if it is still cached. Any thread. */
     public void getManifest(GetCutManifest request, Responder responder) {
         sequencer.execute(() -> awaitStage(
-                host.findCut(request.position()).thenCompose(info -> requestCut(info.position()).confirmedManifest),
+                host.findCut(request.position())
+                        .thenCompose(info -> requestStage(info.position(), cached -> cached.confirmedManifest)),
                 responder,
                 manifest -> responder.respond(new Response.Data(manifest.getBytes(), 0, manifest.getBytes().length))));
     }
@@ -153,6 +156,18 @@ public final class CutService {
                 responder.respond(RequestFailedException.fromCause(failure).toFailure());
             }
         });
+    }
+
+    /** A shared lookup may have begun before the position was retained, so a request repeats one that finds no cut. */
+    private <T> CompletionStage<T> requestStage(long position, Function<CachedCut, CompletionStage<T>> stage) {
+        return stage.apply(requestCut(position))
+                .exceptionallyComposeAsync(
+                        failure -> RequestFailedException.fromCause(failure)
+                                        .getCode()
+                                        .isRetryable()
+                                ? CompletableFuture.failedFuture(failure)
+                                : host.findCut(position).thenCompose(info -> stage.apply(requestCut(position))),
+                        sequencer);
     }
 
     private CachedCut requestCut(long position) {

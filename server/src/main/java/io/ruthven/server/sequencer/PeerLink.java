@@ -37,6 +37,9 @@ final class PeerLink implements DialHandler {
     /** A peer that is silent for longer counts as unreachable, although its connection stays open. */
     private static final int MAX_STATUS_AGE_TICKS = 5;
 
+    /** A leader whose statuses arrive at under half their rate, until this many are late, counts as silent. */
+    private static final int MAX_LATE_STATUS_COUNT = 10;
+
     /** A leader admits nothing while the target of a transfer catches up. */
     private static final long MAX_SUCCESSOR_LAG_MS = 500;
 
@@ -64,6 +67,7 @@ final class PeerLink implements DialHandler {
     private @Nullable UUID supersededIncarnation;
     private int duplicateTicksLeft;
     private int silentTickCount;
+    private int lateStatusCount;
     private String lastCloseReason = "";
 
     /** {@code dialer} is null on the side that accepts the connection. */
@@ -112,6 +116,11 @@ final class PeerLink implements DialHandler {
         duplicateTicksLeft = Math.max(0, duplicateTicksLeft - 1);
         if (isOpen() && ++silentTickCount > MAX_SILENT_TICKS) {
             onClosed("no frame for " + MAX_SILENT_TICKS * TICK_INTERVAL_NS / 1_000_000 + " ms");
+        }
+        // A saturated link delivers old entries for many seconds, and a transfer of leadership waits behind them.
+        lateStatusCount = isConnected() ? Math.min(lateStatusCount + 1, MAX_LATE_STATUS_COUNT + 3) : 0;
+        if (lateStatusCount > MAX_LATE_STATUS_COUNT) {
+            raft.setPeerUnanswered(peerId, true);
         }
         if (!isOpen() && dialer != null) {
             dialAttempt = dialer.connect(loop, peerId, Purpose.CONSENSUS, raft.getFinalClusterId(), this);
@@ -220,7 +229,8 @@ final class PeerLink implements DialHandler {
         }
         raft.setPeerServing(peerId, status.isServing() && status.health().lagMs() <= MAX_SUCCESSOR_LAG_MS);
         raft.setSlow(peerId, status.health().slowness() != Condition.HEALTHY);
-        raft.setPeerUnanswered(peerId, status.health().isUnansweredLeader());
+        lateStatusCount = isFirst ? 0 : Math.max(0, lateStatusCount - 2);
+        raft.setPeerUnanswered(peerId, status.health().isUnansweredLeader() || lateStatusCount > MAX_LATE_STATUS_COUNT);
         raft.setPeerSilenceLimit(peerId, status.silenceLimitNs());
         clusterClock.addSample(peerId, status.epochMicros());
     }

@@ -174,6 +174,7 @@ final class FileCatalog {
             directory.listFiles(subdirectory).stream().filter(isObsolete).forEach(this::deleteFile);
         }
         directory.listExpectedNames().stream().filter(isObsolete).forEach(this::deleteFile);
+        directory.listFilesWithTables().stream().filter(isObsolete).forEach(this::deleteFile);
     }
 
     /** Deletes the old files that the file list omits. If that is unreadable, they stay until a call after its repair. */

@@ -342,11 +342,31 @@ final class FileRecovery {
     }
 
     private void installNewerCheckpoint(Load request, long localPosition, Offers offers, Runnable onFailure) {
-        CheckpointHeader offered = offers.findNewestCheckpoint(1);
-        if (offered.position() <= localPosition || offered.metadata().index() < minLoadIndex) {
+        installAnyCheckpoint(
+                request,
+                offers.listCheckpoints(1)
+                        .filter(offered -> offered.position() > localPosition
+                                && offered.metadata().index() >= minLoadIndex)
+                        .iterator(),
+                offers,
+                onFailure);
+    }
+
+    /** The only copy of the newest checkpoint may be corrupt, and no other is written until this voter counts again. */
+    private void installAnyCheckpoint(
+            Load request, Iterator<CheckpointHeader> candidates, Offers offers, Runnable onFailure) {
+        if (candidates.hasNext()) {
+            installCheckpoint(
+                    request,
+                    candidates.next(),
+                    offers,
+                    () -> installAnyCheckpoint(request, candidates, offers, onFailure));
+        } else {
             onFailure.run();
-            return;
         }
+    }
+
+    private void installCheckpoint(Load request, CheckpointHeader offered, Offers offers, Runnable onFailure) {
         catalog.beginInstallation();
         Runnable commit = () -> {
             catalog.commitInstallation(offered.position());

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,11 +38,16 @@ record Offers(List<Offer> offers) {
 
     /** Returns the newest checkpoint whose file {@link #findFile} identifies, or the empty one. */
     CheckpointHeader findNewestCheckpoint(int minCopyCount) {
+        return listCheckpoints(minCopyCount).findFirst().orElse(CheckpointHeader.EMPTY);
+    }
+
+    /** Returns all such checkpoints, newest first. */
+    Stream<CheckpointHeader> listCheckpoints(int minCopyCount) {
         return offers.stream()
                 .map(offer -> offer.listing.checkpoint())
                 .filter(header -> findFile(header.getFileName(), minCopyCount) != null)
-                .max(Comparator.comparingLong(CheckpointHeader::position))
-                .orElse(CheckpointHeader.EMPTY);
+                .distinct()
+                .sorted(Comparator.comparingLong(CheckpointHeader::position).reversed());
     }
 
     /** Returns the contents that most of the replicas that list {@code name} have, and at least {@code minCopyCount}. */

@@ -100,6 +100,19 @@ class CutServiceTest {
     }
 
     @Test
+    void lookupThatBeganBeforeACutWasRetainedFailsNoLaterRequest() {
+        CompletableFuture<Boolean> earlierLookup = new CompletableFuture<>();
+        applyBarrier = earlierLookup;
+        requestPart(5, CHUNK_INDEX);
+        runOnSequencer(() -> applyBarrier = CompletableFuture.completedFuture(true));
+        catalog.put(5L, new CutInfo(5, new UUID(1, 2), "past", 0, 1, "", null, 0, ""));
+        Reply later = requestPart(5, CHUNK_INDEX);
+        earlierLookup.completeExceptionally(new RequestFailedException(ErrorCode.CUT_EXPIRED, "released"));
+
+        assertThat(later.copyBytes()).isNotEmpty();
+    }
+
+    @Test
     void cutsBeyondTheLimitAreSkippedAndReportedLater() throws InterruptedException {
         int limit = CutSettings.createSmall().maxRenderBacklog();
         for (long position = 1; position <= limit + 2; position++) {

@@ -153,6 +153,15 @@ class FileRepairTest {
     }
 
     @Test
+    void installsOlderCheckpointIfTheOnlyCopyOfTheNewestIsCorrupt() {
+        StoreFixture replica = createAtIndex(0, peer, createAtIndex(30));
+        peer.directory.flipBit(CheckpointFiles.formatName(peer.checkpointChecksums.lastKey()), 100);
+        replica.load(25);
+
+        assertThat(replica.appliedIndex).isEqualTo(30);
+    }
+
+    @Test
     void stopsWhenLogIsDeleted() {
         peer.directory.listFiles("log").forEach(peer.directory::deleteFile);
         assertThatThrownBy(peer::fireTimers)

@@ -140,6 +140,15 @@ final class AnswerChecker {
         trace.countEvent(Counter.HISTORY_VERIFIED);
     }
 
+    /** A released cut may be retained again while a download that began at {@code startPosition} fails. */
+    void checkFetchFailure(long position, long startPosition, Throwable failure) {
+        if (model.getRequestPosition(position) > Math.max(position, startPosition)) {
+            checkFailure(failure);
+        } else {
+            checkCutFailure(position, failure);
+        }
+    }
+
     void checkCutFailure(long position, Throwable failure) {
         ErrorCode code = RequestFailedException.fromCause(failure).getCode();
         if ((code == ErrorCode.CUT_EXPIRED && !model.mayBeExpired(position))

@@ -187,9 +187,10 @@ public final class SimulatedClient {
     }
 
     public CompletableFuture<Optional<Cut>> fetchCut(long position) {
+        long startPosition = cluster.getModel().getPosition();
         return trackCall(
                 getCutClient().getCut(position),
-                failure -> checker.checkCutFailure(position, failure),
+                failure -> checker.checkFetchFailure(position, startPosition, failure),
                 cut -> checker.checkCut(position, cut));
     }
 

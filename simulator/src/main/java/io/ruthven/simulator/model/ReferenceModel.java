@@ -20,6 +20,7 @@ import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.command.Status;
@@ -41,6 +42,7 @@ public final class ReferenceModel {
 
     private final BookingModel bookingModel = new BookingModel();
     private final Book book = bookingModel.book;
+    private final MarksModel marks = new MarksModel(book);
     private final Map<Command, List<Result>> loggedResults = new HashMap<>();
     private final Map<String, Long> cutsByRequestId = new HashMap<>();
     private final Map<Long, String> marksVersionsByCut = new TreeMap<>();
@@ -51,13 +53,10 @@ public final class ReferenceModel {
     private final Set<Long> uncertainCuts = new HashSet<>();
     private final Set<Long> pinnedCuts = new HashSet<>();
     private final Set<Long> releasedCuts = new HashSet<>();
-    private final Set<String> stagedMarksVersions = new HashSet<>();
-    private final Map<String, Long> marksPositions = new HashMap<>();
 
     private final Map<Long, Command> commandsByPosition = new HashMap<>();
     private final Set<Command> version1Rejections = new HashSet<>();
     private long position;
-    private final NavigableMap<Long, String> liveMarksByPosition = new TreeMap<>(Map.of(0L, ""));
     private final Map<String, Long> entryCutsByMarks = new HashMap<>();
 
     private final NavigableMap<Long, Account> accountDefinitions = new TreeMap<>();
@@ -66,8 +65,6 @@ public final class ReferenceModel {
     private long closurePosition;
     private long lastVersion1Position;
     private long archivedPosition;
-    private String latestMarksVersion = "";
-    private boolean hasUndatedMarks;
     private boolean hasRetentionPeriod;
     private long deletedPosition;
     private long version1DeletedPosition;
@@ -242,11 +239,11 @@ public final class ReferenceModel {
         } else if (command instanceof CloseDates close) {
             return closeDates(close);
         } else if (command instanceof MarksChunk chunk) {
-            return stageMarks(chunk);
+            return marks.stageChunk(chunk);
         } else if (command instanceof CommitMarks commit) {
-            return commitMarks(commit.version(), false);
+            return marks.commitVersion(commit.version(), false);
         } else if (command instanceof CommitDatedMarks dated) {
-            return commitMarks(dated.commit().version(), dated.asOf() != null);
+            return marks.commitVersion(dated.commit().version(), dated.asOf() != null);
         }
         return applySimpleCommand(command) ? Result.ofApplied(position) : REJECTED;
     }
@@ -274,6 +271,8 @@ public final class ReferenceModel {
                 book.activateVersion2();
                 activationPosition = position;
             }
+        } else if (command instanceof RestoreMarks fragment && fragment.isLast()) {
+            marks.loadVersion(fragment.version());
         } else if (command instanceof SetRetention retention) {
             hasRetentionPeriod |= retention.periodSeconds() > 0;
         } else if (command instanceof DismissPending dismissal) {
@@ -290,42 +289,13 @@ public final class ReferenceModel {
         return true;
     }
 
-    private Result stageMarks(MarksChunk chunk) {
-        Long committed = marksPositions.get(chunk.version());
-        if (committed != null) {
-            return Result.ofDuplicate(committed);
-        }
-        if (chunk.marks().stream().anyMatch(mark -> book.retiredIds.contains(mark.instrumentId()))) {
-            return REJECTED;
-        }
-        stagedMarksVersions.add(chunk.version());
-        return Result.ofApplied(position);
-    }
-
-    /** The workload's versions have one chunk each. Its dated ones have one as-of time, before every log time. */
-    private Result commitMarks(String version, boolean isDated) {
-        if (!stagedMarksVersions.remove(version) && !marksPositions.containsKey(version)) {
-            return REJECTED;
-        }
-        Long committed = marksPositions.putIfAbsent(version, position);
-        if (committed != null) {
-            return Result.ofDuplicate(committed);
-        }
-        if (!isDated || !hasUndatedMarks) {
-            latestMarksVersion = version;
-            liveMarksByPosition.put(position, version);
-        }
-        hasUndatedMarks |= !isDated;
-        return Result.ofApplied(position);
-    }
-
     private Result createOrShareCut(CreateCut cut) {
         Long sharedPosition = entryCutsByMarks.get(cut.marksVersion());
         if (sharedPosition != null) {
             cutsByRequestId.putIfAbsent(cut.requestId(), sharedPosition);
         }
         Result result =
-                createCut(cut.requestId(), cut.marksVersion().isEmpty() ? latestMarksVersion : cut.marksVersion());
+                createCut(cut.requestId(), cut.marksVersion().isEmpty() ? marks.getLiveVersion() : cut.marksVersion());
         if (result.status() == Status.APPLIED) {
             entryCutsByMarks.put(cut.marksVersion(), position);
         }
@@ -355,8 +325,7 @@ public final class ReferenceModel {
             uncertainCuts.add(cutPosition);
         }
         cutsByRequestId.put(cut.requestId(), cutPosition);
-        marksVersionsByCut.putIfAbsent(
-                cutPosition, liveMarksByPosition.floorEntry(cutPosition).getValue());
+        marksVersionsByCut.putIfAbsent(cutPosition, marks.getLiveVersionAt(cutPosition));
         return Result.ofDuplicate(cutPosition);
     }
 
@@ -366,6 +335,7 @@ public final class ReferenceModel {
             return Result.ofDuplicate(existing);
         }
         marksVersionsByCut.put(position, marksVersion);
+        marks.recordUse(marksVersion);
         return Result.ofApplied(position);
     }
 
@@ -383,10 +353,10 @@ public final class ReferenceModel {
         }
         Long earlierRevision = endOfDayCuts.get(pin.tradeDate());
         String defaultMarksVersion = earlierRevision == null || book.isVersion1()
-                ? latestMarksVersion
+                ? marks.getLiveVersion()
                 : findMarksVersion(earlierRevision).orElseThrow();
         String marksVersion = pin.marksVersion().isEmpty() ? defaultMarksVersion : pin.marksVersion();
-        if (!marksPositions.containsKey(marksVersion) && !latestMarksVersion.isEmpty()) {
+        if (!marks.isLoaded(marksVersion) && !marks.getLiveVersion().isEmpty()) {
             return REJECTED;
         }
         endOfDayCuts.put(pin.tradeDate(), position);
@@ -423,18 +393,9 @@ public final class ReferenceModel {
         archivedPosition = Math.max(archivedPosition, close.archivedPosition());
         if (book.isVersion1()) {
             version1DeletedPosition = archivedPosition;
-            unloadVersion1Marks(close.tradeDate());
         }
+        Optional.ofNullable(endOfDayCuts.lowerEntry(close.tradeDate()))
+                .ifPresent(previous -> marks.unloadVersionsBefore(previous.getValue()));
         return Result.ofApplied(position);
-    }
-
-    private void unloadVersion1Marks(LocalDate tradeDate) {
-        Map.Entry<LocalDate, Long> previousEndOfDay = endOfDayCuts.lowerEntry(tradeDate);
-        if (previousEndOfDay != null) {
-            marksPositions
-                    .entrySet()
-                    .removeIf(version -> version.getValue() < previousEndOfDay.getValue()
-                            && !version.getKey().equals(latestMarksVersion));
-        }
     }
 }

@@ -9,6 +9,7 @@ import io.ruthven.protocol.Bytes;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.sealed.Blocks;
+import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +94,12 @@ final class HardStateFile {
         file.readOrZero(0, blocks, 0, blocks.length);
         return IntStream.range(0, BLOCK_COUNT)
                 .allMatch(index -> Blocks.isValid(blocks, index * BLOCK_BYTES, Blocks.HARD_STATE, index, NAME)
-                        && Bytes.getLong(blocks, index * BLOCK_BYTES) == getGeneration(index / COPY_COUNT));
+                        && Bytes.getLong(blocks, index * BLOCK_BYTES) == getGeneration(index / COPY_COUNT)
+                        && getPayload(blocks, index).equals(getPayload(blocks, index - index % COPY_COUNT)));
+    }
+
+    private static ByteBuffer getPayload(byte[] blocks, int blockIndex) {
+        return ByteBuffer.wrap(blocks, blockIndex * BLOCK_BYTES, Blocks.PAYLOAD_BYTES);
     }
 
     /** Returns the generation of the last update of {@code slot}. */
