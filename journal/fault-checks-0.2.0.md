@@ -70,7 +70,7 @@ as false if a slow sequencer delivered it after the repair.
 - **Seed 5400596 never recovers.** One voter alone holds the entries from index 9, and then loses its first log segment.
   It takes its log's base as committed, and with the longest log it wins each election by all voters. All then wait for a
   checkpoint that never existed. One bad disk is within the failure model. An empty disk for that voter should end the
-  wait, which I did not try. The fix belongs in the election rules.
+  wait, which I did not try. I thought that the fix belonged in the election rules; it is [in the log](lost-log-segment.md).
 - **One follower's past stalls delay a failover.** After 5 s of a slow link, a follower extended its election timeout. In the
   next two failovers, 32 and 51 s later, the other follower campaigned after 0.16 s and got its pre-vote 0.7 to 0.8 s later.
 - **One gateway had no acknowledgement for 15 s** after the leader's slow link at d1f91398, until the next term. Its retries
@@ -84,12 +84,8 @@ Seeds 7,000,000 to 7,099,999 ran on the code of d811d5e4, and 15 failed. None re
 
 | Seeds | Failure | State |
 | --- | --- | --- |
-| 7007879, 7090191 | A voter stops with a false contradiction | Open. It lost its first log segment and takes the uncommitted base as committed, like seed 5400596 |
-| 7032605, 7091994 | An index error while reading the log | In the first, a stale block held an intact but shorter batch. The reader now checks the entries' indexes and reports corruption. It does not compare their terms |
-| 7040006, 7063457, 7085628 | No progress | Not diagnosed |
-| 7002643, 7070278 | A voter applies an earlier index again | Not diagnosed. The first reloads after two unreadable files |
-| 7016507, 7042459, 7043624, 7065147, 7070715, 7082713 | An intact history file is reported as damaged | Not diagnosed |
-
-Discarding a log that does not reach back to a checkpoint would end the first kind. A lost checkpoint looks the same,
-though, and there the log may be the last copy of acknowledged entries. The hard state should record the compacted index,
-so that the two can be told apart.
+| 7007879, 7090191 | A voter stops with a false contradiction | [Fixed](lost-log-segment.md). It lost its first log segment and takes the uncommitted base as committed, like seed 5400596 |
+| 7032605, 7091994 | An index error while reading the log | In the first, a stale block held an intact but shorter batch. The reader now checks indexes and terms |
+| 7040006, 7063457, 7085628 | No progress | The same lost segment |
+| 7002643, 7070278 | A voter applies an earlier index again | The same stale batches |
+| 7016507, 7042459, 7043624, 7065147, 7070715, 7082713 | An intact history file is reported as damaged | An error of the check: the block was corrupted before the file got its name, and a slow sequencer delivered the report after the repair. Reports are now checked against the disk when they are made |
