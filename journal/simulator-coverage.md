@@ -37,10 +37,10 @@ files, name lookups and blocking calls.
 | Divergence | `DamageScenarioTest` |
 | Backup and restore | `BackupScenarioTest`, after random faults |
 
-The model copies the portfolio for each command, so a large book in every seed was too slow. Smaller pages for the
+The model copies the portfolio for each command, so a large book in every seed would be too slow. Smaller pages for the
 simulator would have made constants of the fill path variable. The scenario books groups of 1,000 fills instead.
 
-A fault drew its file uniformly, so it mostly hit history. It now draws a subdirectory first. `DamageScenarioTest` also
+A fault drew its file uniformly, so it rarely hit a kind with one file. It now draws a subdirectory first. `DamageScenarioTest` also
 puts a misdirected, a stale and an unreadable block into each of nine kinds of file.
 
 ## What new checks found
@@ -50,7 +50,7 @@ a bound on latency under one lasting fault, and the rule that every injected cor
 
 | Fault | Fix |
 | --- | --- |
-| A leader whose link could not carry its heartbeats stayed for good: at a low rate no entry waits for the send window | The detector also times heartbeat rounds. Timing the arrival of entries, my first attempt, changed nothing |
+| A leader whose link could not carry its heartbeats stayed for good: at a low rate no entry waits for the send window | The detector also times heartbeat rounds. Neither that nor timing the arrival of entries, my first attempt, helped without the next fix |
 | It then could not complete the transfer, and its late heartbeats prevented an election | It steps down if no round is answered within an election timeout |
 | Its queue still held 20 s of old entries | Followers count it as silent once its statuses arrive at under half their rate |
 | Reads stayed on a follower with a slow link, and returned to a paused one every 2 s | The client leaves a replica after a slow read, and avoids a silent one |
