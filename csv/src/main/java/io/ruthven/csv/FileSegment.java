@@ -1,6 +1,5 @@
 package io.ruthven.csv;
 
-import io.ruthven.protocol.Bytes;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -16,9 +15,7 @@ import java.util.stream.IntStream;
 record FileSegment(long start, long end, long precedingLineCount) {
     static final FileSegment WHOLE_FILE = new FileSegment(0, Long.MAX_VALUE, 0);
 
-    private static final long NOT_SPLITTABLE = -1;
-    private static final int BUFFER_BYTES = 1 << 16;
-    private static final long LOW_BITS = 0x7f7f7f7f7f7f7f7fL;
+    private static final long WARM_UP_BYTES = 8 << 20;
 
     /**
      * Splits a file at line feeds. A file with a quotation mark or a zero byte stays whole, because there a line feed
@@ -26,6 +23,8 @@ record FileSegment(long start, long end, long precedingLineCount) {
      */
     static List<FileSegment> splitFile(SourceFile file, int maxCount, long minSegmentBytes) {
         List<Long> boundaries = findBoundaries(file, maxCount, minSegmentBytes);
+        // Threads that run code before it is compiled contend for its profile counters, so one thread runs it first.
+        new FileSegment(0, WARM_UP_BYTES, 0).countLines(file);
         long[] lineCounts = IntStream.range(1, boundaries.size())
                 .parallel()
                 .mapToLong(
@@ -34,7 +33,7 @@ record FileSegment(long start, long end, long precedingLineCount) {
         List<FileSegment> segments = new ArrayList<>();
         long precedingLineCount = 0;
         for (int index = 0; index < lineCounts.length; index++) {
-            if (lineCounts[index] == NOT_SPLITTABLE) {
+            if (lineCounts[index] == LineCounter.NOT_SPLITTABLE) {
                 return List.of(WHOLE_FILE);
             }
             segments.add(new FileSegment(boundaries.get(index), boundaries.get(index + 1), precedingLineCount));
@@ -81,39 +80,9 @@ record FileSegment(long start, long end, long precedingLineCount) {
         }
     }
 
-    /** Sets the high bit of each byte of {@code word} that equals {@code value}, and no other bit. */
-    private static long matchBytes(long word, int value) {
-        long difference = word ^ (0x0101010101010101L * value);
-        return ~(((difference & LOW_BITS) + LOW_BITS) | difference | LOW_BITS);
-    }
-
-    /** Counts CR, LF and CRLF as one line end each, as the parser does. */
     private long countLines(SourceFile file) {
         try (InputStream input = openStream(file)) {
-            byte[] buffer = new byte[BUFFER_BYTES];
-            long lineCount = 0;
-            byte previous = 0;
-            for (int length = input.read(buffer); length > 0; length = input.read(buffer)) {
-                int offset = 0;
-                while (offset < length) {
-                    long word = offset + Long.BYTES <= length ? Bytes.getLong(buffer, offset) : 0;
-                    if (previous != '\r'
-                            && (matchBytes(word, 0) | matchBytes(word, '"') | matchBytes(word, '\r')) == 0) {
-                        lineCount += Long.bitCount(matchBytes(word, '\n'));
-                        offset += Long.BYTES;
-                        continue;
-                    }
-                    byte current = buffer[offset++];
-                    if (current <= '"') {
-                        if (current == '"' || current == 0) {
-                            return NOT_SPLITTABLE;
-                        }
-                        lineCount += current == '\r' || (current == '\n' && previous != '\r') ? 1 : 0;
-                    }
-                    previous = current;
-                }
-            }
-            return lineCount;
+            return LineCounter.countLines(input);
         } catch (IOException e) {
             throw file.createReadError(e);
         }
