@@ -15,7 +15,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Times cuts from request to verified delivery, on a cluster that another process loads. Arguments: CONFIG
  * INTERVAL_MS COUNT DESIGN..., where a design is download, live-book or raw=HOST:PORT,HOST:PORT. Designs alternate
- * within each interval.
+ * within each interval. The system property warmUpCuts is the number of unmeasured cuts, after which the process
+ * killPid, if set, is killed.
  */
 final class PeriodicCuts {
     /** One way to obtain a cut. */
@@ -41,6 +42,9 @@ final class PeriodicCuts {
             designs.add(factory.createDesign(name, openClient(arguments[0])));
         }
         measureCuts(designs, Integer.getInteger("warmUpCuts", 20), TimeUnit.MILLISECONDS.toNanos(250));
+        if (Long.getLong("killPid") != null) {
+            ProcessHandle.of(Long.getLong("killPid")).orElseThrow().destroyForcibly();
+        }
         long startBytes = countReadBytes();
         double[][] durationsMs = measureCuts(designs, cutCount, stepNs);
         for (int index = 0; index < names.size(); index++) {
