@@ -1,5 +1,6 @@
 package io.ruthven.cli;
 
+import java.util.stream.Stream;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.http.ReplicaMetrics;
 import io.ruthven.server.process.ReplicaProcess;
@@ -58,11 +59,15 @@ public final class ClassArchiveTraining {
         for (Map.Entry<String, String> file : FILES.entrySet()) {
             Files.writeString(directory.resolve(file.getKey()), file.getValue());
         }
-        Path configFile =
-                ClusterInitializer.createCluster(directory, List.of(findFreeAddress()), false, SERVER_SETTINGS);
+        runCommands(COMMANDS.lines(), directory, false);
+ runCommands(COMMANDS.lines().limit(1), directory.resolve("tls"), true);
+}
+
+private static void runCommands(Stream<String> commands, Path directory, boolean usesTls) throws IOException {
+Path configFile = ClusterInitializer.createCluster(directory, List.of(findFreeAddress()), usesTls, SERVER_SETTINGS);
         ReplicaProcess replica = ReplicaProcess.start(configFile, 1, directory.resolve("data"), new ReplicaMetrics());
         try {
-            COMMANDS.lines().forEach(command -> runCommand(command, directory));
+            commands.forEach(command -> runCommand(command, directory));
         } finally {
             replica.shutdown(Duration.ofSeconds(1));
         }

@@ -1,5 +1,6 @@
 package io.ruthven.protocol;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -8,7 +9,21 @@ import java.util.HexFormat;
 public final class Sha256 {
     public static final int DIGEST_BYTES = 32;
 
-    private Sha256() {}
+    private static final AtomicBoolean IS_WARM = new AtomicBoolean();
+
+private Sha256() {}
+
+/**
+ * Makes the JVM compile the hash function, once per process. Only its optimizing compiler uses the processor's SHA
+ * instructions, and it counts calls, of which a whole cut has few.
+ */
+public static void warmUp() {
+  if (!IS_WARM.getAndSet(true)) {
+    MessageDigest digest = createDigest();
+    byte[] block = new byte[64];
+    for (int count = 0; count < 30_000; count++) { digest.update(block); }
+  }
+}
 
     public static MessageDigest createDigest() {
         try {

@@ -43,7 +43,10 @@ public final class CutClient implements AutoCloseable {
     /** Each replica that is asked for an old cut spends seconds on rebuilding it. */
     private static final long OLD_CUT_ROUND_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
-    private final RuthvenClient client;
+    private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+private static final int DEFAULT_STREAM_COUNT = Math.max(1, Math.min(3, PROCESSOR_COUNT / 2));
+
+private final RuthvenClient client;
     private final Clock clock;
     private final List<CutDownload.Replica> replicas = new ArrayList<>();
     private final List<BulkStream> streams = new ArrayList<>();
@@ -53,18 +56,20 @@ public final class CutClient implements AutoCloseable {
     private volatile Consumer<DownloadProgress> progressListener = progress -> {};
     private volatile boolean isClosed;
 
-    /** Opens up to three connections to each replica, depending on the processor count. */
+    /** Opens up to three connections to each replica. From eight processors on, each has its own thread. */
     public CutClient(RuthvenClient client) {
-        this(client, Math.max(1, Math.min(3, Runtime.getRuntime().availableProcessors() / 2)));
+        this(client, DEFAULT_STREAM_COUNT, PROCESSOR_COUNT < 8 ? DEFAULT_STREAM_COUNT : 3 * DEFAULT_STREAM_COUNT);
     }
 
     /** Uses {@code streamsPerReplica} threads, each of which receives and hashes one stream of every replica. */
-    public CutClient(RuthvenClient client, int streamsPerReplica) {
-        this.client = client;
+    public CutClient(RuthvenClient client, int streamsPerReplica) { this(client, streamsPerReplica, streamsPerReplica); }
+
+private CutClient(RuthvenClient client, int streamsPerReplica, int threadCount) { this.client = client;
         clock = client.getPlatform().getClock();
-        List<EventLoop> loops = client.getBulkConnector().getLoops(streamsPerReplica);
+        List<EventLoop> loops = client.getBulkConnector().getLoops(threadCount);
         for (int replicaId : client.getSettings().selectReplicaIds(client.getConfig())) {
-            replicas.add(new CutDownload.Replica(replicaId, startStreams(replicaId, loops)));
+            int firstIndex = streams.size() % threadCount;
+replicas.add(new CutDownload.Replica(replicaId, startStreams(replicaId, loops.subList(firstIndex, firstIndex + streamsPerReplica))));
         }
         streams.forEach(BulkStream::connect);
         client.getBulkConnector().addCloseListener(closeListener);
