@@ -1,6 +1,5 @@
 package io.ruthven.cli;
 
-import java.util.stream.Stream;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.http.ReplicaMetrics;
 import io.ruthven.server.process.ReplicaProcess;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Loads the classes that most commands need, by running some against a replica in this JVM. {@code bin/ruthven} runs it
@@ -60,11 +60,12 @@ public final class ClassArchiveTraining {
             Files.writeString(directory.resolve(file.getKey()), file.getValue());
         }
         runCommands(COMMANDS.lines(), directory, false);
- runCommands(COMMANDS.lines().limit(1), directory.resolve("tls"), true);
-}
+        runCommands(COMMANDS.lines().limit(1), directory.resolve("tls"), true);
+    }
 
-private static void runCommands(Stream<String> commands, Path directory, boolean usesTls) throws IOException {
-Path configFile = ClusterInitializer.createCluster(directory, List.of(findFreeAddress()), usesTls, SERVER_SETTINGS);
+    private static void runCommands(Stream<String> commands, Path directory, boolean usesTls) throws IOException {
+        Path configFile =
+                ClusterInitializer.createCluster(directory, List.of(findFreeAddress()), usesTls, SERVER_SETTINGS);
         ReplicaProcess replica = ReplicaProcess.start(configFile, 1, directory.resolve("data"), new ReplicaMetrics());
         try {
             commands.forEach(command -> runCommand(command, directory));

@@ -12,6 +12,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import javax.crypto.Mac;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
@@ -43,6 +45,7 @@ public final class Main {
 
     static void prepareJvm() {
         new Thread(Main::preloadClasses, "preloader").start();
+        new Thread(Main::preloadCryptography, "crypto-preloader").start();
         // picocli otherwise probes for Groovy and initializes java.sql and java.time by reflection at every start.
         System.setProperty("picocli.disable.closures", "true");
         System.setProperty("picocli.converters.excludes", "java.(sql|time).*");
@@ -104,6 +107,15 @@ public final class Main {
         String digest =
                 CompletableFuture.supplyAsync(() -> Sha256.computeHex(bytes)).join();
         new JsonObject().put(digest, Instant.EPOCH).writeJson(Writer.nullWriter());
+    }
+
+    /** The first use loads every security provider and opens every jar, which would delay the first handshake. */
+    private static void preloadCryptography() {
+        try {
+            Mac.getInstance("HmacSHA256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform provides HmacSHA256", e);
+        }
     }
 
     private static LocalDate parseDate(String text) {

@@ -175,7 +175,7 @@ class LiveBookScenarioTest extends ThreeReplicaFixture implements LiveBook.Liste
     }
 
     @Test
-    void downloadsACutWhileTheStreamIsStalled() {
+    void downloadsWhileTheStreamIsStalledAndReloadsWhenFarBehind() {
         scenario.commitFills(3);
         String changesQuery = new String(encodeQuerySuffix(), ISO_8859_1);
         cluster.getNetwork().setInterceptor((frame, socket) -> {
@@ -192,6 +192,11 @@ class LiveBookScenarioTest extends ThreeReplicaFixture implements LiveBook.Liste
         assertThat(Duration.ofNanos(cluster.getScheduler().getNowNs() - startNs))
                 .isLessThan(Duration.ofSeconds(1));
         assertThat(book.getPosition()).isLessThan(cut.getPosition());
+
+        scenario.commitFills(1200);
+        long laterPosition =
+                cluster.awaitResult(book.createCut("far-behind", "")).getPosition();
+        cluster.runUntil("the reload", () -> reloadPositions.equals(List.of(laterPosition)));
         cluster.getNetwork().setInterceptor(FrameInterceptor.NONE);
         commitAndAwaitFills();
     }

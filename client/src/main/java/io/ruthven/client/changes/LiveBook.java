@@ -37,7 +37,7 @@ public final class LiveBook implements AutoCloseable {
     private static final long CATCH_UP_TIMEOUT_NS = 50_000_000;
 
     /** Loading a cut is faster than applying this many changes more than the cut has rows. */
-    private static final long MIN_RELOAD_LAG = 100_000;
+    private static final long MIN_RELOAD_LAG = 1000;
 
     /** Runs on the book's executor while the book is locked, so a read shows the position that it is told. */
     public interface Listener {

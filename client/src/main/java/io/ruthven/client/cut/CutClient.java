@@ -44,9 +44,9 @@ public final class CutClient implements AutoCloseable {
     private static final long OLD_CUT_ROUND_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
-private static final int DEFAULT_STREAM_COUNT = Math.max(1, Math.min(3, PROCESSOR_COUNT / 2));
+    private static final int DEFAULT_STREAM_COUNT = Math.max(1, Math.min(3, PROCESSOR_COUNT / 2));
 
-private final RuthvenClient client;
+    private final RuthvenClient client;
     private final Clock clock;
     private final List<CutDownload.Replica> replicas = new ArrayList<>();
     private final List<BulkStream> streams = new ArrayList<>();
@@ -62,14 +62,18 @@ private final RuthvenClient client;
     }
 
     /** Uses {@code streamsPerReplica} threads, each of which receives and hashes one stream of every replica. */
-    public CutClient(RuthvenClient client, int streamsPerReplica) { this(client, streamsPerReplica, streamsPerReplica); }
+    public CutClient(RuthvenClient client, int streamsPerReplica) {
+        this(client, streamsPerReplica, streamsPerReplica);
+    }
 
-private CutClient(RuthvenClient client, int streamsPerReplica, int threadCount) { this.client = client;
+    private CutClient(RuthvenClient client, int streamsPerReplica, int threadCount) {
+        this.client = client;
         clock = client.getPlatform().getClock();
         List<EventLoop> loops = client.getBulkConnector().getLoops(threadCount);
         for (int replicaId : client.getSettings().selectReplicaIds(client.getConfig())) {
             int firstIndex = streams.size() % threadCount;
-replicas.add(new CutDownload.Replica(replicaId, startStreams(replicaId, loops.subList(firstIndex, firstIndex + streamsPerReplica))));
+            replicas.add(new CutDownload.Replica(
+                    replicaId, startStreams(replicaId, loops.subList(firstIndex, firstIndex + streamsPerReplica))));
         }
         streams.forEach(BulkStream::connect);
         client.getBulkConnector().addCloseListener(closeListener);
@@ -118,10 +122,7 @@ replicas.add(new CutDownload.Replica(replicaId, startStreams(replicaId, loops.su
 
     /** Internal: downloads a new cut, except for those of {@code knownParts} that its manifest lists. */
     public CompletableFuture<Cut> completeCut(long position, KnownParts knownParts) {
-        // A request makes the leader render on all its workers. It then confirms with the faster follower, and answers
-        // first.
-        int leaderCount = knownParts.parts().isEmpty() ? 0 : 1;
-        return startDownload(position, countFastFollowers() + leaderCount, NEW_CUT_ROUND_TIMEOUT_NS, knownParts);
+        return startDownload(position, countFastFollowers(), NEW_CUT_ROUND_TIMEOUT_NS, knownParts);
     }
 
     /** Internal: returns the pool to which this client's cuts return their parts when they close. */

@@ -1,7 +1,7 @@
 package io.ruthven.client.transport;
 
-import io.ruthven.protocol.Sha256;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
@@ -33,8 +33,10 @@ public final class BulkConnector {
         if (isClosed) {
             throw new IllegalStateException("the client is closed");
         }
-        if (loops.isEmpty()) { platform.startLowPriorityPool("cut-warm-up", 1).execute(Sha256::warmUp); }
-while (loops.size() < count) {
+        if (loops.isEmpty()) {
+            platform.startLowPriorityPool("cut-warm-up", 1).execute(Sha256::warmUp);
+        }
+        while (loops.size() < count) {
             loops.add(platform.startBulkEventLoop("cut-" + loops.size()));
         }
         return List.copyOf(loops.subList(0, count));

@@ -1,10 +1,13 @@
 package io.ruthven.server.cut;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.protocol.cut.PartPool;
+import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request.GetCutManifest;
 import io.ruthven.protocol.wire.Request.GetCutPart;
@@ -14,9 +17,11 @@ import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
+import io.ruthven.state.cut.CutRenderer;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +68,33 @@ class CutServiceTest {
 
         assertThat(manifest.copyBytes()).isNotEmpty();
         assertThat(rebuiltPositions).isEmpty();
+    }
+
+    @Test
+    void warmUpEndsAndLeavesNoSnapshotOpen() {
+        CutRenderer renderer = new CutRenderer(Runnable::run, 1, new PartPool(0));
+        List<CutSource> sources = new ArrayList<>();
+        Host host = new Host() {
+            @Override
+            public CutSource captureState(long minPosition) {
+                CutSource source = createSource(new CutInfo(minPosition, new UUID(0, 0), "", 0, 1, "", null, 0, ""));
+                sources.add(source);
+                return source;
+            }
+        };
+        RenderWarmUp warmUp = new RenderWarmUp(host, CutSettings.createSmall(), renderer::renderCut);
+
+        for (int count = 0; count < 100; count++) {
+            warmUp.startNextRender();
+        }
+
+        assertThat(sources).hasSizeBetween(2, 99);
+        for (CutSource source : sources) {
+            assertThatThrownBy(() ->
+                            source.positions().toCompletableFuture().join().copyRows(0, 1, new RowBatch()))
+                    .hasMessageContaining("closed");
+        }
+        assertThat(reports).isEmpty();
     }
 
     @Test
@@ -198,7 +230,7 @@ class CutServiceTest {
         }
     }
 
-    private final class Host implements CutHost {
+    private class Host implements CutHost {
         @Override
         public CutSource captureState(long minPosition) {
             return null;
