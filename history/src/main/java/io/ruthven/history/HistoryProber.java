@@ -24,10 +24,10 @@ final class HistoryProber implements KeyProber {
     private final RecordLog log;
     private final SegmentFiles segments;
     private final BooleanSupplier isClosed;
-    private final BlockSearcher searcher = new BlockSearcher();
-    private byte[] loadedBytes = new byte[BLOCK_BYTES];
-    private long firstLoadedBlock;
-    private int loadedBlockCount;
+    /** A lookup elsewhere in the history does not evict the blocks that were read ahead. */
+    private final LoadedBlocks readAhead = new LoadedBlocks();
+
+    private final LoadedBlocks singleBlock = new LoadedBlocks();
 
     /** Ascending: the blocks that the index names for the announced lookups. */
     private long[] plannedBlocks = {};
@@ -112,8 +112,7 @@ final class HistoryProber implements KeyProber {
             record = searchLoadedBlock(block, key, offset, length);
         }
         for (int run = 0; record == null && run < runs.size(); run++) {
-            loadedBlockCount = 0;
-            long[] blocks = segments.findBlocks(runs.get(run), hash, loadedBytes);
+            long[] blocks = segments.findBlocks(runs.get(run), hash, singleBlock.prepareBuffer(0, 1));
             for (int i = 0; record == null && i < blocks.length; i++) {
                 record = searchBlock(blocks[i], key, offset, length, maxReadBlockCount);
             }
@@ -132,16 +131,12 @@ final class HistoryProber implements KeyProber {
     }
 
     private void loadBlocks(long block, int maxReadBlockCount) {
-        searcher.reset();
-        firstLoadedBlock = block;
-        loadedBlockCount = log.copyCachedBlocks(block, 1, loadedBytes);
-        if (loadedBlockCount == 0 && maxReadBlockCount > 0) {
+        singleBlock.count = log.copyCachedBlocks(block, 1, singleBlock.prepareBuffer(block, 1));
+        if (singleBlock.count == 0 && maxReadBlockCount > 0) {
             int count = countUsefulBlocks(block, Math.min(maxReadBlockCount, RecordLog.BLOCKS_PER_STEP));
             count = count > 1 ? log.countWrittenBlocks(block, count) : 1;
-            if (loadedBytes.length < count * BLOCK_BYTES) {
-                loadedBytes = new byte[RecordLog.BLOCKS_PER_STEP * BLOCK_BYTES];
-            }
-            loadedBlockCount = segments.readBlocks(block, count, loadedBytes) ? count : 0;
+            LoadedBlocks target = count > 1 ? readAhead : singleBlock;
+            target.count = segments.readBlocks(block, count, target.prepareBuffer(block, count)) ? count : 0;
         }
     }
 
@@ -161,12 +156,35 @@ final class HistoryProber implements KeyProber {
     }
 
     private @Nullable HistoryRecord searchLoadedBlock(long block, byte[] key, int offset, int length) {
-        if (block < firstLoadedBlock || block >= firstLoadedBlock + loadedBlockCount) {
+        LoadedBlocks source = readAhead.containsBlock(block) ? readAhead : singleBlock;
+        if (!source.containsBlock(block)) {
             return null;
         }
-        HistoryRecord record = searcher.findKey(
-                block, loadedBytes, (int) (block - firstLoadedBlock) * BLOCK_BYTES, key, offset, length);
+        HistoryRecord record = source.searcher.findKey(
+                block, source.bytes, (int) (block - source.firstBlock) * BLOCK_BYTES, key, offset, length);
         lastBlock = record == null ? lastBlock : block;
         return record;
+    }
+
+    private static final class LoadedBlocks {
+        final BlockSearcher searcher = new BlockSearcher();
+        byte[] bytes = {};
+        long firstBlock;
+        int count;
+
+        boolean containsBlock(long block) {
+            return block >= firstBlock && block < firstBlock + count;
+        }
+
+        /** Discards the contents and returns the buffer for {@code blockCount} blocks from {@code block} on. */
+        byte[] prepareBuffer(long block, int blockCount) {
+            searcher.reset();
+            firstBlock = block;
+            count = 0;
+            if (bytes.length < blockCount * BLOCK_BYTES) {
+                bytes = new byte[(blockCount > 1 ? RecordLog.BLOCKS_PER_STEP : 1) * BLOCK_BYTES];
+            }
+            return bytes;
+        }
     }
 }
