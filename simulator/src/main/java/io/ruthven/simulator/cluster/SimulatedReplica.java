@@ -22,7 +22,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -337,18 +336,12 @@ public final class SimulatedReplica {
             if (entry.index() != ++appliedIndex) {
                 throw new AssertionError(getHost() + " applied index " + entry.index() + "; expected " + appliedIndex);
             }
-            if (isLearner()) {
+            // Before its first status, a replica can only replay entries that it knows to be committed.
+            if (isLearner() || status == null) {
                 cluster.getLogChecker().checkLearnedEntry(entry);
             }
-            // A learner replays its own log before it reports any status.
             cluster.getLogChecker()
-                    .checkAppliedEntry(
-                            id,
-                            isLearner() && status == null
-                                    ? entry.term()
-                                    : Objects.requireNonNull(status).term(),
-                            entry,
-                            position);
+                    .checkAppliedEntry(id, status == null ? entry.term() : status.term(), entry, position);
         }
 
         @Override

@@ -33,6 +33,10 @@ final class SegmentAllocator {
         this.pacer = pacer;
         this.spares = new ConcurrentLinkedQueue<>(recovery.getSpareSegments());
         this.lastSequence = recovery.getLastSequence();
+        if (recovery.getCorruption() != null) {
+            // Its name preserves the highest sequence number, whose reuse would make stale blocks valid.
+            createSpare(IoPacer.UNPACED);
+        }
         for (Segment segment : recovery.getObsoleteSegments()) {
             if (recovery.getCorruption() == null) {
                 publishSpare(segment.getName(), segment.file());

@@ -55,6 +55,21 @@ class LogDamageTest {
     }
 
     @Test
+    void reusesNoSequenceNumberAfterCrashAtAnyStepOfARepair() {
+        for (int step = 0; step < 15; step++) {
+            LogFixture crashed = createWithEntries(step, 30);
+            crashed.directory.replaceBlock(formatSegmentName(1), 3, null);
+            crashed.directory.failAfterMutations(step);
+            var unused = catchThrowable(crashed::reopenLog);
+            crashed.directory.clearFailure();
+            crashed.reopenLog();
+            crashed.appendDurably(20);
+
+            assertThat(crashed.directory.listAllFiles()).doesNotContain(formatSegmentName(3), formatSegmentName(4));
+        }
+    }
+
+    @Test
     void readsAndScrubDetectStaleBatchWithTheSameIndexes() {
         installBatchOfTerm2(3);
 
