@@ -57,7 +57,19 @@ public final class FaultCheck implements Callable<Integer> {
     @Option(names = "--replicas", description = "3 or 5.")
     private int replicaCount = 3;
 
-    @Option(names = "--rate", description = "Operations per second; 98%% are single fills.")
+    @Option(names = "--learners", description = "The number of learners.")
+    private int learnerCount = 2;
+
+    @Option(
+            names = "--max-failover-gap",
+            description =
+                    "The longest allowed time between two acknowledgements to a gateway while a majority is intact.")
+    private Duration maxFailoverGap = Duration.ofSeconds(10);
+
+    @Option(names = "--max-gap", description = "The same for all other faults, and with --config.")
+    private Duration maxGap = Duration.ofMinutes(1);
+
+    @Option(names = "--rate", description = "Operations per second; 97%% are single fills.")
     private int rate = 250_000;
 
     @Option(names = "--cut-interval", description = "The time between cuts.")
@@ -116,7 +128,8 @@ public final class FaultCheck implements Callable<Integer> {
             printEvent("load started with seed " + seed);
             for (long second = 0; second < duration.toSeconds(); second++) {
                 Thread.sleep(1000);
-                printEvent(describeGap(workload) + " " + workload.getEventCounts());
+                printEvent(describeGap(workload.recordOutage("second " + second, maxGap)) + "; lags "
+                        + workload.getConsumerLags() + " " + workload.getEventCounts());
                 if (minorityIds.ready()) {
                     workload.probeMinority(Integer.parseInt(minorityIds.readLine()));
                 }
@@ -128,8 +141,11 @@ public final class FaultCheck implements Callable<Integer> {
     private History recordLocalCluster(Path directory, int firstIndex) throws IOException, InterruptedException {
         Script script = createScript(seed + firstIndex);
         Random random = new Random(script.seed());
-        try (FaultyCluster cluster =
-                        new FaultyCluster(directory, LocalClusterSettings.DEFAULT.withReplicaCount(replicaCount));
+        try (FaultyCluster cluster = new FaultyCluster(
+                        directory,
+                        LocalClusterSettings.DEFAULT
+                                .withReplicaCount(replicaCount)
+                                .withLearnerCount(learnerCount));
                 Workload workload = new Workload(cluster.startReplicas(), script)) {
             workload.startLoad(rate, cutInterval);
             workload.startAdministration(cluster.getConfigFile(), directory, administrationInterval);
@@ -158,7 +174,8 @@ public final class FaultCheck implements Callable<Integer> {
                         workload::probeMinority,
                         workload::waitForProgress);
                 workload.waitForProgress();
-                printEvent(describeGap(workload));
+                printEvent(describeGap(
+                        workload.recordOutage(fault.name(), fault.keepsMajority() ? maxFailoverGap : maxGap)));
             }
             return finishHistory(workload);
         }
@@ -187,8 +204,8 @@ public final class FaultCheck implements Callable<Integer> {
         return true;
     }
 
-    private static String describeGap(Workload workload) {
-        return "longest acknowledgement gap " + workload.takeLongestGap().toMillis() + " ms";
+    private static String describeGap(Duration gap) {
+        return "longest acknowledgement gap " + gap.toMillis() + " ms";
     }
 
     private static void printEvent(String text) {

@@ -19,7 +19,25 @@ class PromisesTest {
 
     @Test
     void leaderFailuresLoseAndRepeatNothing() throws Exception {
-        checkPromises(3, Fault.KILL, Fault.PAUSE, Fault.TERMINATE, Fault.INBOUND_PARTITION, Fault.SLOW_LINK);
+        checkPromises(
+                3,
+                Fault.KILL,
+                Fault.PAUSE,
+                Fault.TERMINATE,
+                Fault.INBOUND_PARTITION,
+                Fault.SLOW_LINK,
+                Fault.SLOW_PROCESS,
+                Fault.PARTIAL_PARTITION);
+    }
+
+    @Test
+    void learnersAndPastPositionsSurviveFailoverOldDisksDeletionAndRestore() throws Exception {
+        History history = SmallCluster.recordHistory(directory, 3, 2, Fault.PARTITION, Fault.LEARNER_DISKS);
+
+        checkHistory(history, 5);
+        assertThat(history.extracts())
+                .extracting(History.Extract::origin)
+                .contains("end of day", "past cut", "restored backup");
     }
 
     @Test
@@ -51,7 +69,11 @@ class PromisesTest {
 
     private History checkPromises(int replicaCount, Fault... faults) throws Exception {
         History history = SmallCluster.recordHistory(directory, replicaCount, faults);
+        checkHistory(history, replicaCount);
+        return history;
+    }
 
+    private static void checkHistory(History history, int replicaCount) {
         Violations violations = HistoryChecker.checkHistory(history);
 
         assertThat(violations.getKinds()).as("%s", violations).isEmpty();
@@ -59,9 +81,9 @@ class PromisesTest {
                 .extracting(Outcome::status)
                 .contains(Outcome.Status.APPLIED, Outcome.Status.DUPLICATE, Outcome.Status.CONFLICT);
         assertThat(history.reads().stream().map(History.Read::clientName).distinct())
-                .hasSize(history.script().gatewayCount() + replicaCount);
+                .contains("HTTP", "live book")
+                .hasSize(history.script().gatewayCount() + replicaCount + 2);
         assertThat(history.refetches().stream().map(History.Refetch::replicaId).distinct())
                 .hasSize(replicaCount);
-        return history;
     }
 }

@@ -21,14 +21,24 @@ public final class SmallCluster {
     /** Injects each of {@code faults} at the current leader, under load. */
     public static History recordHistory(Path directory, int replicaCount, Fault... faults)
             throws IOException, InterruptedException {
+        return recordHistory(directory, replicaCount, 0, faults);
+    }
+
+    /** With learners, it also runs ends of day, deletions of history, past cuts, backups and a restore. */
+    static History recordHistory(Path directory, int replicaCount, int learnerCount, Fault... faults)
+            throws IOException, InterruptedException {
         LocalClusterSettings settings = LocalClusterSettings.DEFAULT
                 .withReplicaCount(replicaCount)
+                .withLearnerCount(learnerCount)
                 .withServerSetting("checkpoint_commands", Integer.toString(CHECKPOINT_COMMAND_COUNT))
                 .withServerSetting("history_cache_mb", "16")
                 .withJvmOptions("-Xms128m", "-Xmx768m", "-XX:TieredStopAtLevel=1");
         try (FaultyCluster cluster = new FaultyCluster(directory, settings);
                 Workload workload = new Workload(cluster.startReplicas(), SCRIPT)) {
             workload.startLoad(OPERATIONS_PER_SECOND, Duration.ofMillis(400));
+            if (learnerCount > 0) {
+                workload.startAdministration(cluster.getConfigFile(), directory, Duration.ofSeconds(5));
+            }
             // Otherwise the first restarts would only replay the log, and load no checkpoint.
             do {
                 workload.waitForProgress();

@@ -73,9 +73,7 @@ public final class CutDecoder {
             }
             instrumentId += readUnsigned(fields, (descriptor & 3) + 1).intValueExact();
             int quantityScale = Script.getQuantityScale(instrumentId);
-            int cashScale = quantityScale
-                    + Script.PRICE_SCALE
-                    + Script.getMultiplier(instrumentId).scale();
+            int cashScale = Script.getCashScale(instrumentId);
             BigDecimal quantity = new BigDecimal(readZigzag(fields, (descriptor >> 2) & 15), quantityScale);
             BigDecimal mantissa = new BigDecimal(readZigzag(fields, (descriptor >> 6) & 31), cashScale);
             rows.add(new Row(accountId, instrumentId, quantity, mantissa.scaleByPowerOfTen((descriptor >> 11) & 15)));

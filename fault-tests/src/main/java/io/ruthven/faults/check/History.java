@@ -1,5 +1,6 @@
 package io.ruthven.faults.check;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 
@@ -22,7 +23,9 @@ public record History(
         List<CutTime> cutTimes,
         List<Extract> extracts,
         List<Archive> archives,
-        List<ChangeLog> changeLogs) {
+        List<ChangeLog> changeLogs,
+        List<Denial> denials,
+        List<Outage> outages) {
 
     /** Some client had seen {@code position} before any operation from {@code nextOperationId} on was sent. */
     public record Frontier(long position, int nextOperationId) {}
@@ -56,4 +59,14 @@ public record History(
 
     /** The fill IDs that were booked for a closed date and those in its archive, both in log order. */
     public record Archive(List<String> bookedIds, List<String> archivedIds) {}
+
+    /**
+     * A permanent refusal of the cut at {@code position}, or of the changes after it.
+     *
+     * @param deletedPosition the highest position through which a deletion of history had been requested
+     */
+    public record Denial(String message, long position, long deletedPosition) {}
+
+    /** The longest time between two acknowledgements to one gateway during a fault. */
+    public record Outage(String faultName, Duration gap, Duration maxGap) {}
 }

@@ -21,6 +21,7 @@ public final class HistoryChecker {
     private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(2);
 
     private final History history;
+    private final OutcomeChecker outcomeChecker;
     private final PortfolioModel model;
     private final Violations violations = new Violations();
 
@@ -28,7 +29,8 @@ public final class HistoryChecker {
 
     private HistoryChecker(History history) {
         this.history = history;
-        model = new PortfolioModel(history.script());
+        outcomeChecker = new OutcomeChecker(history, violations);
+        model = new PortfolioModel(history.script(), outcomeChecker.getAlteredIds());
     }
 
     public static Violations checkHistory(History history) {
@@ -38,6 +40,7 @@ public final class HistoryChecker {
         checker.checkMinorityRequests();
         checker.checkCutTimes();
         checker.checkArchives();
+        checker.checkAvailability();
         checker.replayLog();
         return checker.violations;
     }
@@ -72,6 +75,15 @@ public final class HistoryChecker {
         history.minorityRequests().stream()
                 .filter(History.MinorityRequest::isAcknowledged)
                 .forEach(request -> violations.addViolation(Kind.MINORITY_ACKNOWLEDGED, request.toString()));
+    }
+
+    private void checkAvailability() {
+        history.denials().stream()
+                .filter(denial -> denial.position() > denial.deletedPosition())
+                .forEach(denial -> violations.addViolation(Kind.LOST_HISTORY, denial.toString()));
+        history.outages().stream()
+                .filter(outage -> outage.gap().compareTo(outage.maxGap()) > 0)
+                .forEach(outage -> violations.addViolation(Kind.LONG_OUTAGE, outage.toString()));
     }
 
     private void checkCutTimes() {
@@ -122,7 +134,7 @@ public final class HistoryChecker {
 
     /** Returns the operation ID at each position from {@code firstCutPosition}. */
     private int[] rebuildLog(long firstCutPosition, long lastCutPosition) {
-        long[] positions = new OutcomeChecker(history, violations).resolvePositions();
+        long[] positions = outcomeChecker.resolvePositions();
         int[] log = new int[Math.toIntExact(Math.max(0, lastCutPosition - firstCutPosition))];
         Arrays.fill(log, NO_OPERATION);
         for (int id = 0; id < positions.length; id++) {

@@ -3,16 +3,17 @@ package io.ruthven.faults.check;
 /**
  * The result of one submission of an operation.
  *
- * @param isAltered whether the submission reused the identity of an acknowledged operation with other contents
+ * @param clientIndex the outcomes of one client are recorded in the order of its submissions
+ * @param isAltered whether the submission had the identity of a fill with the opposite side. Either may apply first
  */
-public record Outcome(int operationId, boolean isAltered, Status status, long position) {
+public record Outcome(int clientIndex, int operationId, boolean isAltered, Status status, long position) {
     public enum Status {
         APPLIED,
         DUPLICATE,
         CONFLICT,
-        /** Rejected for lack of a quorum, of capacity, or of a reversal's original. */
+        /** Rejected for lack of a quorum or of capacity, or for a reason that its {@link Operation} documents. */
         REFUSED,
-        /** Rejected for its contents, or answered with a history conflict. No operation of a script should be. */
+        /** Rejected for any other reason, or answered with a history conflict. No operation of a script should be. */
         INVALID,
         UNKNOWN
     }

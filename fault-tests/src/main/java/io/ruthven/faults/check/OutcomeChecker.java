@@ -15,6 +15,8 @@ final class OutcomeChecker {
     private final BitSet resubmittedIds = new BitSet();
     private final BitSet appliedIds = new BitSet();
     private final BitSet unknownIds = new BitSet();
+    private final BitSet alteredIds = new BitSet();
+    private final long[] clientPositions = new long[Byte.MAX_VALUE];
 
     OutcomeChecker(History history, Violations violations) {
         this.history = history;
@@ -24,24 +26,32 @@ final class OutcomeChecker {
 
     /** Returns the position of each operation, or {@link #NOT_APPLIED}. */
     long[] resolvePositions() {
+        history.outcomes().forEach(this::addOutcome);
         for (Outcome outcome : history.outcomes()) {
-            if (!outcome.isAltered()) {
-                addOutcome(outcome);
-            }
-        }
-        for (Outcome outcome : history.outcomes()) {
+            checkClientOrder(outcome);
             if (!isStatusAllowed(outcome)) {
                 violations.addViolation(
                         Kind.WRONG_RESULT, outcome + " for " + history.script().getOperation(outcome.operationId()));
             }
         }
         for (int id = 0; id < positions.length; id++) {
-            if (positions[id] == NOT_APPLIED && (unknownIds.get(id) || !answeredIds.get(id))) {
+            if (positions[id] == NOT_APPLIED && (unknownIds.get(id) || !answeredIds.get(id)) && !isInvalidFill(id)) {
                 violations.addViolation(Kind.UNRESOLVED, "operation " + id + " has no definite result");
+            } else if (positions[id] != NOT_APPLIED && isInvalidFill(id)) {
+                violations.addViolation(Kind.WRONG_RESULT, "invalid fill " + id + " was acknowledged");
             }
         }
-        checkOrder();
+        checkFrontiers();
         return positions;
+    }
+
+    /** Returns the fills that were applied with their altered contents. {@link #resolvePositions} fills the set. */
+    BitSet getAlteredIds() {
+        return alteredIds;
+    }
+
+    private boolean isInvalidFill(int id) {
+        return history.script().getOperation(id) instanceof Operation.InvalidFill;
     }
 
     private void addOutcome(Outcome outcome) {
@@ -56,6 +66,7 @@ final class OutcomeChecker {
         boolean isApplied = outcome.status() == Status.APPLIED;
         if (positions[id] == NOT_APPLIED) {
             positions[id] = outcome.position();
+            alteredIds.set(id, outcome.isAltered());
         } else if (positions[id] != outcome.position() || (isApplied && appliedIds.get(id))) {
             violations.addViolation(Kind.APPLIED_TWICE, outcome + " was also acknowledged at " + positions[id]);
         }
@@ -65,17 +76,33 @@ final class OutcomeChecker {
     }
 
     private boolean isStatusAllowed(Outcome outcome) {
+        boolean hasAppliedContents = outcome.isAltered() == alteredIds.get(outcome.operationId());
         return switch (outcome.status()) {
-            case APPLIED, DUPLICATE -> !outcome.isAltered() && outcome.position() > NOT_APPLIED;
-            case CONFLICT -> outcome.isAltered() && outcome.position() == positions[outcome.operationId()];
+            case APPLIED, DUPLICATE -> hasAppliedContents && outcome.position() > NOT_APPLIED;
+            case CONFLICT ->
+                !hasAppliedContents
+                        && outcome.position() > NOT_APPLIED
+                        && outcome.position() == positions[outcome.operationId()];
             case REFUSED, UNKNOWN -> true;
             case INVALID -> false;
         };
     }
 
-    /** An operation follows everything seen before it was sent, and its gateway's earlier ones unless it was resent. */
-    private void checkOrder() {
-        long[] gatewayPositions = new long[history.script().gatewayCount()];
+    /** An operation applies after everything that its client submitted earlier, whichever copy of that was applied. */
+    private void checkClientOrder(Outcome outcome) {
+        if (!outcome.isAcknowledged() && outcome.status() != Status.CONFLICT) {
+            return;
+        }
+        long earlierPosition = clientPositions[outcome.clientIndex()];
+        boolean isFirstApplication = outcome.status() == Status.APPLIED || !resubmittedIds.get(outcome.operationId());
+        if (isFirstApplication && outcome.position() <= earlierPosition) {
+            violations.addViolation(Kind.OUT_OF_ORDER, outcome + " follows its client's result at " + earlierPosition);
+        }
+        clientPositions[outcome.clientIndex()] = Math.max(earlierPosition, outcome.position());
+    }
+
+    /** An operation follows everything that any client saw before it was sent. */
+    private void checkFrontiers() {
         long observedPosition = 0;
         int frontierIndex = 0;
         for (int id = 0; id < positions.length; id++) {
@@ -83,19 +110,10 @@ final class OutcomeChecker {
                     && history.frontiers().get(frontierIndex).nextOperationId() <= id) {
                 observedPosition = history.frontiers().get(frontierIndex++).position();
             }
-            if (positions[id] == NOT_APPLIED) {
-                continue;
-            }
-            long earlierPosition = observedPosition;
-            if (!resubmittedIds.get(id)) {
-                int gatewayIndex = history.script().getGatewayIndex(id);
-                earlierPosition = Math.max(earlierPosition, gatewayPositions[gatewayIndex]);
-                gatewayPositions[gatewayIndex] = positions[id];
-            }
-            if (positions[id] <= earlierPosition) {
+            if (positions[id] != NOT_APPLIED && positions[id] <= observedPosition) {
                 violations.addViolation(
                         Kind.OUT_OF_ORDER,
-                        "operation " + id + " is at " + positions[id] + ", expected above " + earlierPosition);
+                        "operation " + id + " is at " + positions[id] + ", expected above " + observedPosition);
             }
         }
     }

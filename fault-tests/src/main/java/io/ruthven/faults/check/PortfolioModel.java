@@ -12,17 +12,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The rules of docs/bookings.md in their plainest form. */
 final class PortfolioModel {
     private final Script script;
+    private final BitSet alteredIds;
     private final Map<Integer, Map<Integer, Row>> rowsByAccount = new HashMap<>();
     private final Map<Integer, List<Integer>> amendmentIdsByOriginal = new HashMap<>();
     private final Map<Integer, BigDecimal> splitFactors = new HashMap<>();
     private final BitSet appliedIds = new BitSet();
     private long changeFingerprint;
 
-    PortfolioModel(Script script) {
+    /** The fills in {@code alteredIds} were applied with their altered contents. */
+    PortfolioModel(Script script, BitSet alteredIds) {
+        this.alteredIds = alteredIds;
         this.script = script;
     }
 
@@ -35,16 +39,6 @@ final class PortfolioModel {
             findChange(id, fill).ifPresent(this::addChange);
         } else if (operation instanceof Amendment amendment) {
             applyAmendment(id, amendment);
-        } else if (operation instanceof Operation.Group group) {
-            group.legs().forEach(leg -> addChange(computeChange(leg)));
-        } else if (operation instanceof Operation.Transfer transfer) {
-            Fill receipt = transfer.receipt();
-            addChange(computeChange(receipt));
-            addChange(computeChange(new Fill(
-                    transfer.fromAccountId(),
-                    receipt.instrumentId(),
-                    receipt.quantity().negate(),
-                    receipt.price())));
         } else if (operation instanceof Operation.Split split) {
             tradeAllRows(split.instrumentId(), split.instrumentId(), split.factor() - 1, BigDecimal.ZERO);
             splitFactors.put(split.instrumentId(), BigDecimal.valueOf(split.factor()));
@@ -52,16 +46,42 @@ final class PortfolioModel {
             tradeAllRows(
                     expiry.instrumentId(), Script.DELIVERED_INSTRUMENT_ID, expiry.deliveredQuantity(), BigDecimal.ONE);
             tradeAllRows(expiry.instrumentId(), expiry.instrumentId(), -1, expiry.settlementPrice());
-        } else if (operation instanceof Operation.AdjustmentGroup group) {
-            group.changes().forEach(this::addChange);
-        } else if (operation instanceof Operation.Reversal reversal) {
-            addChange(((Operation.Adjustment) script.getOperation(reversal.originalId()))
-                    .change()
-                    .negateAmounts());
+        } else if (operation instanceof Operation.Retirement retirement) {
+            for (Row row : listRows(retirement.instrumentId())) {
+                addChange(row.negateAmounts());
+                addChange(new Row(row.accountId(), Script.CASH_INSTRUMENT_ID, BigDecimal.ZERO, row.cash()));
+            }
         } else {
-            addChange(((Operation.Adjustment) operation).change());
+            streamChanges(operation).forEach(this::addChange);
         }
         return changeFingerprint;
+    }
+
+    /** Returns the changes of an operation whose effect does not depend on the state. */
+    private Stream<Row> streamChanges(Operation operation) {
+        if (operation instanceof Operation.Group group) {
+            return group.legs().stream().map(PortfolioModel::computeChange);
+        }
+        if (operation instanceof Operation.EarlyFill early) {
+            return Stream.of(computeChange(early.fill()));
+        }
+        if (operation instanceof Operation.Transfer transfer) {
+            Row receipt = computeChange(transfer.receipt());
+            return Stream.of(
+                    receipt,
+                    new Row(transfer.fromAccountId(), receipt.instrumentId(), receipt.quantity(), receipt.cash())
+                            .negateAmounts());
+        }
+        if (operation instanceof Operation.BackOfficeGroup group) {
+            return Stream.concat(streamChanges(group.adjustment()), streamChanges(group.transfer()));
+        }
+        if (operation instanceof Operation.Reversal reversal) {
+            return streamChanges(script.getOperation(reversal.originalId())).map(Row::negateAmounts);
+        }
+        if (operation instanceof Operation.Opening opening) {
+            return Stream.of(opening.balance());
+        }
+        return operation instanceof Operation.Adjustment adjustment ? Stream.of(adjustment.change()) : Stream.empty();
     }
 
     void addChange(Row change) {
@@ -93,14 +113,17 @@ final class PortfolioModel {
 
     /** Makes every account buy {@code quantityFactor} of {@code boughtId} for each unit of {@code instrumentId}. */
     private void tradeAllRows(int instrumentId, int boughtId, int quantityFactor, BigDecimal price) {
-        List<Row> rows = rowsByAccount.values().parallelStream()
-                .map(accountRows -> accountRows.get(instrumentId))
-                .filter(Objects::nonNull)
-                .toList();
-        for (Row row : rows) {
+        for (Row row : listRows(instrumentId)) {
             BigDecimal quantity = row.quantity().multiply(BigDecimal.valueOf(quantityFactor));
             addChange(computeChange(new Fill(row.accountId(), boughtId, quantity, price)));
         }
+    }
+
+    private List<Row> listRows(int instrumentId) {
+        return rowsByAccount.values().parallelStream()
+                .map(accountRows -> accountRows.get(instrumentId))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void applyAmendment(int id, Amendment amendment) {
@@ -124,7 +147,7 @@ final class PortfolioModel {
 
     /** Returns the effect of a fill after its amendments, or nothing if it is cancelled. */
     private Optional<Row> findChange(int fillId, Fill original) {
-        Fill contents = original;
+        Fill contents = alteredIds.get(fillId) ? original.negateQuantity() : original;
         List<Integer> level = getAmendmentIds(fillId);
         while (!level.isEmpty()) {
             if (level.stream().anyMatch(id -> script.getOperation(id) instanceof Operation.Cancel)) {

@@ -28,7 +28,9 @@ public final class Violations {
         WRONG_TIME,
         WRONG_EXTRACT,
         WRONG_ARCHIVE,
-        WRONG_CHANGES
+        WRONG_CHANGES,
+        LOST_HISTORY,
+        LONG_OUTAGE
     }
 
     private final Map<Kind, List<String>> examples = new EnumMap<>(Kind.class);

@@ -6,7 +6,7 @@ public enum Fault {
     KILL,
     /** SIGTERM, then a restart. */
     TERMINATE,
-    /** SIGSTOP, then SIGCONT. */
+    /** SIGSTOP, then SIGCONT. The others must make progress. */
     PAUSE,
     /** The largest minority that includes the target loses contact with the others. Clients still reach all. */
     PARTITION,
@@ -16,6 +16,12 @@ public enum Fault {
     INBOUND_PARTITION,
     /** The target sends only 50 kB/s on each connection to a replica. The cluster must make progress. */
     SLOW_LINK,
+    /** The target runs for only a tenth of the time. The cluster must make progress. */
+    SLOW_PROCESS,
+    /** The target and one other voter lose contact, but each reaches the rest. The cluster must make progress. */
+    PARTIAL_PARTITION,
+    /** The first learner restarts from an old copy of its disk, and the others with empty disks. The target is killed. */
+    LEARNER_DISKS,
     /** The largest minority is killed, and the target's process restarts. The majority must make progress. */
     RESTART_IN_BARE_MAJORITY,
     /** SIGKILL, then a restart without a data directory. */
@@ -35,5 +41,24 @@ public enum Fault {
      * Another replica restarts. As soon as it votes, which is before it has replayed its log, the target reaches
      * only a bare majority that includes it. The target then loses its disk.
      */
-    REPLAYING_VOTER
+    REPLAYING_VOTER;
+
+    /** Returns whether an intact majority remains, so that an outage may last only as long as a failover. */
+    public boolean keepsMajority() {
+        return switch (this) {
+            case KILL,
+                    TERMINATE,
+                    PAUSE,
+                    PARTITION,
+                    ONE_WAY_PARTITION,
+                    INBOUND_PARTITION,
+                    SLOW_LINK,
+                    SLOW_PROCESS,
+                    PARTIAL_PARTITION,
+                    LEARNER_DISKS,
+                    EMPTY_DISK,
+                    OLD_DISK -> true;
+            case RESTART_IN_BARE_MAJORITY, KILL_ALL, KILL_OTHERS, STALE_MAJORITY, REPLAYING_VOTER -> false;
+        };
+    }
 }

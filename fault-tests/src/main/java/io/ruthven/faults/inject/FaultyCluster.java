@@ -8,6 +8,7 @@ import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ClusterProperties;
+import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.protocol.wire.ReplicaStatus.Role;
 import java.io.IOException;
@@ -19,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +33,10 @@ public final class FaultyCluster implements AutoCloseable {
 
     /** Long enough for many commits, and shorter than a replay. */
     private static final Duration BARE_MAJORITY_DURATION = Duration.ofMillis(100);
+
+    // Each pause is shorter than the election timeout.
+    private static final int THROTTLED_PAUSE_MS = 90;
+    private static final int THROTTLED_RUN_MS = 10;
 
     private final LocalCluster cluster;
     private final ProxyNetwork network = new ProxyNetwork();
@@ -67,9 +74,9 @@ public final class FaultyCluster implements AutoCloseable {
         List<LocalReplica> replicas = IntStream.range(targetIndex, targetIndex + replicaCount)
                 .mapToObj(index -> cluster.getReplica(index % replicaCount + 1))
                 .toList();
+        requireAllRunning();
         LocalReplica target = replicas.get(0);
         List<LocalReplica> others = replicas.subList(1, replicaCount);
-        requireAllRunning();
         switch (fault) {
             case KILL -> target.kill();
             case TERMINATE -> target.stop();
@@ -79,43 +86,43 @@ public final class FaultyCluster implements AutoCloseable {
             case OLD_DISK -> revertDisk(target, duration);
             case STALE_MAJORITY -> formStaleMajority(target, others, duration, minorityProbe);
             case REPLAYING_VOTER -> commitThroughReplayingVoter(target, others);
-            case KILL_OTHERS -> {
-                others.forEach(LocalReplica::kill);
-                minorityProbe.accept(target.getId());
-            }
-            case INBOUND_PARTITION -> {
-                blockTraffic(others, List.of(target));
-                progressCheck.run();
-            }
-            case SLOW_LINK -> {
-                network.limitBandwidth(target.getId());
-                progressCheck.run();
+            case KILL_OTHERS -> others.forEach(LocalReplica::kill);
+            case INBOUND_PARTITION -> blockTraffic(others, List.of(target));
+            case ONE_WAY_PARTITION -> blockTraffic(List.of(target), others);
+            case PARTITION ->
+                blockBothDirections(
+                        replicas.subList(0, replicaCount / 2), replicas.subList(replicaCount / 2, replicaCount));
+            case PARTIAL_PARTITION -> blockBothDirections(List.of(target), others.subList(0, 1));
+            case SLOW_LINK -> network.limitBandwidth(target.getId());
+            case SLOW_PROCESS -> throttleProcess(target, duration, progressCheck);
+            case LEARNER_DISKS -> {
+                replaceLearnerDisks(duration);
+                target.kill();
             }
             case RESTART_IN_BARE_MAJORITY -> {
                 replicas.subList(0, replicaCount / 2 + 1).forEach(LocalReplica::kill);
                 target.start();
                 progressCheck.run();
             }
-            case ONE_WAY_PARTITION -> {
-                blockTraffic(List.of(target), others);
-                minorityProbe.accept(target.getId());
-            }
-            case PARTITION -> {
-                List<LocalReplica> minority = replicas.subList(0, replicaCount / 2);
-                List<LocalReplica> majority = replicas.subList(replicaCount / 2, replicaCount);
-                blockTraffic(minority, majority);
-                blockTraffic(majority, minority);
-                minorityProbe.accept(target.getId());
-            }
+        }
+        if (fault == Fault.KILL_OTHERS || fault == Fault.ONE_WAY_PARTITION || fault == Fault.PARTITION) {
+            // The learners still reach the target, and would complete its quorum if they counted.
+            minorityProbe.accept(target.getId());
         }
         Thread.sleep(duration.toMillis());
+        if (fault.keepsMajority()) {
+            progressCheck.run();
+        }
         network.unblockAll();
         List<LocalReplica> stopped = switch (fault) {
-            case PAUSE, PARTITION, ONE_WAY_PARTITION, INBOUND_PARTITION, SLOW_LINK -> List.of();
+            case PAUSE, PARTITION, ONE_WAY_PARTITION, INBOUND_PARTITION, PARTIAL_PARTITION, SLOW_LINK, SLOW_PROCESS ->
+                List.of();
             case RESTART_IN_BARE_MAJORITY -> others.subList(0, replicaCount / 2);
-            case KILL, TERMINATE, EMPTY_DISK, OLD_DISK, STALE_MAJORITY, REPLAYING_VOTER -> List.of(target);
+            case KILL, TERMINATE, EMPTY_DISK, OLD_DISK, STALE_MAJORITY, REPLAYING_VOTER, LEARNER_DISKS ->
+                List.of(target);
             case KILL_OTHERS -> others;
-            case KILL_ALL -> replicas;
+            case KILL_ALL ->
+                cluster.getReplicaIds().stream().map(cluster::getReplica).toList();
         };
         stopped.parallelStream().forEach(LocalReplica::start);
         requireAllRunning();
@@ -192,6 +199,37 @@ public final class FaultyCluster implements AutoCloseable {
         Files.move(copy, directory);
     }
 
+    private void replaceLearnerDisks(Duration duration) throws IOException, InterruptedException {
+        for (LearnerAddress address : cluster.getProperties().learners()) {
+            LocalReplica learner = cluster.getReplica(address.getId());
+            if (learner.getId() == replicaCount + 1) {
+                revertDisk(learner, duration);
+            } else {
+                eraseDisk(learner);
+            }
+            learner.start();
+        }
+    }
+
+    /** Lasts for {@code duration}, and then until {@code progressCheck} returns. */
+    private static void throttleProcess(LocalReplica replica, Duration duration, Runnable progressCheck)
+            throws InterruptedException {
+        CompletableFuture<Void> progress = CompletableFuture.runAsync(
+                progressCheck, CompletableFuture.delayedExecutor(duration.toMillis(), TimeUnit.MILLISECONDS));
+        while (!progress.isDone()) {
+            replica.pause();
+            Thread.sleep(THROTTLED_PAUSE_MS);
+            replica.resume();
+            Thread.sleep(THROTTLED_RUN_MS);
+        }
+        progress.join();
+    }
+
+    private void blockBothDirections(List<LocalReplica> firstSide, List<LocalReplica> secondSide) {
+        blockTraffic(firstSide, secondSide);
+        blockTraffic(secondSide, firstSide);
+    }
+
     private void blockTraffic(List<LocalReplica> senders, List<LocalReplica> receivers) {
         senders.forEach(from -> receivers.forEach(to -> network.blockDirection(from.getId(), to.getId())));
     }
@@ -205,21 +243,29 @@ public final class FaultyCluster implements AutoCloseable {
         }
     }
 
+    private ReplicaAddress openRoute(int fromId, ReplicaAddress peer) throws IOException {
+        int port = peer.address().getPort();
+        InetSocketAddress address = InetSocketAddress.createUnresolved(
+                peer.address().getHostString(),
+                peer.id() == fromId ? port : network.startProxy(fromId, peer.id(), port));
+        return new ReplicaAddress(peer.id(), address, peer.httpAddress());
+    }
+
     private void writeReplicaConfig(int replicaId) throws IOException {
         ClusterProperties shared = cluster.getProperties();
         List<ReplicaAddress> addresses = new ArrayList<>();
         for (ReplicaAddress peer : shared.replicas()) {
-            int port = peer.address().getPort();
-            InetSocketAddress address = InetSocketAddress.createUnresolved(
-                    peer.address().getHostString(),
-                    peer.id() == replicaId ? port : network.startProxy(replicaId, peer.id(), port));
-            addresses.add(new ReplicaAddress(peer.id(), address, peer.httpAddress()));
+            addresses.add(openRoute(replicaId, peer));
+        }
+        List<LearnerAddress> learners = new ArrayList<>();
+        for (LearnerAddress learner : shared.learners()) {
+            learners.add(new LearnerAddress(openRoute(replicaId, learner.replica()), learner.site()));
         }
         Map<String, String> settings = new TreeMap<>(shared.serverSettings());
         settings.put("shards", Integer.toString(replicaId));
         ClusterProperties own = new ClusterProperties(
                 addresses,
-                shared.learners(),
+                learners,
                 shared.tls(),
                 shared.clusterId(),
                 shared.credentialsDirectory(),

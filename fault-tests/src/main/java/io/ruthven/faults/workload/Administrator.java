@@ -5,7 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import de.siegmar.fastcsv.reader.CsvReader;
 import io.ruthven.cli.Main;
 import io.ruthven.cli.local.LocalCluster;
+import io.ruthven.client.HistoryToken;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.changes.ChangeSubscription;
 import io.ruthven.faults.check.History;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
@@ -16,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import tools.jackson.databind.json.JsonMapper;
@@ -51,6 +57,7 @@ final class Administrator {
                         configOption,
                         "--trade-date=" + CommandFactory.TRADE_DATE,
                         "--output-directory=" + outputDirectory,
+                        "--keep-expired",
                         "--restate=" + isEndOfDayComplete));
         isEndOfDayComplete = position.isPresent();
         if (isEndOfDayComplete) {
@@ -58,6 +65,14 @@ final class Administrator {
             recordArchive(outputDirectory.resolve("fills-" + CommandFactory.PREVIOUS_DATE + ".csv.gz"));
         }
         return isEndOfDayComplete;
+    }
+
+    boolean deleteHistory(long position) {
+        recorder.deletedPosition.accumulate(position);
+        return runCommand(
+                        "history_deletion",
+                        List.of("history", "delete", configOption, "--release-cuts", "--through-position=" + position))
+                .isPresent();
     }
 
     boolean takePastCut(long position) {
@@ -87,8 +102,8 @@ final class Administrator {
         return position.isPresent();
     }
 
-    /** Records a cut of a local replica that starts from the last backup. */
-    void restoreLastBackup() {
+    /** Records a cut and the latest changes of a local replica that starts from the last backup. */
+    void restoreLastBackup(HistoryToken oldToken, LongFunction<ChangeSubscription> rangeSelector) {
         Path clusterDirectory = directory.resolve("restored");
         Path file = directory.resolve("restored.cut");
         runCommand(
@@ -105,17 +120,36 @@ final class Administrator {
                             "restored_cut",
                             List.of("cut", "create", "--config=" + cluster.getConfigFile(), "--output=" + file))
                     .orElseThrow();
+            recordRestoredChanges(cluster.getConfigFile(), oldToken, rangeSelector.apply(backupPosition));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         recordExtract("restored backup", backupPosition, file);
     }
 
+    private void recordRestoredChanges(Path configFile, HistoryToken oldToken, ChangeSubscription range) {
+        try (RuthvenClient client = RuthvenClient.connect(configFile)) {
+            if (!ChangeSubscriber.recordRange("restored stream", client, range, recorder)) {
+                throw new IllegalStateException("the restored cluster is unavailable for " + range);
+            }
+            boolean isRefused = client.getHistoryClient()
+                    .openChangeStream(
+                            ChangeSubscription.after(range.lastPosition()).withHistory(oldToken))
+                    .readBatch()
+                    .handle((batch, failure) -> failure != null
+                            && RequestFailedException.fromCause(failure).getCode() == ErrorCode.HISTORY_CONFLICT)
+                    .join();
+            if (!isRefused) {
+                throw new IllegalStateException("the restored cluster does not refuse history token " + oldToken);
+            }
+        }
+    }
+
     private Path getBackupDirectory(int number) {
         return directory.resolve("backup-" + number);
     }
 
-    /** Returns the position in the command's result, or prints its error. */
+    /** Returns the position in the command's result, 0 if it has none, or prints its error. */
     private OptionalLong runCommand(String eventName, List<String> arguments) {
         StringWriter output = new StringWriter();
         StringWriter errors = new StringWriter();
@@ -130,7 +164,7 @@ final class Administrator {
         }
         recorder.countEvent(eventName);
         return OptionalLong.of(
-                JsonMapper.shared().readTree(output.toString()).get("position").asLong());
+                JsonMapper.shared().readTree(output.toString()).path("position").asLong(0));
     }
 
     private void recordExtract(String origin, long position, Path file) {

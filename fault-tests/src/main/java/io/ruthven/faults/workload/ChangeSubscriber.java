@@ -1,15 +1,33 @@
 package io.ruthven.faults.workload;
 
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.ChangeEvent;
 import io.ruthven.client.changes.ChangeStream;
+import io.ruthven.client.changes.ChangeSubscription;
 import io.ruthven.faults.check.ChangeLog;
 import io.ruthven.faults.check.Row;
-import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.concurrent.CompletionException;
 
 /** Records one change stream. */
 record ChangeSubscriber(ChangeStream stream, ChangeLog changeLog, Recorder recorder) {
+    static ChangeSubscriber openStream(
+            String name, RuthvenClient client, ChangeSubscription subscription, Recorder recorder) {
+        return new ChangeSubscriber(
+                client.getHistoryClient().openChangeStream(subscription),
+                new ChangeLog(name, subscription.afterPosition(), subscription.lastPosition()),
+                recorder);
+    }
+
+    /** Records the changes of a bounded subscription or their denial, and returns false if no replica is available. */
+    static boolean recordRange(String name, RuthvenClient client, ChangeSubscription subscription, Recorder recorder) {
+        ChangeSubscriber subscriber = openStream(name, client, subscription, recorder);
+        boolean isFinished = subscriber.readThrough(subscription.lastPosition());
+        if (subscriber.stream.getPosition() >= subscription.lastPosition()) {
+            recorder.changeLogs.add(subscriber.changeLog);
+            recorder.countEvent("change_range");
+        }
+        return isFinished;
+    }
     /** Blocks, and returns false if no replica is available before the stream has reached {@code position}. */
     boolean readThrough(long position) {
         try {
@@ -25,12 +43,7 @@ record ChangeSubscriber(ChangeStream stream, ChangeLog changeLog, Recorder recor
             }
             return true;
         } catch (CompletionException e) {
-            ErrorCode code = RequestFailedException.fromCause(e).getCode();
-            if (!code.isRetryable()) {
-                throw e;
-            }
-            recorder.countEvent("change_batch_failed:" + code);
-            return false;
+            return recorder.recordFailure("change_batch", stream.getPosition() + 1, e);
         }
     }
 }

@@ -14,8 +14,10 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Trade;
@@ -23,7 +25,7 @@ import io.ruthven.protocol.command.Transfer;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -34,19 +36,45 @@ record CommandFactory(Script script) {
 
     private static final long MIDNIGHT_MICROS = TRADE_DATE.toEpochDay() * 86_400_000_000L;
     private static final String REASON = "fault check";
+    private static final int FLAT_ROW_COUNT = 10;
 
-    Stream<Command> createReferenceData() {
+    /** Returns the reference data, and the bookings of the date that must close before retirements are valid. */
+    Stream<Command> createInitialState() {
+        int[] retirableIds = script.listRetirableInstrumentIds();
+        return Stream.<Stream<? extends Command>>of(
+                        IntStream.rangeClosed(1, script.accountCount()).mapToObj(CommandFactory::createAccount),
+                        IntStream.concat(IntStream.rangeClosed(1, script.instrumentCount()), IntStream.of(retirableIds))
+                                .mapToObj(id -> new PutInstrument(new Instrument(
+                                        id,
+                                        "I" + id,
+                                        "USD",
+                                        Script.getMultiplier(id),
+                                        Script.PRICE_SCALE,
+                                        Script.getQuantityScale(id)))),
+                        IntStream.of(retirableIds).boxed().flatMap(this::createFlatRows))
+                .flatMap(Function.identity());
+    }
+
+    static Command createAccount(int id) {
+        return new PutAccount(new Account(id, "A" + id, ""));
+    }
+
+    private Stream<Command> createFlatRows(int instrumentId) {
+        LocalDate date = PREVIOUS_DATE.minusDays(1);
         return Stream.concat(
-                IntStream.rangeClosed(1, script.accountCount())
-                        .mapToObj(id -> new PutAccount(new Account(id, "A" + id, ""))),
-                IntStream.rangeClosed(1, script.instrumentCount())
-                        .mapToObj(id -> new PutInstrument(new Instrument(
-                                id,
-                                "I" + id,
-                                "USD",
-                                Script.getMultiplier(id),
-                                Script.PRICE_SCALE,
-                                Script.getQuantityScale(id)))));
+                IntStream.rangeClosed(1, FLAT_ROW_COUNT)
+                        .mapToObj(index -> Fill.of(
+                                new FillId(date, 1, instrumentId + "-" + index),
+                                1 + (instrumentId + index) % script.accountCount(),
+                                instrumentId,
+                                BigDecimal.valueOf(index),
+                                BigDecimal.TEN)),
+                Stream.of(new Expiry(
+                        FillId.ofBackOffice(date, "expiry-" + instrumentId),
+                        instrumentId,
+                        BigDecimal.ONE,
+                        null,
+                        REASON)));
     }
 
     List<String> getPreviousFillIds() {
@@ -67,10 +95,15 @@ record CommandFactory(Script script) {
                         BigDecimal.ONE));
     }
 
-    Command createCommand(int id) {
-        Operation operation = script.getOperation(id);
+    Command createCommand(int id, Operation operation) {
         if (operation instanceof Operation.Fill fill) {
             return createFill(id, 0, fill);
+        }
+        if (operation instanceof Operation.InvalidFill invalid) {
+            return createFill(id, 0, invalid.fill());
+        }
+        if (operation instanceof Operation.EarlyFill early) {
+            return createFill(id, 0, early.fill());
         }
         if (operation instanceof Operation.Group group) {
             return new Group(IntStream.range(0, group.legs().size())
@@ -95,15 +128,7 @@ record CommandFactory(Script script) {
     private Command createBackOfficeCommand(int id, Operation operation) {
         FillId fillId = createBackOfficeId(id, 0);
         if (operation instanceof Operation.Transfer transfer) {
-            Operation.Fill receipt = transfer.receipt();
-            return new Transfer(
-                    fillId,
-                    transfer.fromAccountId(),
-                    receipt.accountId(),
-                    receipt.instrumentId(),
-                    receipt.quantity(),
-                    receipt.price(),
-                    REASON);
+            return createTransfer(fillId, transfer);
         }
         if (operation instanceof Operation.Split split) {
             return new Split(
@@ -125,11 +150,19 @@ record CommandFactory(Script script) {
         if (operation instanceof Operation.Reversal reversal) {
             return new Reversal(fillId, createBackOfficeId(reversal.originalId(), 0), REASON);
         }
-        if (operation instanceof Operation.AdjustmentGroup group) {
-            return new Group(IntStream.range(0, group.changes().size())
-                    .mapToObj(index -> createAdjustment(
-                            createBackOfficeId(id, index), group.changes().get(index)))
-                    .toList());
+        if (operation instanceof Operation.BackOfficeGroup group) {
+            return new Group(List.of(
+                    createAdjustment(fillId, group.adjustment().change()),
+                    createTransfer(createBackOfficeId(id, 1), group.transfer())));
+        }
+        if (operation instanceof Operation.Opening opening) {
+            Row balance = opening.balance();
+            return new OpeningPosition(
+                    fillId, balance.accountId(), balance.instrumentId(), balance.quantity(), balance.cash(), REASON);
+        }
+        if (operation instanceof Operation.Retirement retirement) {
+            boolean removesInstrument = retirement.instrumentId() % 3 != 0;
+            return new Retirement(fillId, retirement.instrumentId(), removesInstrument, REASON);
         }
         return createAdjustment(fillId, ((Operation.Adjustment) operation).change());
     }
@@ -143,14 +176,16 @@ record CommandFactory(Script script) {
                 fillId, change.accountId(), change.instrumentId(), change.quantity(), change.cash(), REASON);
     }
 
-    /** Returns operation {@code id} with the opposite side, if it is a fill. */
-    Optional<Command> createAlteredFill(int id) {
-        if (!(script.getOperation(id) instanceof Operation.Fill fill)) {
-            return Optional.empty();
-        }
-        var altered = new Operation.Fill(
-                fill.accountId(), fill.instrumentId(), fill.quantity().negate(), fill.price());
-        return Optional.of(createFill(id, 0, altered));
+    private static Transfer createTransfer(FillId fillId, Operation.Transfer transfer) {
+        Operation.Fill receipt = transfer.receipt();
+        return new Transfer(
+                fillId,
+                transfer.fromAccountId(),
+                receipt.accountId(),
+                receipt.instrumentId(),
+                receipt.quantity(),
+                receipt.price(),
+                REASON);
     }
 
     private Fill createFill(int id, int legIndex, Operation.Fill fill) {

@@ -4,7 +4,6 @@ import io.ruthven.client.cut.CutClient;
 import io.ruthven.faults.check.CutDecoder;
 import io.ruthven.faults.check.History;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -12,14 +11,20 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 
 /** Takes or downloads cuts through one client and records their bytes. Calls block, and return false on failure. */
 record CutRequester(int replicaId, CutClient client, Recorder recorder) {
     boolean takeCut() {
+        return takeCut(requestId -> client.createCut(requestId, ""));
+    }
+
+    boolean takeCut(Function<String, CompletableFuture<Cut>> cutFactory) {
         long observedPosition = recorder.observedPosition.get();
         Instant requestTime = Instant.now();
-        try (Cut cut = client.createCut(UUID.randomUUID().toString(), "").join()) {
+        try (Cut cut = cutFactory.apply(UUID.randomUUID().toString()).join()) {
             recorder.cuts.add(new History.Cut(observedPosition, cut.getPosition(), copyBytes(cut)));
             recorder.observedPosition.accumulate(cut.getPosition());
             recorder.cutTimes.add(new History.CutTime(
@@ -42,13 +47,7 @@ record CutRequester(int replicaId, CutClient client, Recorder recorder) {
             recorder.countEvent("refetch");
             return true;
         } catch (CompletionException e) {
-            ErrorCode code = RequestFailedException.fromCause(e).getCode();
-            recorder.countEvent("refetch_failed:" + code);
-            if (!code.isRetryable()) {
-                // A replica may be unavailable, but it may not deny a cut that was delivered.
-                recorder.refetches.add(new History.Refetch(replicaId, position, code + ": " + e.getMessage()));
-            }
-            return !code.isRetryable();
+            return recorder.recordFailure("refetch", position, e);
         }
     }
 

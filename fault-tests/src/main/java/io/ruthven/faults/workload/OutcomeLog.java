@@ -8,9 +8,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Outcomes in 14 bytes each. Any thread may append; iterate only after the last append. */
+/** Outcomes in 15 bytes each. Any thread may append; iterate only after the last append. */
 final class OutcomeLog implements Iterable<Outcome> {
-    private static final int OUTCOME_BYTES = 14;
+    private static final int OUTCOME_BYTES = 15;
     private static final int OUTCOMES_PER_BLOCK = 16_384;
     private static final List<Outcome.Status> STATUSES = List.of(Outcome.Status.values());
 
@@ -21,6 +21,7 @@ final class OutcomeLog implements Iterable<Outcome> {
             blocks.add(ByteBuffer.allocate(OUTCOME_BYTES * OUTCOMES_PER_BLOCK));
         }
         blocks.getLast()
+                .put((byte) outcome.clientIndex())
                 .putInt(outcome.operationId())
                 .put((byte) (outcome.isAltered() ? 1 : 0))
                 .put((byte) STATUSES.indexOf(outcome.status()))
@@ -35,8 +36,8 @@ final class OutcomeLog implements Iterable<Outcome> {
     }
 
     private static Stream<Outcome> decodeBlock(ByteBuffer block) {
-        return Stream.generate(
-                        () -> new Outcome(block.getInt(), block.get() == 1, STATUSES.get(block.get()), block.getLong()))
+        return Stream.generate(() -> new Outcome(
+                        block.get(), block.getInt(), block.get() == 1, STATUSES.get(block.get()), block.getLong()))
                 .limit(block.remaining() / OUTCOME_BYTES);
     }
 }

@@ -1,18 +1,29 @@
 package io.ruthven.faults.workload;
 
+import io.ruthven.client.Versioned;
 import io.ruthven.faults.check.ChangeLog;
 import io.ruthven.faults.check.History;
+import io.ruthven.faults.check.Outcome;
+import io.ruthven.faults.check.Row;
 import io.ruthven.faults.check.Script;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.PositionRow;
+import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /** The growing parts of a {@link History}, and counters of events for the report. Thread-safe. */
 final class Recorder {
@@ -26,14 +37,58 @@ final class Recorder {
     final Queue<History.Extract> extracts = new ConcurrentLinkedQueue<>();
     final Queue<History.Archive> archives = new ConcurrentLinkedQueue<>();
     final Queue<ChangeLog> changeLogs = new ConcurrentLinkedQueue<>();
+    final Queue<History.Denial> denials = new ConcurrentLinkedQueue<>();
+    final Queue<History.Outage> outages = new ConcurrentLinkedQueue<>();
 
-    /** The longest time between two acknowledgements to one gateway. */
-    final LongAccumulator longestGapNs = new LongAccumulator(Math::max, 0);
+    /** The highest position through which a deletion of history has been requested. */
+    final LongAccumulator deletedPosition = new LongAccumulator(Math::max, 0);
 
     /** The highest position in any result, read or cut. */
     final LongAccumulator observedPosition = new LongAccumulator(Math::max, 0);
 
     private final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
+    private final AtomicInteger clientCount = new AtomicInteger();
+
+    int allocateClientIndex() {
+        return clientCount.getAndIncrement();
+    }
+
+    Outcome recordResult(int clientIndex, Submission submission, Status status, Reason reason, long position) {
+        Outcome outcome = submission.createOutcome(clientIndex, status, reason, position);
+        outcomes.appendOutcome(outcome);
+        if (outcome.isAcknowledged()) {
+            observedPosition.accumulate(position);
+        }
+        countEvent(reason == Reason.NONE ? status.getLabel() : status.getLabel() + ":" + reason.getLabel());
+        return outcome;
+    }
+
+    void recordRead(String clientName, long minPosition, int accountId, Versioned<List<PositionRow>> answer) {
+        recordRead(
+                clientName,
+                minPosition,
+                accountId,
+                answer.position(),
+                answer.value().stream()
+                        .map(row -> new Row(row.accountId(), row.instrumentId(), row.quantity(), row.cash())));
+    }
+
+    void recordRead(String clientName, long minPosition, int accountId, long position, Stream<Row> rows) {
+        reads.add(new History.Read(clientName, minPosition, accountId, position, Row.formatRows(rows)));
+        observedPosition.accumulate(position);
+        countEvent("read");
+    }
+
+    /** Returns whether {@code failure} is permanent. A replica may be unavailable, but may deny only deleted history. */
+    boolean recordFailure(String requestName, long position, CompletionException failure) {
+        ErrorCode code = RequestFailedException.fromCause(failure).getCode();
+        countEvent(requestName + "_failed:" + code);
+        if (!code.isRetryable()) {
+            denials.add(new History.Denial(
+                    requestName + " " + code + ": " + failure.getMessage(), position, deletedPosition.get()));
+        }
+        return !code.isRetryable();
+    }
 
     void countEvent(String name) {
         counters.computeIfAbsent(name, key -> new LongAdder()).increment();
@@ -58,6 +113,8 @@ final class Recorder {
                 List.copyOf(cutTimes),
                 List.copyOf(extracts),
                 List.copyOf(archives),
-                List.copyOf(changeLogs));
+                List.copyOf(changeLogs),
+                List.copyOf(denials),
+                List.copyOf(outages));
     }
 }

@@ -4,46 +4,48 @@ import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.ChangeSubscription;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.cut.CutClient;
-import io.ruthven.faults.check.ChangeLog;
 import io.ruthven.faults.check.History;
 import io.ruthven.faults.check.Outcome;
 import io.ruthven.faults.check.Script;
+import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Gateways that submit and read, a client that takes cuts, and for each replica a reader and a cut downloader. */
+/** Gateways that submit and read, consumers of cuts and changes, and a reader and a downloader per replica. */
 public final class Workload implements AutoCloseable {
     private static final int EVENT_LOOP_COUNT = 3;
     private static final int FINAL_REFETCH_COUNT = 4;
-    private static final Duration SEND_INTERVAL = Duration.ofMillis(1);
-    private static final Duration READ_INTERVAL = Duration.ofMillis(20);
+    private static final int MAX_RANGE_LENGTH = 50_000;
+    private static final String NO_ARCHIVE_CHECKSUM = "0".repeat(64);
+
+    /** One uses UUIDs and one counter IDs. */
+    private static final int REPLAYING_GATEWAY_COUNT = 2;
 
     /** Shorter than some outages, so that unknown results and refusals occur. */
     private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
-
-    /** The time in which a cluster without faults must complete each step. */
-    private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
 
     /** Longer than a run, so that only a wrong log time can release a cut. */
     private static final Duration RETENTION = Duration.ofDays(1);
@@ -51,7 +53,7 @@ public final class Workload implements AutoCloseable {
     private final ClusterConfig config;
     private final Script script;
     private final CommandFactory commands;
-    private final List<Runnable> finalSteps = new ArrayList<>();
+    private final SplittableRandom randomSource;
     private final Platform platform;
     private final Recorder recorder = new Recorder();
     private final List<EventLoop> loops = new ArrayList<>();
@@ -61,15 +63,19 @@ public final class Workload implements AutoCloseable {
     private final List<CutRequester> replicaDownloaders = new ArrayList<>();
     private final CutRequester cutTaker;
     private final OperationSender sender;
-    private final CountDownLatch stopSignal = new CountDownLatch(1);
-    private final List<Thread> activities = new ArrayList<>();
-    private final CompletableFuture<Boolean> uncaughtFailure = new CompletableFuture<>();
+    private final HttpGateway httpGateway;
+    private final Activities activities = new Activities(recorder);
+    private final StreamConsumers consumers = new StreamConsumers(activities, recorder);
+
+    /** Uses the learners, if there are any. */
+    private final RuthvenClient consumerClient;
 
     public Workload(ClusterConfig config, Script script) {
         this.config = config;
         this.script = script;
         commands = new CommandFactory(script);
-        platform = config.openPlatform(uncaughtFailure::completeExceptionally);
+        randomSource = new SplittableRandom(script.seed());
+        platform = config.openPlatform(activities::reportFailure);
         for (int index = 0; index < EVENT_LOOP_COUNT; index++) {
             loops.add(platform.startEventLoop("workload-" + index, 0));
         }
@@ -78,80 +84,115 @@ public final class Workload implements AutoCloseable {
             ClientSettings settings = index % 3 == 2 ? shortTimeout : ClientSettings.DEFAULT;
             gateways.add(new RecordingClient("gateway " + index, connectClient(settings), recorder));
         }
-        for (int id : config.getReplicaIds()) {
+        List<Integer> replicaIds = Stream.concat(
+                        config.getReplicaIds().stream(),
+                        config.getLearners().stream().map(LearnerAddress::getId))
+                .toList();
+        for (int id : replicaIds) {
             replicaClients.add(
                     new RecordingClient("reader " + id, connectClient(shortTimeout.withReplica(id)), recorder));
             replicaDownloaders.add(connectCutRequester(id));
         }
         cutTaker = connectCutRequester(ClientSettings.ANY_REPLICA);
-        sender = new OperationSender(script, gateways, recorder);
+        consumerClient = connectClient(ClientSettings.DEFAULT.withSite(config.getLearners().stream()
+                .map(LearnerAddress::site)
+                .findFirst()
+                .orElse(null)));
+        httpGateway = new HttpGateway(config, replicaIds, recorder);
+        sender = new OperationSender(script, gateways, httpGateway, recorder);
     }
 
     /** Loads the reference data, takes the initial cut and starts the load. After a stall, the load catches up. */
     public void startLoad(int operationsPerSecond, Duration cutInterval) {
-        RuthvenClient loader = gateways.get(0).getClient();
-        for (var result : Stream.of(
-                        commands.createReferenceData(),
-                        commands.createPreviousFills(),
-                        Stream.of(new SetRetention(RETENTION.toSeconds())))
-                .<Command>flatMap(Function.identity())
-                .map(loader::submit)
-                .toList()) {
-            if (!result.join().isSuccess()) {
-                throw new IllegalStateException(
-                        "cannot load the initial state: " + result.join() + " " + loader.describeConnectionFailures());
-            }
+        loadInitialState();
+        activities.waitUntil("the initial cut", cutTaker::takeCut);
+        consumers.startLiveBook(consumerClient, script, cutInterval.multipliedBy(3));
+        consumers.startChangeStream("voter stream", connectClient(ClientSettings.DEFAULT));
+        if (!config.getLearners().isEmpty()) {
+            consumers.startChangeStream("learner stream", consumerClient);
         }
-        waitUntil("the initial cut", cutTaker::takeCut);
 
         long startNs = System.nanoTime();
-        startActivity(
-                SEND_INTERVAL,
+        activities.startActivity(
+                Activities.POLL_INTERVAL,
                 () -> sender.sendOperations((long) ((System.nanoTime() - startNs) / 1e9 * operationsPerSecond)));
-        startActivity(cutInterval, cutTaker::takeCut);
-        startChangeStream();
-        SplittableRandom random = new SplittableRandom(script.seed());
+        activities.startActivity(cutInterval, cutTaker::takeCut);
         for (CutRequester downloader : replicaDownloaders) {
-            SplittableRandom cutRandom = random.split();
-            startActivity(
+            startRandomActivity(
                     cutInterval.multipliedBy(2),
-                    () -> downloader.refetchCut(recorder.cuts
-                            .get(cutRandom.nextInt(recorder.cuts.size()))
+                    random -> downloader.refetchCut(recorder.cuts
+                            .get(random.nextInt(recorder.cuts.size()))
                             .position()));
         }
-        startActivity(READ_INTERVAL, () -> {
+        IntStream.range(0, REPLAYING_GATEWAY_COUNT).forEach(index -> {
+            var replayClient = new RecordingClient(
+                    "replay " + index, gateways.get(index).getClient().getReplayClient(), recorder);
+            startRandomActivity(
+                    Duration.ofSeconds(1),
+                    random -> sender.replayOperations(replayClient, index, operationsPerSecond / 50, random));
+        });
+        startRandomActivity(Activities.READ_INTERVAL, random -> {
             gateways.get(random.nextInt(gateways.size())).startRead(script.drawAccountId(random));
             replicaClients.forEach(client -> client.startRead(script.drawAccountId(random)));
         });
+        startRandomActivity(Activities.READ_INTERVAL, random -> {
+            httpGateway.postBatch(random);
+            httpGateway.readAccount(script.drawAccountId(random), random);
+        });
     }
 
-    /** Adds ends of day, backups and past cuts to the running load. Their files go to {@code directory}. */
+    /** Adds ends of day, deletions of history, backups and past cuts to the load. Their files go to {@code directory}. */
     public void startAdministration(Path configFile, Path directory, Duration interval) {
         Administrator administrator = new Administrator(configFile, directory, commands, recorder);
-        SplittableRandom random = new SplittableRandom(script.seed());
-        BooleanSupplier pastCut = () -> {
-            long position = random.nextLong(recorder.cuts.get(0).position(), recorder.observedPosition.get() + 1);
-            return administrator.takePastCut(position)
-                    && replicaDownloaders.stream().allMatch(downloader -> downloader.refetchCut(position));
-        };
+        SplittableRandom random = randomSource.split();
         Map.<String, BooleanSupplier>of(
                         "an end of day",
-                        administrator::runEndOfDay,
-                        "a backup",
-                        administrator::takeBackup,
-                        "a past cut",
-                        pastCut)
+                                () -> administrator.runEndOfDay()
+                                        && administrator.deleteHistory(
+                                                recorder.cuts.get(0).position() - 1),
+                        "a backup", administrator::takeBackup,
+                        "a past cut", () -> readPastPosition(administrator, random))
                 .forEach((description, step) -> {
                     AtomicBoolean hasSucceeded = new AtomicBoolean();
-                    startActivity(interval, () -> hasSucceeded.set(step.getAsBoolean()));
-                    finalSteps.add(() -> waitUntil(description, () -> hasSucceeded.get() || step.getAsBoolean()));
+                    activities.startActivity(interval, () -> hasSucceeded.set(step.getAsBoolean()));
+                    activities.addFinalStep(description, () -> hasSucceeded.get() || step.getAsBoolean());
                 });
-        finalSteps.add(administrator::restoreLastBackup);
+        activities.addFinalStep("a restore", () -> {
+            administrator.restoreLastBackup(
+                    Objects.requireNonNull(consumerClient.getHistoryToken()), this::selectRange);
+            return true;
+        });
+        activities.addFinalStep("the deletion of half of the history", () -> {
+            closeDates(CommandFactory.TRADE_DATE.plusDays(2));
+            return administrator.deleteHistory(recorder.observedPosition.get() / 2);
+        });
+        activities.addFinalStep(
+                "the changes around the deletion",
+                () -> IntStream.of(MAX_RANGE_LENGTH / 2, MAX_RANGE_LENGTH)
+                        .allMatch(offset -> ChangeSubscriber.recordRange(
+                                "oldest stream",
+                                consumerClient,
+                                selectRange(Math.min(
+                                        recorder.deletedPosition.get() + offset, recorder.observedPosition.get())),
+                                recorder)));
+        activities.addFinalStep("a past cut after the deletion", () -> readPastPosition(administrator, random));
     }
 
-    /** Returns the longest time between two acknowledgements to one gateway that ended since the previous call. */
-    public Duration takeLongestGap() {
-        return Duration.ofNanos(recorder.longestGapNs.getThenReset());
+    /** Records the longest time between two acknowledgements to one gateway that ended since the previous call. */
+    public Duration recordOutage(String faultName, Duration maxGap) {
+        Duration gap = Duration.ofNanos(gateways.stream()
+                .mapToLong(RecordingClient::takeLongestGapNs)
+                .max()
+                .orElseThrow());
+        recorder.outages.add(new History.Outage(faultName, gap, maxGap));
+        return gap;
+    }
+
+    /** Returns the number of positions by which each stream and the live book trail the latest result. */
+    public SortedMap<String, Long> getConsumerLags() {
+        SortedMap<String, Long> lags = consumers.getPositions();
+        lags.replaceAll((name, position) -> Math.max(0, recorder.observedPosition.get() - position));
+        return lags;
     }
 
     /** Sends an operation and a cut command to a replica that has no majority, and waits for their results. */
@@ -171,12 +212,15 @@ public final class Workload implements AutoCloseable {
         return recorder.getEventCounts();
     }
 
-    /** Waits until the cluster has applied another operation and delivered another cut. */
+    /** Waits until every gateway, stream and live book has passed the latest position, and for another cut. */
     public void waitForProgress() {
         int cutCount = recorder.cuts.size();
-        long appliedCount = getEventCounts().getOrDefault("applied", 0L);
-        waitUntil("another operation", () -> getEventCounts().getOrDefault("applied", 0L) > appliedCount);
-        waitUntil("another cut", () -> recorder.cuts.size() > cutCount);
+        long position = recorder.observedPosition.get();
+        activities.waitUntil(
+                "an acknowledgement to every gateway",
+                () -> gateways.stream().allMatch(gateway -> gateway.getAcknowledgedPosition() > position));
+        activities.waitUntil("another cut", () -> recorder.cuts.size() > cutCount);
+        consumers.waitForPosition(recorder.observedPosition.get());
     }
 
     /**
@@ -184,20 +228,21 @@ public final class Workload implements AutoCloseable {
      * every replica. All faults must have ended.
      */
     public History finishHistory() {
-        stopSignal.countDown();
-        waitUntil("the load to stop", () -> activities.stream().noneMatch(Thread::isAlive));
-        waitUntil("a definite result of every operation", () -> {
+        activities.requestStop();
+        activities.waitUntil("the load to stop", activities::isStopped);
+        activities.waitUntil("a definite result of every operation", () -> {
             sender.sendOperations(0);
+            httpGateway.postBatch(randomSource);
             return sender.getPendingCount() == 0;
         });
-        waitUntil("the last cut", cutTaker::takeCut);
-        finalSteps.forEach(Runnable::run);
+        activities.waitUntil("the last cut", cutTaker::takeCut);
+        activities.runFinalSteps();
         replicaDownloaders.parallelStream().forEach(downloader -> {
             for (int step = FINAL_REFETCH_COUNT; step > 0; step--) {
                 long position = recorder.cuts
                         .get((recorder.cuts.size() - 1) * step / FINAL_REFETCH_COUNT)
                         .position();
-                waitUntil(
+                activities.waitUntil(
                         "cut " + position + " from replica " + downloader.replicaId(),
                         () -> downloader.refetchCut(position));
             }
@@ -207,7 +252,7 @@ public final class Workload implements AutoCloseable {
 
     @Override
     public void close() {
-        stopSignal.countDown();
+        activities.requestStop();
         cutTaker.client().close();
         replicaDownloaders.forEach(downloader -> downloader.client().close());
         clients.forEach(RuthvenClient::close);
@@ -225,45 +270,52 @@ public final class Workload implements AutoCloseable {
         return new CutRequester(replicaId, new CutClient(client, 2), recorder);
     }
 
-    private void startChangeStream() {
-        ChangeLog changeLog = new ChangeLog("the change stream");
-        recorder.changeLogs.add(changeLog);
-        ChangeSubscriber subscriber = new ChangeSubscriber(
-                connectClient(ClientSettings.DEFAULT)
-                        .getHistoryClient()
-                        .openChangeStream(
-                                ChangeSubscription.after(recorder.cuts.get(0).position())),
-                changeLog,
-                recorder);
-        startActivity(SEND_INTERVAL, () -> subscriber.readThrough(recorder.observedPosition.get()));
-        finalSteps.add(
-                () -> waitUntil("the change stream", () -> subscriber.readThrough(recorder.observedPosition.get())));
+    private void loadInitialState() {
+        submitAll(commands.createInitialState());
+        closeDates(CommandFactory.PREVIOUS_DATE);
+        submitAll(Stream.concat(Stream.of(new SetRetention(RETENTION.toSeconds())), commands.createPreviousFills()));
     }
 
-    private void startActivity(Duration interval, Runnable step) {
-        Thread thread = new Thread(() -> {
-            try {
-                while (!stopSignal.await(interval.toNanos(), TimeUnit.NANOSECONDS)) {
-                    step.run();
-                }
-            } catch (InterruptedException | RuntimeException e) {
-                uncaughtFailure.completeExceptionally(e);
-            }
-        });
-        thread.setDaemon(true);
-        thread.start();
-        activities.add(thread);
+    /** Closes the dates before {@code tradeDate} without an archive. */
+    private void closeDates(LocalDate tradeDate) {
+        long position = submitAll(
+                Stream.of(new PinEndOfDay(tradeDate, "close-" + tradeDate, "", CreateCut.FORMAT_VERSION, false, true)));
+        cutTaker.client().getCut(position).join().close();
+        submitAll(Stream.of(new CloseDates(tradeDate, position, NO_ARCHIVE_CHECKSUM, true)));
     }
 
-    private void waitUntil(String description, BooleanSupplier condition) {
-        long deadlineNs = System.nanoTime() + PROGRESS_TIMEOUT.toNanos();
-        // getNow throws the uncaught failure of any client or activity.
-        while (uncaughtFailure.getNow(true) && !condition.getAsBoolean()) {
-            if (System.nanoTime() - deadlineNs > 0) {
+    /** Returns the position of the last command. */
+    private long submitAll(Stream<Command> initialCommands) {
+        RuthvenClient loader = gateways.get(0).getClient();
+        long position = 0;
+        for (var future : initialCommands.map(loader::submit).toList()) {
+            Result result = future.join();
+            if (!result.isSuccess()) {
                 throw new IllegalStateException(
-                        "waited " + PROGRESS_TIMEOUT.toSeconds() + " s for " + description + "; " + getEventCounts());
+                        "cannot load the initial state: " + result + " " + loader.describeConnectionFailures());
             }
-            LockSupport.parkNanos(SEND_INTERVAL.toNanos());
+            position = result.position();
         }
+        return position;
+    }
+
+    /** Records a past cut from every replica, and the changes that precede it. */
+    private boolean readPastPosition(Administrator administrator, SplittableRandom random) {
+        long position = random.nextLong(
+                Math.max(recorder.cuts.get(0).position(), recorder.deletedPosition.get()),
+                recorder.observedPosition.get() + 1);
+        return administrator.takePastCut(position)
+                && ChangeSubscriber.recordRange("past stream", consumerClient, selectRange(position), recorder)
+                && replicaDownloaders.stream().allMatch(downloader -> downloader.refetchCut(position));
+    }
+
+    private ChangeSubscription selectRange(long lastPosition) {
+        return ChangeSubscription.after(Math.max(recorder.cuts.get(0).position(), lastPosition - MAX_RANGE_LENGTH))
+                .until(lastPosition);
+    }
+
+    private void startRandomActivity(Duration interval, Consumer<SplittableRandom> step) {
+        SplittableRandom random = randomSource.split();
+        activities.startActivity(interval, () -> step.accept(random));
     }
 }

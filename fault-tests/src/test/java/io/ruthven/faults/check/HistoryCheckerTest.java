@@ -8,11 +8,13 @@ import io.ruthven.faults.check.History.Read;
 import io.ruthven.faults.check.Outcome.Status;
 import io.ruthven.faults.check.Violations.Kind;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,10 +22,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Alters one real history in each way that a broken cluster could, and expects the matching violation. */
 class HistoryCheckerTest {
-    /** A fill that nothing amends, and the next one of its gateway. */
+    /** A fill that nothing amends, and a later one of its gateway. */
     private static final int FILL_ID = 1;
 
-    private static final int NEXT_FILL_ID = 7;
+    private static final int NEXT_FILL_ID = 13;
+    private static final int OTHER_CLIENT_INDEX = 100;
 
     private static History recorded;
 
@@ -37,6 +40,8 @@ class HistoryCheckerTest {
     private final List<History.Extract> extracts = new ArrayList<>();
     private final List<History.Archive> archives = new ArrayList<>();
     private final List<ChangeLog> changeLogs = new ArrayList<>(recorded.changeLogs());
+    private final List<History.Denial> denials = new ArrayList<>();
+    private final List<History.Outage> outages = new ArrayList<>();
     private final Cut cut = cuts.get(1);
     private final Read read = reads.stream()
             .filter(candidate -> !candidate.rows().isEmpty())
@@ -60,7 +65,7 @@ class HistoryCheckerTest {
 
     @Test
     void detectsARetryAtAnotherPosition() {
-        outcomes.add(new Outcome(FILL_ID, false, Status.DUPLICATE, findPosition(FILL_ID) + 1));
+        outcomes.add(new Outcome(OTHER_CLIENT_INDEX, FILL_ID, false, Status.DUPLICATE, findPosition(FILL_ID) + 1));
         assertThat(findViolations()).containsExactly(Kind.APPLIED_TWICE);
     }
 
@@ -86,14 +91,71 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void detectsAChangeStreamThatLacksChanges() {
-        changeLogs.add(new ChangeLog("empty"));
+    void detectsAGapInAChangeStream() {
+        addAlteredStream(entries -> entries.remove(FILL_ID));
         assertThat(findViolations()).containsExactly(Kind.WRONG_CHANGES);
     }
 
     @Test
+    void detectsARepeatInAChangeStream() {
+        addAlteredStream(entries -> entries.add(FILL_ID, entries.get(FILL_ID)));
+        assertThat(findViolations()).containsExactly(Kind.WRONG_CHANGES);
+    }
+
+    /** A deposed leader had another operation at that position. */
+    @Test
+    void detectsAnUncommittedChange() {
+        addAlteredStream(entries -> entries.set(
+                0, new ChangeLog.Entry(entries.get(0).position(), entries.get(1).fingerprint())));
+        assertThat(findViolations()).containsExactly(Kind.WRONG_CHANGES);
+    }
+
+    @Test
+    void detectsAChangeBeyondTheCommittedLog() {
+        addAlteredStream(entries ->
+                entries.add(new ChangeLog.Entry(cuts.get(cuts.size() - 1).position() + 1, 1)));
+        assertThat(findViolations()).containsExactly(Kind.WRONG_CHANGES);
+    }
+
+    @Test
+    void detectsTheDenialOfARetainedCut() {
+        denials.add(new History.Denial("expired", cut.position(), cut.position()));
+        assertThat(findViolations()).isEmpty();
+
+        denials.add(new History.Denial("expired", cut.position(), cut.position() - 1));
+        assertThat(findViolations()).containsExactly(Kind.LOST_HISTORY);
+    }
+
+    @Test
+    void detectsAnOutageAboveItsBound() {
+        outages.add(new History.Outage("pause", Duration.ofSeconds(2), Duration.ofSeconds(1)));
+        assertThat(findViolations()).containsExactly(Kind.LONG_OUTAGE);
+    }
+
+    @Test
+    void detectsAFillThatOvertakesItsClientsEarlierCopy() {
+        long position = findPosition(FILL_ID);
+        outcomes.removeIf(outcome -> outcome.operationId() == FILL_ID);
+        outcomes.add(
+                new Outcome(OTHER_CLIENT_INDEX, NEXT_FILL_ID, false, Status.DUPLICATE, findPosition(NEXT_FILL_ID)));
+        outcomes.add(new Outcome(OTHER_CLIENT_INDEX, FILL_ID, false, Status.APPLIED, position));
+        assertThat(findViolations()).containsExactly(Kind.OUT_OF_ORDER);
+    }
+
+    @Test
+    void detectsAnAcknowledgedCopyOfARejectedFill() {
+        int id = outcomes.stream()
+                .map(Outcome::operationId)
+                .filter(candidate -> recorded.script().getOperation(candidate) instanceof Operation.InvalidFill)
+                .findFirst()
+                .orElseThrow();
+        outcomes.add(new Outcome(OTHER_CLIENT_INDEX, id, false, Status.DUPLICATE, cut.position()));
+        assertThat(findViolations()).contains(Kind.WRONG_RESULT);
+    }
+
+    @Test
     void detectsTwoAppliedResults() {
-        outcomes.add(new Outcome(FILL_ID, false, Status.APPLIED, findPosition(FILL_ID)));
+        outcomes.add(new Outcome(OTHER_CLIENT_INDEX, FILL_ID, false, Status.APPLIED, findPosition(FILL_ID)));
         assertThat(findViolations()).containsExactly(Kind.APPLIED_TWICE);
     }
 
@@ -129,13 +191,13 @@ class HistoryCheckerTest {
 
     @Test
     void detectsAlteredContentsAcceptedAsADuplicate() {
-        outcomes.add(new Outcome(FILL_ID, true, Status.DUPLICATE, findPosition(FILL_ID)));
+        outcomes.add(new Outcome(OTHER_CLIENT_INDEX, FILL_ID, true, Status.DUPLICATE, findPosition(FILL_ID)));
         assertThat(findViolations()).containsExactly(Kind.WRONG_RESULT);
     }
 
     @Test
     void detectsARetryReportedAsAConflict() {
-        outcomes.add(new Outcome(FILL_ID, false, Status.CONFLICT, findPosition(FILL_ID)));
+        outcomes.add(new Outcome(OTHER_CLIENT_INDEX, FILL_ID, false, Status.CONFLICT, findPosition(FILL_ID)));
         assertThat(findViolations()).containsExactly(Kind.WRONG_RESULT);
     }
 
@@ -195,7 +257,7 @@ class HistoryCheckerTest {
 
     @Test
     void detectsADecreasingReadPosition() {
-        reads.add(new Read(read.clientName(), 0, read.accountId(), cuts.get(0).position(), ""));
+        reads.add(new Read(read.clientName(), 0, Integer.MAX_VALUE, cuts.get(0).position(), ""));
         assertThat(findViolations()).containsExactly(Kind.NON_MONOTONIC_READ);
     }
 
@@ -221,7 +283,16 @@ class HistoryCheckerTest {
 
     private void replaceOutcomes(int id, Status status, long position) {
         outcomes.removeIf(outcome -> outcome.operationId() == id);
-        outcomes.add(new Outcome(id, false, status, position));
+        outcomes.add(new Outcome(OTHER_CLIENT_INDEX, id, false, status, position));
+    }
+
+    private void addAlteredStream(Consumer<List<ChangeLog.Entry>> alteration) {
+        List<ChangeLog.Entry> entries =
+                new ArrayList<>(changeLogs.get(0).streamEntries().toList());
+        alteration.accept(entries);
+        ChangeLog altered = new ChangeLog("altered", cuts.get(0).position(), Long.MAX_VALUE);
+        entries.forEach(altered::appendEntry);
+        changeLogs.add(altered);
     }
 
     private Set<Kind> findViolations() {
@@ -237,7 +308,9 @@ class HistoryCheckerTest {
                 cutTimes,
                 extracts,
                 archives,
-                changeLogs);
+                changeLogs,
+                denials,
+                outages);
         return HistoryChecker.checkHistory(history).getKinds();
     }
 }
