@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** Rebuilds and loads the index files of sealed segments on a thread pool. A future fails only once no task runs. */
 public final class IndexLoader {
@@ -51,12 +50,22 @@ public final class IndexLoader {
                 .thenCompose(runs -> loadTable(runs, firstOpenDate).thenAcceptAsync(index::restoreContents, owner));
     }
 
+    /** The first chunk is built alone, because threads that run uncompiled code contend for its profile counters. */
     private CompletableFuture<List<Chunk>> loadTable(List<FileRun> runs, int firstOpenDate) {
         TableLoader table = new TableLoader(directory, settings, runs, firstOpenDate);
-        return concatenateResults(IntStream.range(0, table.getPartitionCount())
-                .mapToObj(partition -> CompletableFuture.supplyAsync(() -> table.openPartition(partition), pool)
-                        .thenCompose(builder -> buildChunks(builder, new ArrayList<>())))
-                .toList());
+        List<CompletableFuture<List<Chunk>>> results = new ArrayList<>();
+        CompletableFuture<?> firstChunk = CompletableFuture.allOf();
+        for (int index = 0; index < table.getPartitionCount(); index++) {
+            int partition = index;
+            List<Chunk> chunks = new ArrayList<>();
+            CompletableFuture<ChunkBuilder> started =
+                    firstChunk.thenApplyAsync(unused -> addChunk(table.openPartition(partition), chunks), pool);
+            results.add(started.thenCompose(builder -> buildChunks(builder, chunks)));
+            if (partition == 0) {
+                firstChunk = started;
+            }
+        }
+        return concatenateResults(results);
     }
 
     /** Builds each chunk in a task of its own, so that the load of a closed history ends soon. */
@@ -64,11 +73,15 @@ public final class IndexLoader {
         if (builder.isDone()) {
             return CompletableFuture.completedFuture(chunks);
         }
+        return CompletableFuture.supplyAsync(() -> addChunk(builder, chunks), pool)
+                .thenCompose(unused -> buildChunks(builder, chunks));
+    }
+
+    private ChunkBuilder addChunk(ChunkBuilder builder, List<Chunk> chunks) {
         // The first page fault of each array is serialized, so a large table loads faster into fewer arrays.
         int minBytes = chunks.size() < SMALL_CHUNK_COUNT ? 0 : settings.getLargeChunkBytes();
-        Runnable step =
-                () -> chunks.add(builder.buildChunk(length -> settings.allocateChunk(Math.max(length, minBytes))));
-        return CompletableFuture.runAsync(step, pool).thenCompose(unused -> buildChunks(builder, chunks));
+        chunks.add(builder.buildChunk(length -> settings.allocateChunk(Math.max(length, minBytes))));
+        return builder;
     }
 
     private CompletableFuture<List<FileRun>> mapSegments(Function<IndexedSegment, List<FileRun>> task) {
