@@ -15,7 +15,15 @@ from pathlib import Path
 
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 SAMPLE_SECONDS = float(os.environ.get("SAMPLE_SECONDS", "6"))
-RESULT_FIELDS = ("fills_per_second", "ack_ms", "cut_ms", "elections", "highest_rate", "max_fills_per_second", "throughput_ratio")
+RESULT_FIELDS = (
+    "fills_per_second",
+    "ack_ms",
+    "cut_ms",
+    "elections",
+    "highest_rate",
+    "max_fills_per_second",
+    "throughput_ratio",
+)
 
 
 def read_thread_ticks(pid):
@@ -43,7 +51,9 @@ def sample_machine(pids):
     """Returns one line for the machine and one for each process, with rates per second."""
     machine, threads = read_machine_counters(), [read_thread_ticks(pid) for pid in pids]
     time.sleep(SAMPLE_SECONDS)
-    lines = [" ".join(f"{name} {value / SAMPLE_SECONDS:.1f}" for name, value in (read_machine_counters() - machine).items())]
+    lines = [
+        " ".join(f"{name} {value / SAMPLE_SECONDS:.1f}" for name, value in (read_machine_counters() - machine).items())
+    ]
     scale = TICKS_PER_SECOND * SAMPLE_SECONDS
     for pid, before in zip(pids, threads, strict=True):
         ticks = read_thread_ticks(pid) - before
