@@ -1,5 +1,8 @@
 package io.ruthven.server;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import io.ruthven.server.session.LoopBalancer;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.protocol.handshake.Purpose;
@@ -47,8 +50,8 @@ public final class Replica {
     private final List<Integer> peerIds;
     private final Sequencer sequencer;
     private final Acceptor acceptor;
-    private final Queue<SessionLoop> sessionLoops = new ArrayDeque<>();
-    private final Queue<SessionLoop> bulkLoops = new ArrayDeque<>();
+    private final LoopBalancer<SessionLoop> sessionLoops;
+    private final LoopBalancer<SessionLoop> bulkLoops;
 
     /** Blocks while it recovers the log, then listens. The state loads in the background. */
     public Replica(
@@ -109,7 +112,7 @@ public final class Replica {
                 host -> new StateStore(storeEnvironment, log, fileSources, host),
                 listener));
 
-        startSessionLoops(platform, settings.threads());
+        sessionLoops = startSessionLoops(platform, settings.threads()); bulkLoops = startBulkLoops(platform, settings.threads().bulkLoopCount());
         sequencer.start();
         acceptor.listen(config.getAddress(replicaId));
     }
@@ -170,9 +173,7 @@ public final class Replica {
                     (connection, protocolVersion) -> sequencer.acceptPeer(principal.getReplicaId(), connection));
         }
         boolean isSession = purpose == Purpose.SESSION;
-        Queue<SessionLoop> loops = isSession ? sessionLoops : bulkLoops;
-        SessionLoop next = loops.remove();
-        loops.add(next);
+        SessionLoop next = (isSession ? sessionLoops : bulkLoops).selectLoop();
         return new Acceptor.Route(
                 next.getEventLoop(),
                 (connection, protocolVersion) -> next.openSession(connection, principal, protocolVersion, isSession));
@@ -195,17 +196,18 @@ public final class Replica {
         return result;
     }
 
-    private void startSessionLoops(Platform platform, ThreadSettings threads) {
-        for (int index = 0; index < threads.sessionLoopCount(); index++) {
-            EventLoop loop = platform.startEventLoop("session-" + index, threads.sessionSpinNs());
-            sessionLoops.add(new SessionLoop(loop, platform.getClock(), sequencer));
-        }
-        if (sessionLoops.isEmpty()) {
-            sessionLoops.add(new SessionLoop(sequencer.getLoop(), platform.getClock(), sequencer));
-        }
-        for (int index = 0; index < threads.bulkLoopCount(); index++) {
-            bulkLoops.add(
-                    new SessionLoop(platform.startBulkEventLoop("bulk-" + index), platform.getClock(), sequencer));
-        }
+    private LoopBalancer<SessionLoop> startSessionLoops(Platform platform, ThreadSettings threads) {
+        int count = threads.sessionLoopCount();
+        Stream<EventLoop> loops = count == 0 ? Stream.of(sequencer.getLoop())
+            : IntStream.range(0, count + threads.spareLoopCount()).mapToObj(index -> platform.startEventLoop("session-" + index, threads.sessionSpinNs()));
+        return createBalancer(platform, loops, Math.max(1, count));
+    }
+
+    private LoopBalancer<SessionLoop> startBulkLoops(Platform platform, int count) {
+        return createBalancer(platform, IntStream.range(0, count).mapToObj(index -> platform.startBulkEventLoop("bulk-" + index)), count);
+    }
+
+    private LoopBalancer<SessionLoop> createBalancer(Platform platform, Stream<EventLoop> loops, int minLoopCount) {
+        return new LoopBalancer<>(loops.map(loop -> new SessionLoop(loop, platform.getClock(), sequencer)).toList(), minLoopCount, SessionLoop::getSessionCount);
     }
 }
