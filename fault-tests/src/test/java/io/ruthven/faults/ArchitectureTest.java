@@ -31,7 +31,7 @@ class ArchitectureTest {
             "client.file.OutputFile",
             "protocol.FileChecksums",
             "protocol.cut.CutFile",
-            "server.process.DiskCpuTuner",
+            "server.process.CollectionTrigger", "server.process.DiskCpuTuner",
             "server.process.HeapHeadroom",
             "server.process.HeapMonitor",
             "server.process.SystemFiles",
@@ -141,8 +141,8 @@ class ArchitectureTest {
                 .and()
                 .resideOutsideOfPackages("..cli.backup", "..cli.cluster", "..cli.local", "..cli.security")
                 .should()
-                .dependOnClassesThat()
-                .resideInAnyPackage(formatPackages("server history state storage consensus"))
+                // The load generator runs with the JVM options of a replica, which need this class.
+.dependOnClassesThat(resideInAnyPackage(formatPackages("server history state storage consensus")).and(DescribedPredicate.not(JavaClass.Predicates.simpleName("HeapTuning"))))
                 .check(CLASSES);
     }
 
