@@ -31,7 +31,8 @@ class ArchitectureTest {
             "client.file.OutputFile",
             "protocol.FileChecksums",
             "protocol.cut.CutFile",
-            "server.process.CollectionTrigger", "server.process.DiskCpuTuner",
+            "server.process.CollectionTrigger",
+            "server.process.DiskCpuTuner",
             "server.process.HeapHeadroom",
             "server.process.HeapMonitor",
             "server.process.SystemFiles",
@@ -142,7 +143,8 @@ class ArchitectureTest {
                 .resideOutsideOfPackages("..cli.backup", "..cli.cluster", "..cli.local", "..cli.security")
                 .should()
                 // The load generator runs with the JVM options of a replica, which need this class.
-.dependOnClassesThat(resideInAnyPackage(formatPackages("server history state storage consensus")).and(DescribedPredicate.not(JavaClass.Predicates.simpleName("HeapTuning"))))
+                .dependOnClassesThat(resideInAnyPackage(formatPackages("server history state storage consensus"))
+                        .and(DescribedPredicate.not(JavaClass.Predicates.simpleName("HeapTuning"))))
                 .check(CLASSES);
     }
 

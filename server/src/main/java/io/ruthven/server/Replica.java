@@ -1,8 +1,5 @@
 package io.ruthven.server;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import io.ruthven.server.session.LoopBalancer;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.protocol.handshake.Purpose;
@@ -20,6 +17,7 @@ import io.ruthven.server.sequencer.ClockStatus;
 import io.ruthven.server.sequencer.ReplicaActivity;
 import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.sequencer.Sequencer;
+import io.ruthven.server.session.LoopBalancer;
 import io.ruthven.server.session.SessionLoop;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.settings.ThreadSettings;
@@ -33,14 +31,14 @@ import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.log.LogExecutors;
 import io.ruthven.storage.log.SegmentedLog;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One voter or learner with all its threads. It runs from construction until its platform closes. */
@@ -112,7 +110,8 @@ public final class Replica {
                 host -> new StateStore(storeEnvironment, log, fileSources, host),
                 listener));
 
-        sessionLoops = startSessionLoops(platform, settings.threads()); bulkLoops = startBulkLoops(platform, settings.threads().bulkLoopCount());
+        sessionLoops = startSessionLoops(platform, settings.threads());
+        bulkLoops = startBulkLoops(platform, settings.threads().bulkLoopCount());
         sequencer.start();
         acceptor.listen(config.getAddress(replicaId));
     }
@@ -198,16 +197,25 @@ public final class Replica {
 
     private LoopBalancer<SessionLoop> startSessionLoops(Platform platform, ThreadSettings threads) {
         int count = threads.sessionLoopCount();
-        Stream<EventLoop> loops = count == 0 ? Stream.of(sequencer.getLoop())
-            : IntStream.range(0, count + threads.spareLoopCount()).mapToObj(index -> platform.startEventLoop("session-" + index, threads.sessionSpinNs()));
+        Stream<EventLoop> loops = count == 0
+                ? Stream.of(sequencer.getLoop())
+                : IntStream.range(0, count + threads.spareLoopCount())
+                        .mapToObj(index -> platform.startEventLoop("session-" + index, threads.sessionSpinNs()));
         return createBalancer(platform, loops, Math.max(1, count));
     }
 
     private LoopBalancer<SessionLoop> startBulkLoops(Platform platform, int count) {
-        return createBalancer(platform, IntStream.range(0, count).mapToObj(index -> platform.startBulkEventLoop("bulk-" + index)), count);
+        return createBalancer(
+                platform,
+                IntStream.range(0, count).mapToObj(index -> platform.startBulkEventLoop("bulk-" + index)),
+                count);
     }
 
     private LoopBalancer<SessionLoop> createBalancer(Platform platform, Stream<EventLoop> loops, int minLoopCount) {
-        return new LoopBalancer<>(loops.map(loop -> new SessionLoop(loop, platform.getClock(), sequencer)).toList(), minLoopCount, SessionLoop::getSessionCount);
+        return new LoopBalancer<>(
+                loops.map(loop -> new SessionLoop(loop, platform.getClock(), sequencer))
+                        .toList(),
+                minLoopCount,
+                SessionLoop::getSessionCount);
     }
 }

@@ -30,7 +30,9 @@ public final class LoopBalancer<T> {
         lastIndex = firstIndex;
         for (int step = 1; loopCount > minLoopCount && step < loopCount; step++) {
             int index = (firstIndex + step) % loopCount;
-            if (sessionCounter.applyAsInt(loops.get(index)) < sessionCounter.applyAsInt(loops.get(lastIndex))) { lastIndex = index; }
+            if (sessionCounter.applyAsInt(loops.get(index)) < sessionCounter.applyAsInt(loops.get(lastIndex))) {
+                lastIndex = index;
+            }
         }
         return loops.get(lastIndex);
     }

@@ -33,7 +33,8 @@ public final class SessionLoop {
 
     private final ByteWriter frameWriter = new ByteWriter();
     private final Set<Session> noticeReceivers = new LinkedHashSet<>();
-    private volatile int sessionCount; private boolean isHeartbeatScheduled;
+    private volatile int sessionCount;
+    private boolean isHeartbeatScheduled;
     private LeaderNotice notice = new LeaderNotice(0, 0, false);
 
     public SessionLoop(EventLoop loop, Clock clock, Sequencer sequencer) {
@@ -54,14 +55,17 @@ public final class SessionLoop {
     }
 
     /** Excludes bulk connections. Thread-safe. */
-public int getSessionCount() { return sessionCount; }
+    public int getSessionCount() {
+        return sessionCount;
+    }
 
-/** Starts to serve an authenticated connection of this loop. */
+    /** Starts to serve an authenticated connection of this loop. */
     public ConnectionHandler openSession(
             Connection connection, Principal principal, int protocolVersion, boolean receivesNotices) {
         Session session = new Session(this, connection, principal, protocolVersion);
         if (receivesNotices) {
-            noticeReceivers.add(session); sessionCount = noticeReceivers.size();
+            noticeReceivers.add(session);
+            sessionCount = noticeReceivers.size();
             session.sendResponse(Frame.NOTICE_ID, notice);
         }
         return session;
@@ -90,7 +94,8 @@ public int getSessionCount() { return sessionCount; }
     }
 
     void removeSession(Session session) {
-        noticeReceivers.remove(session); sessionCount = noticeReceivers.size();
+        noticeReceivers.remove(session);
+        sessionCount = noticeReceivers.size();
     }
 
     private void broadcastNotice(LeaderNotice current) {

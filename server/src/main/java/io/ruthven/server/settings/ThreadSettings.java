@@ -10,4 +10,9 @@ package io.ruthven.server.settings;
  * @param tunesDiskCpu whether the CPU of a disk with only one queue runs the log writer and is kept from halting
  */
 public record ThreadSettings(
-        int sessionLoopCount, int spareLoopCount, int bulkLoopCount, long sequencerSpinNs, long sessionSpinNs, boolean tunesDiskCpu) {}
+        int sessionLoopCount,
+        int spareLoopCount,
+        int bulkLoopCount,
+        long sequencerSpinNs,
+        long sessionSpinNs,
+        boolean tunesDiskCpu) {}

@@ -12,7 +12,8 @@ enum ThreadingMode {
     POLLING;
 
     private static final int CORES_PER_SESSION_LOOP = 4;
-    private static final int MAX_SESSION_LOOP_COUNT = 3; private static final int MAX_TOTAL_LOOP_COUNT = 8;
+    private static final int MAX_SESSION_LOOP_COUNT = 3;
+    private static final int MAX_TOTAL_LOOP_COUNT = 8;
 
     /** Polling would use up a CPU quota, and the kernel would then suspend every thread until the next period. */
     static ThreadingMode selectDefault(int coreCount, boolean hasCpuQuota) {
@@ -22,9 +23,12 @@ enum ThreadingMode {
         return Platform.hasSpareCores(coreCount) && !hasCpuQuota ? POLLING : BLOCKING;
     }
 
-    int getSpareLoopCount(int coreCount) { int totalCount = Math.min(coreCount / CORES_PER_SESSION_LOOP, MAX_TOTAL_LOOP_COUNT); return this == SHARED ? 0 : Math.max(0, totalCount - MAX_SESSION_LOOP_COUNT); }
+    int getSpareLoopCount(int coreCount) {
+        int totalCount = Math.min(coreCount / CORES_PER_SESSION_LOOP, MAX_TOTAL_LOOP_COUNT);
+        return this == SHARED ? 0 : Math.max(0, totalCount - MAX_SESSION_LOOP_COUNT);
+    }
 
-int getSessionLoopCount(int coreCount) {
+    int getSessionLoopCount(int coreCount) {
         return this == SHARED ? 0 : Math.max(1, Math.min(coreCount / CORES_PER_SESSION_LOOP, MAX_SESSION_LOOP_COUNT));
     }
 }

@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 
 class LoopBalancerTest {
     private final int[] sessionCounts = new int[5];
-    private final LoopBalancer<Integer> balancer = new LoopBalancer<>(List.of(0, 1, 2, 3, 4), 3, loop -> sessionCounts[loop]);
+    private final LoopBalancer<Integer> balancer =
+            new LoopBalancer<>(List.of(0, 1, 2, 3, 4), 3, loop -> sessionCounts[loop]);
 
     @Test
     void usesSpareLoopsOnlyWhileThereAreManySessions() {
@@ -24,6 +25,8 @@ class LoopBalancerTest {
     }
 
     private void openSessions(int count) {
-        for (int i = 0; i < count; i++) { sessionCounts[balancer.selectLoop()]++; }
+        for (int i = 0; i < count; i++) {
+            sessionCounts[balancer.selectLoop()]++;
+        }
     }
 }

@@ -42,6 +42,9 @@ final class ActionRules {
     }
 
     private CompletableFuture<Void> startPlanning(BackOfficeBooking booking, Executor workers) {
+        if (booking instanceof Reversal reversal && findAction(reversal.originalId()) == null) {
+            return CompletableFuture.allOf();
+        }
         long position = context.getPosition() + 1;
         Function<List<DatedRows>, BulkChanges> planner = createPlanner(booking, position);
         CompletableFuture<List<DatedRows>> read = booking instanceof CorporateAction action
@@ -129,7 +132,7 @@ final class ActionRules {
 
     /** Captures the state, so that any thread may apply the result to the rows of the booking's instrument. */
     private Function<List<DatedRows>, BulkChanges> createPlanner(BackOfficeBooking booking, long position) {
-        Catalogs catalogs = context.catalogs().copy();
+        Catalogs catalogs = context.catalogs().copyWithoutClients();
         OpenHistory history = new OpenHistory(context, catalogs, position - 1);
         if (booking instanceof CorporateAction action) {
             return rows -> new CorporateActionPlan(action, position, catalogs, history, rows).computeChanges();

@@ -129,7 +129,7 @@ record BookingContext(
     /** Rejects a change of a row whose opening position already includes {@code epochDay}. */
     void rejectIfOpenedAfter(int accountId, int instrumentId, int epochDay) {
         Balance balance =
-                book.mayPrecedeBoundary(instrumentId, epochDay) ? book.findBalance(accountId, instrumentId) : null;
+                book.mayPrecedeOpening(instrumentId, epochDay) ? book.findBalance(accountId, instrumentId) : null;
         RejectionException.rejectIf(
                 balance != null && RowDates.opensAfter(balance.firstTradeDate(), epochDay), Reason.ROW_HAS_BALANCE);
     }

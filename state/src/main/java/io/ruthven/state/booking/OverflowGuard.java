@@ -30,6 +30,7 @@ final class OverflowGuard {
     private final InstrumentTable instruments;
     private final KeyIndexer instrumentIds;
     private final ReferenceView reference;
+    private int maxOpeningEpochDay;
 
     /** For each instrument whose bounds have failed, how many more failures pay for reading all of its rows. */
     private final Map<Integer, Integer> failuresUntilRecompute = new HashMap<>();
@@ -67,6 +68,16 @@ final class OverflowGuard {
     /** Keeps the instrument's fills from before an opening position or a split off the fast path. */
     void raiseBoundaryDate(int instrumentId, int epochDay) {
         instruments.raiseBoundaryDate(instrumentIds.findIndex(instrumentId), epochDay);
+    }
+
+    void raiseOpeningDate(int instrumentId, int epochDay) {
+        raiseBoundaryDate(instrumentId, epochDay);
+        maxOpeningEpochDay = Math.max(maxOpeningEpochDay, epochDay);
+    }
+
+    /** Returns false if no row of the instrument has an opening position after {@code epochDay}. */
+    boolean mayPrecedeOpening(int instrumentId, int epochDay) {
+        return epochDay < maxOpeningEpochDay && mayPrecedeBoundary(instrumentId, epochDay);
     }
 
     boolean mayPrecedeBoundary(int instrumentId, int epochDay) {
@@ -185,7 +196,7 @@ final class OverflowGuard {
                     Math.max(instruments.getQuantityBound(index), computeInitialBound(rows.getQuantity(row))),
                     Math.max(instruments.getCashBound(index), computeInitialBound(rows.getCashHigh(row))));
             if (RowDates.opensAfter(datedRows.getFirstTradeDate(row), 0)) {
-                instruments.raiseBoundaryDate(index, RowDates.getEpochDay(datedRows.getFirstTradeDate(row)));
+                raiseOpeningDate(rows.getInstrumentId(row), RowDates.getEpochDay(datedRows.getFirstTradeDate(row)));
             }
         }
     }

@@ -67,7 +67,7 @@ final class Transaction implements Booking.Visitor {
         rejectIf(balance != null && balance.firstTradeDate() < epochDay, Reason.ROW_HAS_BALANCE);
         changes.addBooking(opening, List.of(change), epochDay - 1);
         if (!context.isVersion1()) {
-            commitActions.add(() -> context.book().raiseBoundaryDate(opening.instrumentId(), epochDay));
+            commitActions.add(() -> context.book().raiseOpeningDate(opening.instrumentId(), epochDay));
         }
     }
 

@@ -206,12 +206,18 @@ public final class Catalogs {
     }
 
     public Catalogs copy() {
+        Catalogs copy = copyWithoutClients();
+        clients.copyTo(copy.clients);
+        return copy;
+    }
+
+    /** Omits the part whose size grows with the backlog of clients. */
+    public Catalogs copyWithoutClients() {
         LogState logCopy = log.copy();
         Catalogs copy = new Catalogs(logCopy, reference.copy(), marks.copy(logCopy), cuts.copy(), checkpoints.copy());
         copy.reports.addAll(reports);
         copy.closedDates = closedDates;
         copy.pending = pending;
-        clients.copyTo(copy.clients);
         copy.stored = stored;
         return copy;
     }
