@@ -54,7 +54,7 @@ public record ReplicaSettings(
                         .withCacheBytes(
                                 values.takeMebibytes("history_cache_mb", clamp(heapMebibytes / 8, 16, 256), 16)),
                 PositionSettings.createDefault(
-                        values.takeInt("shards", clamp(coreCount / 4, 1, 4), 1, PositionSettings.MAX_SHARD_COUNT)),
+                        values.takeInt("shards", clamp(coreCount * 3 / 8, 1, 4), 1, PositionSettings.MAX_SHARD_COUNT)),
                 CutSettings.createDefault(values.takeInt("render_threads", clamp(coreCount / 2, 1, 8), 1, 64)),
                 values.takeInt("max_connections", 4096, 1, 1_000_000),
                 values.takeMebibytes("pretouch_mb", hasSpareCores ? 1280 : 0, 0),
