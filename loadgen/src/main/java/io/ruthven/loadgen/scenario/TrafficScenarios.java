@@ -1,5 +1,6 @@
 package io.ruthven.loadgen.scenario;
 
+import io.ruthven.client.ClientSettings;
 import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.MainJob;
@@ -75,7 +76,7 @@ public final class TrafficScenarios {
         GatewayGroup replay = job.getGenerator().addGateways(List.of(original.getSource()));
         return Baseline.measureAfterWarmUp(job).compareWith("the replay of a day", planned -> {
             long fillCount = original.getRing().getVerifiedCount();
-            replay.startClosedLoop(fillCount, MainJob.FULL_SPEED_IN_FLIGHT);
+            replay.startClosedLoop(fillCount, ClientSettings.DEFAULT.maxPendingCommands());
             job.getGenerator().drainGateways(replay);
             return new BenchmarkResults()
                     .put("replayed_fills", fillCount)

@@ -20,7 +20,7 @@ public final class SubmissionPipeline {
     private static final int MAX_LOOKUP_COUNT = 16;
 
     /** A replay's lookup reads many blocks. Beyond this many on one loop, each connection has only one at a time. */
-    private static final int MAX_LOOP_REPLAY_LOOKUP_COUNT = 8;
+    private static final int MAX_LOOP_REPLAY_LOOKUP_COUNT = 12;
 
     final SubmissionQueue queue;
     private final SubmissionCodec codec;

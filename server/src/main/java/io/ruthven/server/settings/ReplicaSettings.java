@@ -147,7 +147,7 @@ public record ReplicaSettings(
                 values.takeInt("spare_session_threads", mode.getSpareLoopCount(coreCount), 0, 32),
                 values.takeInt("bulk_threads", clamp(coreCount / 8, 1, 2), 1, 64),
                 MICROSECONDS.toNanos(values.takeInt("sequencer_spin_us", maySpin ? 1000 : 0, 0, 1_000_000)),
-                MICROSECONDS.toNanos(values.takeInt("session_spin_us", maySpin ? 500 : 0, 0, 1_000_000)),
+                MICROSECONDS.toNanos(values.takeInt("session_spin_us", maySpin ? 2000 : 0, 0, 1_000_000)),
                 values.takeInt("pin_log_writer", maySpin ? 1 : 0, 0, 1) == 1);
     }
 
