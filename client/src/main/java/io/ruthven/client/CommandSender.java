@@ -46,9 +46,9 @@ final class CommandSender {
     private static final long MAX_PACING_INTERVAL_NS = 2_000_000;
 
     /** A short span has only two frames: in a burst, the leader saves more time than the commands wait. */
-private static final long MAX_HALF_SPAN_INTERVAL_NS = 1_500_000;
+    private static final long MAX_HALF_SPAN_INTERVAL_NS = 1_500_000;
 
-/** Overrides these limits, so that the frames sent to a silent leader grow with the logarithm of the silence. */
+    /** Overrides these limits, so that the frames sent to a silent leader grow with the logarithm of the silence. */
     private static final int MAX_FRAMES_PER_SPAN = 16;
 
     private static final long DRAIN_TIMEOUT_NS = 100_000_000;
@@ -200,7 +200,9 @@ private static final long MAX_HALF_SPAN_INTERVAL_NS = 1_500_000;
         if (spanNs < MIN_PACED_SPAN_NS && queue.getPendingCommandCount() < MIN_PACED_COMMANDS) {
             return 0;
         }
-        long intervalNs = Math.max(Math.min(spanNs / 2, MAX_HALF_SPAN_INTERVAL_NS), Math.min(spanNs / MIN_FRAMES_PER_SPAN, MAX_PACING_INTERVAL_NS));
+        long intervalNs = Math.max(
+                Math.min(spanNs / 2, MAX_HALF_SPAN_INTERVAL_NS),
+                Math.min(spanNs / MIN_FRAMES_PER_SPAN, MAX_PACING_INTERVAL_NS));
         return Math.max(intervalNs, spanNs / MAX_FRAMES_PER_SPAN) - (nowNs - newestNs);
     }
 

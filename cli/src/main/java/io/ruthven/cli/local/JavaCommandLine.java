@@ -27,6 +27,9 @@ public final class JavaCommandLine {
         if (profile.equals("server") && !hasShenandoah()) {
             command.addAll(readOptions("g1.options"));
         }
+        if (profile.equals("server") && Runtime.getRuntime().availableProcessors() < 4) {
+            command.addAll(readOptions("small-server.options"));
+        }
         Pattern.compile("\\S+")
                 .matcher(Objects.requireNonNullElse(System.getenv("RUTHVEN_JAVA_OPTIONS"), ""))
                 .results()
