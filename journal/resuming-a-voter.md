@@ -28,6 +28,10 @@ all voters already assumes nothing of a damaged disk: storing an entry and losin
 stores nothing. Its rejection of a heartbeat confirms the term, and the leader counts it for the entries that existed when
 that round began. No message changed.
 
+On one busy machine with 442 MB of history and no load, I erased one voter, restarted another without its record, and limited
+transfers to 1% of the disk's time. A fill was applied 3.3, 1.4 and 1.6 s after the replacement's start, including the start
+of both JVMs, and the replacement was still recovering 5 s later.
+
 ## The model
 
 With 3 voters and 2 terms. "One voter" means that all restarts hit the same one.

@@ -60,6 +60,36 @@ class UpgradeScenarioTest {
         auditCluster(workload);
     }
 
+    /** Slow disks prolong the commit of the new version, and the client loses every response. */
+    @Test
+    void commandsSubmittedDuringTheActivationKeepTheirOrder() {
+        Workload workload = startAtVersion1();
+        workload.stop();
+        for (SimulatedReplica replica : replicas.subList(0, 2)) {
+            replica.restartWithVersion(2);
+            awaitLeader();
+        }
+        SimulatedClient client = cluster.startClient(ClientSettings.DEFAULT);
+        cluster.awaitResult(client.callAsOperator(operator -> operator.transferLeadership(1)));
+        cluster.awaitResult(client.submitCommand(workload.getGenerator().createFill()));
+        replicas.get(2).restartWithVersion(2);
+        replicas.forEach(replica -> replica.getProcess().throttleThreads("log-writer", 10_000_000));
+
+        cluster.getNetwork().setPartition((sender, recipient) -> recipient.equals(client.getHost()));
+        for (int count = 0; cluster.getModel().isVersion1(); count++) {
+            assertThat(count).isLessThan(1000);
+            var unused = workload.submitFillBeforeItsAccount(client);
+            unused = client.submitCommand(workload.getGenerator().createFill());
+            cluster.runFor(Duration.ofMillis(2));
+        }
+
+        replicas.forEach(SimulatedReplica::losePower);
+        cluster.runFor(Duration.ofSeconds(4));
+        replicas.forEach(SimulatedReplica::start);
+        cluster.getNetwork().healPartition();
+        auditCluster(workload);
+    }
+
     @Test
     void reportOfAnEarlierIncarnationDoesNotCount() {
         Workload workload = startAtVersion1();

@@ -81,6 +81,10 @@ public final class ReferenceModel {
         return Math.max(deletedPosition, hasRetentionPeriod ? archivedPosition : version1DeletedPosition);
     }
 
+    public boolean isVersion1() {
+        return book.isVersion1();
+    }
+
     public List<Row> getRowsAt(long rowsPosition) {
         return book.getRowsAt(rowsPosition);
     }
