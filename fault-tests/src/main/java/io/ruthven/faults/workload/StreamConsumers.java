@@ -12,7 +12,6 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Change streams and a live book, which follow the log from the initial cut through all faults. */
@@ -31,9 +30,10 @@ final class StreamConsumers {
                 name, client, ChangeSubscription.after(recorder.cuts.get(0).position()), recorder);
         recorder.changeLogs.add(subscriber.changeLog());
         positionsByName.put(name, subscriber.stream()::getPosition);
-        BooleanSupplier step = () -> subscriber.readThrough(recorder.observedPosition.get());
-        activities.startActivity(Activities.POLL_INTERVAL, step::getAsBoolean);
-        activities.addFinalStep(name, step);
+
+        activities.startActivity(
+                Activities.POLL_INTERVAL, () -> subscriber.readThrough(recorder.observedPosition.get()));
+        activities.addFinalStep(name, () -> subscriber.readThrough(recorder.observedPosition.get()));
     }
 
     void startLiveBook(RuthvenClient client, Script script, Duration cutInterval) {
