@@ -42,3 +42,5 @@ replica's formatting and the client's parsing overlapped. The two changes were m
 - Records carry fill IDs and prices that the stream discards. A prototype's encoding took 10.7 bytes per change.
 - One page is in flight, which limits a subscriber 80 ms away to about 200,000 fills/s by calculation.
 - The latency from a gateway's send to a subscriber is not measured.
+
+[remote-cuts.md](remote-cuts.md) continues this entry, with smaller pages and the latency.

@@ -49,3 +49,26 @@ before the cut is opened. Verification then takes 48 ms, the instruments and mar
 Against the `duckdb` program, which reads its own database file and does not sync, the medians at 2c85c4d on the idle machine
 were 350 against 367 ms for CSV and 376 against 414 ms for Parquet. The ranges overlap. `status` took 192 to 218 ms. With
 `-XX:ActiveProcessorCount=2` (busy), a CSV export went from 4.6 to 2.8 s and `risk var` from 8.9 to 7.8 s.
+
+## `cut create`
+
+The target is 400 ms from process start to file. The class-load timeline showed two stretches on the critical path. The
+first `Mac` of the handshake took 60 ms, because `JceSecurity` searches every jar for service providers. Hashing took 70
+to 90 ms, because C1 has no SHA intrinsic.
+
+Medians of 13 alternating runs, in ms, on each of five 8-core machines with one idle local replica and 2 million rows:
+
+| Variant | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Only the security providers load in the background, which was my first guess | 593 | 246 | 611 | 408 | 553 |
+| The first `Mac` is created in the background | 453 | 219 | 442 | 370 | 466 |
+| **And both compilers run** | 392 | 201 | 391 | 319 | 430 |
+| And SHA-256 warms up from the first instruction | 413 | 199 | 394 | 297 | 462 |
+| Second row with G1 | 447 | 224 | 433 | 344 | 502 |
+| Second row without huge pages | 445 | 226 | 444 | 354 | 486 |
+
+One series was 300 ms slower for no visible reason. The jars had been replaced in place, so the JVM rejected the archive
+and silently shared nothing, not even its own classes. The archive's name now depends on their modification time.
+
+With TLS the command takes about twice as long, of which 230 ms are AES-GCM before C2 has compiled it. Adding TLS to the
+training reduced the classes outside the archive from 954 to 379. BoringSSL saved CPU time but no wall time.

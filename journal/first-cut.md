@@ -17,3 +17,22 @@ target, at 2.2 times the median. Both changes stay, because they cost only start
 
 Not examined: recompilation when the renderer first meets accounts that span several pages, which the warm-up's small
 book may lack, and the first encoding of the reference data, which later cuts reuse.
+
+## Rendering the real book
+
+On a quiet 8-core machine the first renders of the main job still took 56 and 68 ms on the two followers, the second 30
+and 19, and later ones about 11. A synthetic book cannot cover all the causes: the compiler's assumptions about the data,
+the encoding of the real reference data, and the pages that the first snapshot copies.
+
+So a serving replica now renders its own state twice a second, and discards the result, until it has rendered 12 million
+rows. The first renders then took 9.0 and 13.4 ms, against 9.1 to 15.2 for the next four. Three new clusters on the busy
+32-core machine all had a first cut within twice the median. A failover needs nothing more, because every replica
+renders every cut.
+
+## A client's first cut
+
+What remains is in a client JVM that has never downloaded. Against one warm replica, its first cut took 128 ms beside a
+median of 21, and 106 beside 25 with TLS. The SHA instructions are used only in C2 code, which needs thousands of calls,
+and a cut makes 150. A client now hashes 30,000 blocks in the background when it opens its download connections. On
+another, slower machine that gave 76 beside 27 and 85 beside 31; that build also had more download threads. I take the
+rest for class loading and lambda linking, but did not profile it.

@@ -32,3 +32,5 @@ hashing a cut take 120 to 160 ms of CPU time, spread over the executor; the prot
 
 **Verdict.** On loopback the gain is within the noise and costs two cores, and I have not measured between machines, where
 it should be. So `bench --live-book` is off by default and `risk watch` still downloads. The delta design was not built.
+
+[remote-cuts.md](remote-cuts.md) continues this entry, and replaces that verdict.
