@@ -40,7 +40,8 @@ final class DeltaClient implements PeriodicCuts.Design {
     private final Executor receivers = Executors.newFixedThreadPool(STREAM_COUNT);
     private final List<Range> ranges = new ArrayList<>();
     private final AtomicLong receivedBytes = new AtomicLong();
-    private KnownParts knownParts;
+    private List<CutPart> knownParts;
+    private String marksVersion;
     private long basePosition;
 
     private DeltaClient(CutClient cuts, String address) throws IOException {
@@ -72,8 +73,9 @@ final class DeltaClient implements PeriodicCuts.Design {
                 .parallel()
                 .mapToObj(index -> renderChunk(index, CutSection.ROWS.countEntries(index, rowCount)))
                 .toList();
-        knownParts.parts().addAll(chunks);
-        Cut cut = cuts.completeCut(position, knownParts).join();
+        knownParts.addAll(chunks);
+        KnownParts known = new KnownParts(CompletableFuture.completedFuture(knownParts), marksVersion);
+        Cut cut = cuts.completeCut(position, known).join();
         return () -> {
             int firstIndex = cut.getHeader().getFirstPartIndex(CutSection.ROWS);
             long missCount = IntStream.range(0, chunks.size())
@@ -87,9 +89,10 @@ final class DeltaClient implements PeriodicCuts.Design {
     private void setBase(Cut cut) {
         try (cut) {
             basePosition = cut.getPosition();
-            knownParts = new KnownParts(new ArrayList<>(), cut.getHeader().marksVersion());
+            knownParts = new ArrayList<>();
+            marksVersion = cut.getHeader().marksVersion();
             IntStream.range(0, cut.getHeader().getFirstPartIndex(CutSection.ROWS))
-                    .forEach(index -> knownParts.parts().add(cut.copyPart(index)));
+                    .forEach(index -> knownParts.add(cut.copyPart(index)));
             while (ranges.size() < cut.getChunkCount()) {
                 ranges.add(new Range(new RowBatch(), new RowBatch()));
             }

@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -342,16 +343,18 @@ public final class LiveBook implements AutoCloseable {
                 rows.createRenderTasks(client.getCutClient().getPartPool()).stream()
                         .map(task -> CompletableFuture.supplyAsync(task, executor))
                         .toList();
-        KnownParts knownParts = new KnownParts(new ArrayList<>(referenceParts), referenceMarksVersion);
-        return CompletableFuture.allOf(rendering.toArray(CompletableFuture<?>[]::new))
-                .thenCompose(unused -> {
-                    List<CutPart> chunks =
-                            rendering.stream().map(CompletableFuture::join).toList();
-                    knownParts.parts().addAll(chunks);
-                    return client.getCutClient()
-                            .completeCut(cutPosition, knownParts)
-                            .thenApplyAsync(cut -> verifyRows(cut, chunks), executor);
-                });
+        CompletableFuture<List<CutPart>> chunks = CompletableFuture.allOf(
+                        rendering.toArray(CompletableFuture<?>[]::new))
+                .thenApply(unused ->
+                        rendering.stream().map(CompletableFuture::join).toList());
+        List<CutPart> otherParts = referenceParts;
+        KnownParts knownParts = new KnownParts(
+                chunks.thenApply(rendered ->
+                        Stream.concat(otherParts.stream(), rendered.stream()).toList()),
+                referenceMarksVersion);
+        return client.getCutClient()
+                .completeCut(cutPosition, knownParts)
+                .thenCombineAsync(chunks, this::verifyRows, executor);
     }
 
     private synchronized Cut verifyRows(Cut cut, List<CutPart> chunks) {

@@ -5,6 +5,7 @@ import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.EventLoop;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,19 +31,35 @@ final class BulkStream implements CutStream {
     /** The manifest determines every byte of a cut, so only a manifest is checked against the client's history. */
     @Override
     public void sendRequest(Request request, Consumer<Response> callback) {
-        runConnected(opened -> opened.send(request, response -> {
-            if (request instanceof Request.GetCutManifest) {
-                verifyManifest(opened, RequestConnection.detachResponse(response), callback);
+        runConnected(opened -> {
+            if (request instanceof Request.GetCutManifest manifest) {
+                requestManifest(opened, manifest, callback);
             } else {
-                callback.accept(response);
+                opened.send(request, callback);
             }
-        }));
+        });
     }
 
     @Override
     public int getPartialByteCount() {
         RequestConnection current = connection;
         return current == null ? 0 : current.getPartialByteCount();
+    }
+
+    /** If the client's history already includes the cut, the replica's is checked during the render instead of after it. */
+    private void requestManifest(
+            RequestConnection source, Request.GetCutManifest request, Consumer<Response> callback) {
+        AtomicBoolean isVerified = new AtomicBoolean();
+        if (connector.getHistory().getWatermark().position() >= request.position()) {
+            connector.getHistory().verifyConnection(source, () -> isVerified.set(true), failure -> {});
+        }
+        source.send(request, response -> {
+            if (isVerified.get() && response instanceof Response.Data) {
+                callback.accept(response);
+            } else {
+                verifyManifest(source, RequestConnection.detachResponse(response), callback);
+            }
+        });
     }
 
     /** That a cut does not exist may also be the answer of another history. */

@@ -186,6 +186,7 @@ public final class CutClient implements AutoCloseable {
         }
         // Replicas render cuts in order, so this one waits for the earlier ones without being stalled.
         download.start(clock.getMonotonicNs(), replicaCount, roundTimeoutNs * downloads.size());
+        var unused = knownParts.parts().exceptionally(failure -> List.of()).thenAccept(download::onKnownParts);
         client.getLoop().execute(() -> checkTimeouts(download));
         return download.getResult();
     }

@@ -94,6 +94,11 @@ final class CutDownload {
         received.setKnownParts(parts);
     }
 
+    /** Supplies the result of {@link KnownParts#parts}, after the start. */
+    void onKnownParts(List<CutPart> parts) {
+        handleEvent(new Attempt(replicas.get(0)), () -> received.setAvailableParts(parts));
+    }
+
     CompletableFuture<Cut> getResult() {
         return result;
     }

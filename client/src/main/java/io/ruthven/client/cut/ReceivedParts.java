@@ -28,6 +28,9 @@ final class ReceivedParts {
     private @Nullable CutManifest manifest;
     private KnownParts knownParts = KnownParts.NONE;
 
+    /** The known parts, once they are rendered. */
+    private @Nullable List<CutPart> availableParts;
+
     /** The parts of which only the manifest can tell whether they are known. */
     private final BitSet deferredIndexes = new BitSet();
 
@@ -44,6 +47,13 @@ final class ReceivedParts {
         knownParts = parts;
     }
 
+    void setAvailableParts(List<CutPart> parts) {
+        availableParts = parts;
+        if (manifest != null) {
+            addKnownParts(manifest, parts);
+        }
+    }
+
     void deferKnownSections(CutHeader header) {
         for (CutSection section : CutSection.values()) {
             if (knownParts.mayContainSection(section, header)) {
@@ -54,7 +64,7 @@ final class ReceivedParts {
     }
 
     boolean isDeferred(int index) {
-        return manifest == null && deferredIndexes.get(index);
+        return (manifest == null || availableParts == null) && deferredIndexes.get(index);
     }
 
     /** Counts the parts and the manifest. */
@@ -97,13 +107,15 @@ final class ReceivedParts {
                 faultyReplicaIds.add(entry.replicaId);
             }
         });
-        addKnownParts(confirmed);
+        if (availableParts != null) {
+            addKnownParts(confirmed, availableParts);
+        }
         return faultyReplicaIds;
     }
 
-    private void addKnownParts(CutManifest confirmed) {
+    private void addKnownParts(CutManifest confirmed, List<CutPart> parts) {
         Map<ByteBuffer, CutPart> partsByDigest = new HashMap<>();
-        knownParts.parts().forEach(part -> partsByDigest.put(ByteBuffer.wrap(part.digest()), part));
+        parts.forEach(part -> partsByDigest.put(ByteBuffer.wrap(part.digest()), part));
         for (int index = 0; index < confirmed.getPartCount() && !partsByDigest.isEmpty(); index++) {
             CutPart part = partsByDigest.remove(confirmed.getPartDigest(index));
             if (part != null) {
