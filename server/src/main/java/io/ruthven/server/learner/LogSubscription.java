@@ -8,7 +8,7 @@ import io.ruthven.protocol.wire.Response;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Receives the pages of one source, on a bulk connection so that they do not delay read indexes. It closes the source's
+ * Receives the pages of one source, on a bulk connection so that they do not delay read indexes. It tells the source's
  * session if the connection fails, is silent, or is too slow for the log.
  */
 final class LogSubscription {
@@ -117,8 +117,8 @@ final class LogSubscription {
                 source.close(String.valueOf(e.getMessage()));
             }
         } else {
-            source.close(
-                    response instanceof Response.Failure failure ? failure.message() : "its feed named no cluster");
+ if (connection.getReceivedFrameCount() == 0) { source.reportFeedFault(SourceSession.FeedFault.SLOW); }
+ source.close(response instanceof Response.Failure failure ? failure.message() : "its feed named no cluster");
         }
     }
 }
