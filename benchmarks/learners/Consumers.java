@@ -60,6 +60,9 @@ public final class Consumers {
             }
         }
         consumers.forEach(CompletableFuture::join);
+        if (run.latencyMs.getTotalCount() == 0) {
+            throw new IllegalStateException("the consumers received no answer in the measured period");
+        }
         System.out.printf(
                 "{\"checked\": %d, \"p50_ms\": %d, \"p99_ms\": %d, \"max_ms\": %d}%n",
                 run.answerCount.sum(),

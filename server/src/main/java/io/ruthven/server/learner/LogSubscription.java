@@ -117,8 +117,11 @@ final class LogSubscription {
                 source.close(String.valueOf(e.getMessage()));
             }
         } else {
- if (connection.getReceivedFrameCount() == 0) { source.reportFeedFault(SourceSession.FeedFault.SLOW); }
- source.close(response instanceof Response.Failure failure ? failure.message() : "its feed named no cluster");
+            if (connection.getReceivedFrameCount() == 0) {
+                source.reportFeedFault(SourceSession.FeedFault.SLOW);
+            }
+            source.close(
+                    response instanceof Response.Failure failure ? failure.message() : "its feed named no cluster");
         }
     }
 }

@@ -92,9 +92,11 @@ final class SourceSelector {
     /** Returns whether the probe has ended. */
     private boolean completeProbe(SourceSession probe, long nowNs) {
         probe.checkTimeout(nowNs);
- // The handshake has checked no cluster ID if the probe started before this learner had one.
- UUID ownClusterId = clusterId.get();
- if (ownClusterId != null && !probe.getPathIds().isEmpty() && !ownClusterId.equals(probe.getClusterId())) { probe.close("it belongs to cluster " + probe.getClusterId()); }
+        // The handshake has checked no cluster ID if the probe started before this learner had one.
+        UUID ownClusterId = clusterId.get();
+        if (ownClusterId != null && !probe.getPathIds().isEmpty() && !ownClusterId.equals(probe.getClusterId())) {
+            probe.close("it belongs to cluster " + probe.getClusterId());
+        }
         if (probe.isClosed()) {
             if (environment.getVoterIds().contains(probe.getSourceId())) {
                 voterFailures.put(probe.getSourceId(), probe.getFailureText());
