@@ -57,3 +57,23 @@ host, whose steady p99 was 1.5 ms. Means in µs over the fills near p99:
 
 So the session threads and the sequencer saturate together, and more session threads only move the queue. Copies, retries and
 the reuse of objects were not timed separately.
+
+## The next bottlenecks
+
+With every burst fixed at 7 ms, the probe switched each change on and off every 250 ms. Each value is one run's change in the p99 of a period;
+* marks a contended host.
+
+| Change | p99 | Decision |
+| --- | --- | --- |
+| Clients send a frame at least every 250 µs | +35% | No; it showed that frames cost more than waiting |
+| Two frames per round trip instead of three | 0%*, -10% | Adopted for round trips up to 3 ms |
+| Frames at least 450 µs apart while 24 commands are pending | +2%*, +1% | No |
+| Large writes to peers on other threads | +2%, -7%* | Adopted, for [the highest rate](highest-rate.md) |
+| Background writes wait up to 15 ms for a burst to end | -8%*, -4% | No: it must also tell a burst from overload |
+| Smaller apply steps | -5%, -1%*, 0% | No |
+| One socket read per iteration | -5%, +9%* | No |
+| Entries half as often; twice as often | -1%; +7%* | No |
+
+To stay within twice the steady p99, a burst may queue for about 1 ms. That takes about 90% of its rate of 3.75 million submissions/s. A
+burst of 7 ms now ends about 3.5 ms late, which implies 2.5 million. The sequencer would have to share deduplication with other threads, and the
+session threads would have to number five. That is 6.5 cores at any load, more than the peer's 5.1.
