@@ -12,7 +12,7 @@ from pathlib import Path
 
 SOURCES = Path(__file__).resolve().parent
 ROOT = SOURCES.parents[1]
-LOAD_SECONDS = 25
+LOAD_SECONDS = 45
 WARM_UP_SECONDS = 25
 DRAIN_SECONDS = 5
 JVM_OPTIONS = {
