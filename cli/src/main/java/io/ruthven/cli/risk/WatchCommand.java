@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
         description = {"Take a cut and write a report every interval.", ReportJson.MODEL_NOTE})
 final class WatchCommand extends ClientCommand {
     private static final Duration MIN_INTERVAL = Duration.ofMillis(1);
-    private static final int WARM_UP_TIMEOUT_SECONDS = 2;
+    private static final int WARM_UP_TIMEOUT_SECONDS = 5;
     private static final long MIN_IDLE_NS_FOR_COLLECTION = 250_000_000;
 
     /** At peak, the changes of a longer interval have more bytes than a download of the cut. */
