@@ -57,8 +57,10 @@ record FileServer(
                     "offset " + request.offset() + " and length " + request.length() + " are not whole blocks of "
                             + file.name() + " totalling at most " + MAX_CHUNK_BYTES + " bytes");
         } else {
-            Executor reader = directory.hasFile(file.name()) ? Runnable::run : archiveExecutor;
-            reader.execute(() -> responder.respond(readChunk(request)));
+            executor.execute(() -> {
+Executor reader = directory.hasFile(file.name()) ? Runnable::run : archiveExecutor;
+reader.execute(() -> responder.respond(readChunk(request)));
+});
         }
     }
 
