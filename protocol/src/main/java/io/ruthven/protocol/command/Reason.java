@@ -59,7 +59,7 @@ public enum Reason {
             "the instrument is unexpired, held, or named by an open date or a pending amendment",
             INSTRUMENT_HAS_POSITIONS),
     INSTRUMENT_RETIRED("the instrument is retired, and its ID cannot be used again", UNKNOWN_INSTRUMENT),
-    OUT_OF_ORDER("the result was lost, and a retry would apply after later commands of its client", TIMEOUT),
+    OUT_OF_ORDER("the result is not known, and a retry would apply after later commands of its client", TIMEOUT),
     DATE_IN_FUTURE("the trade date is after the current date", DATE_HAS_NO_FILLS),
     MARKS_DELETED(
             "the history that held the marks version was deleted; load it under a new name", UNKNOWN_MARKS_VERSION),
