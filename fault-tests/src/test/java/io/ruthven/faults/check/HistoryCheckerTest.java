@@ -91,6 +91,12 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void detectsAChangeStreamThatLacksChanges() {
+        addAlteredStream(List::clear);
+        assertThat(findViolations()).containsExactly(Kind.WRONG_CHANGES);
+    }
+
+    @Test
     void detectsAGapInAChangeStream() {
         addAlteredStream(entries -> entries.remove(FILL_ID));
         assertThat(findViolations()).containsExactly(Kind.WRONG_CHANGES);

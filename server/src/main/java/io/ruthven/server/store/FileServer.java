@@ -58,9 +58,9 @@ record FileServer(
                             + file.name() + " totalling at most " + MAX_CHUNK_BYTES + " bytes");
         } else {
             executor.execute(() -> {
-Executor reader = directory.hasFile(file.name()) ? Runnable::run : archiveExecutor;
-reader.execute(() -> responder.respond(readChunk(request)));
-});
+                Executor reader = directory.hasFile(file.name()) ? Runnable::run : archiveExecutor;
+                reader.execute(() -> responder.respond(readChunk(request)));
+            });
         }
     }
 

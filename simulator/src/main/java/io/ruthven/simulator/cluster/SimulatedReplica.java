@@ -311,7 +311,9 @@ public final class SimulatedReplica {
                 trace.countEvent(Counter.HALTED_ON_CORRUPT_LOG);
                 return;
             }
-            if (cause instanceof UnsupportedOperationException && maxStateMachineVersion < StateMachine.VERSION) {
+            if (String.valueOf(cause.getMessage()).contains("server.max_state_machine_version")
+                    && maxStateMachineVersion < StateMachine.VERSION
+                    && !cluster.getModel().isVersion1()) {
                 versionRefusal = String.valueOf(cause.getMessage());
                 return;
             }
