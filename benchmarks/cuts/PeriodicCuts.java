@@ -34,6 +34,11 @@ final class PeriodicCuts {
     }
 
     static void compareDesigns(String[] arguments, DesignFactory factory) throws Exception {
+        // The threads of the clients would keep the JVM alive.
+        Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> {
+            failure.printStackTrace();
+            System.exit(1);
+        });
         List<String> names = List.of(arguments).subList(3, arguments.length);
         long stepNs = TimeUnit.MILLISECONDS.toNanos(Long.parseLong(arguments[1])) / names.size();
         int cutCount = Integer.parseInt(arguments[2]);
