@@ -5,6 +5,7 @@ import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.cut.CutManifest;
 import io.ruthven.protocol.cut.CutPart;
+import io.ruthven.protocol.cut.CutSection;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request.GetCutManifest;
@@ -47,6 +48,9 @@ final class CutDownload {
         /** The part count in this replica's header; 0 until that arrives. */
         int partCount;
 
+        /** Until a chunk has arrived, the speed of the link is unknown, and an idle stream has only had small parts. */
+        boolean hasSentChunk;
+
         Attempt(Replica replica) {
             this.replica = replica;
             openCounts = new int[replica.streams.size()];
@@ -71,6 +75,7 @@ final class CutDownload {
     private Consumer<DownloadProgress> progressListener = progress -> {};
     private int askedCount;
     private int totalPartCount;
+    private int firstChunkIndex;
     private int highestReceivedCount;
     private long lastProgressNs;
     private long roundProgressNs;
@@ -231,7 +236,9 @@ final class CutDownload {
             received.deferKnownSections(header);
             attempt.partCount = header.getPartCount();
             totalPartCount = attempt.partCount;
+            firstChunkIndex = header.getFirstPartIndex(CutSection.ROWS);
         }
+        attempt.hasSentChunk |= partIndex >= firstChunkIndex;
         if (!received.addPart(partIndex, part, attempt.replica.id)) {
             dropReplica(attempt.replica.id, "part " + partIndex + " does not match its checksum");
         }
@@ -312,7 +319,9 @@ final class CutDownload {
     /** Gives each idle stream the missing part that another replica will send last. No part is hedged twice. */
     private void hedgeOpenRequests(Attempt attempt) {
         for (int streamIndex = 0; streamIndex < attempt.openCounts.length; streamIndex++) {
-            int partIndex = attempt.openCounts[streamIndex] == 0 && !link.isSlow() ? findHedgeIndex(attempt) : -1;
+            int partIndex = attempt.openCounts[streamIndex] == 0 && attempt.hasSentChunk && !link.isSlow()
+                    ? findHedgeIndex(attempt)
+                    : -1;
             if (partIndex >= 0) {
                 hedgedIndexes.set(partIndex);
                 requestPart(attempt, streamIndex, partIndex);

@@ -18,6 +18,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -102,8 +103,36 @@ class CutDownloadTest {
         assertThat(link.requestedByteCount).isLessThan(MANIFEST.getFileLength() * 11 / 10);
     }
 
+    @Test
+    void repeatsNoRequestBeforeTheFirstChunk() {
+        List<Integer> chunkIndexes = new ArrayList<>();
+        Queue<Runnable> responses = new ArrayDeque<>();
+        CutStream stream = new SlowLink() {
+            @Override
+            public void sendRequest(Request request, Consumer<Response> callback) {
+                if (!(request instanceof Request.GetCutPart part)) {
+                    responses.add(() -> callback.accept(new Response.Data(MANIFEST.getBytes())));
+                } else if (part.partIndex() == CutHeader.PART_INDEX) {
+                    responses.add(() -> callback.accept(createResponse(CutHeader.PART_INDEX)));
+                } else {
+                    chunkIndexes.add(part.partIndex());
+                }
+            }
+        };
+        List<CutDownload.Replica> replicas = IntStream.rangeClosed(1, 2)
+                .mapToObj(replicaId -> new CutDownload.Replica(replicaId, Collections.nCopies(CHUNK_COUNT, stream)))
+                .toList();
+        CutDownload download = new CutDownload(HEADER.position(), replicas, pool, TimeUnit.SECONDS.toNanos(2));
+        download.start(0, 2, TimeUnit.MILLISECONDS.toNanos(60));
+        responses.forEach(Runnable::run);
+
+        download.onTick(TimeUnit.MILLISECONDS.toNanos(10));
+
+        assertThat(chunkIndexes).hasSize(CHUNK_COUNT).doesNotHaveDuplicates();
+    }
+
     /** One queue of responses that all streams share. */
-    private static final class SlowLink implements CutStream {
+    private static class SlowLink implements CutStream {
         private record Delivery(Response.Data response, Consumer<Response> callback) {}
 
         private final Queue<Delivery> deliveries = new ArrayDeque<>();
