@@ -3,7 +3,7 @@ package io.ruthven.consensus;
 /**
  * The silence after which a follower suspects its leader. It is the configured election timeout, but rises to the
  * quorum timeout while stalls are likely: after a start-up with a stall, and while both this voter and its leader
- * observe repeated stalls. The constants are derived in journal/failure-detection.md.
+ * observe repeated stalls or compete for their CPUs. The constants are derived in journal/failure-detection.md.
  */
 final class ElectionTimeout {
     /** If this voter stalled while it loaded its classes, a leader that started at the same time will too. */
@@ -24,6 +24,7 @@ final class ElectionTimeout {
 
     private long startUpEndNs;
     private boolean hasStalled;
+private boolean isCpuContended;
 
     ElectionTimeout(RaftSettings settings) {
         this.settings = settings;
@@ -41,7 +42,9 @@ final class ElectionTimeout {
                 : Math.min(allStalls.computeTimeoutNs(nowNs), Math.max(minTimeoutNs, leaderLimitNs));
     }
 
-    long getSilenceLimitNs(long nowNs) {
+    void setCpuContended(boolean isContended) { isCpuContended = isContended; }
+
+long getSilenceLimitNs(long nowNs) {
         return ownStalls.computeTimeoutNs(nowNs);
     }
 
@@ -94,8 +97,7 @@ final class ElectionTimeout {
         }
 
         long computeTimeoutNs(long nowNs) {
-            if (nowNs < prolongedStartUpEndNs) {
-                return maxTimeoutNs;
+            if (isCpuContended || nowNs < prolongedStartUpEndNs) { return maxTimeoutNs;
             }
             return Math.max(minTimeoutNs, Math.min(maxTimeoutNs, computeSumNs(nowNs) - minTimeoutNs));
         }

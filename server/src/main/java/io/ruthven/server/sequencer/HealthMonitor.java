@@ -29,7 +29,8 @@ final class HealthMonitor {
     private final Supplier<ResourcePressure> ownPressure;
     private @Nullable Failure followerRefusal;
     private Condition slowness = Condition.HEALTHY;
-    private long nextTransferNs;
+    private boolean isCpuContended;
+private long nextTransferNs;
     private long nextLinkTransferNs;
     private int transferCount;
 
@@ -63,6 +64,7 @@ final class HealthMonitor {
             return;
         }
         publishSlowness(peers.getSlownessDetector().getSlowness());
+publishContention(peers.getSlownessDetector().isCpuContended());
         HealthAssessment assessment = peers.assessHealth();
         if (assessment.voterIds().stream()
                 .anyMatch(id -> id != ownId && assessment.getCondition(id) == Condition.SLOW_LINK)) {
@@ -91,7 +93,13 @@ final class HealthMonitor {
         }
     }
 
-    /** Successive calls try the successors in turn. */
+    private void publishContention(boolean isContended) { if (isContended != isCpuContended) {
+LOG.info("The sequencer {} waits for a core", isContended ? "often" : "no longer");
+isCpuContended = isContended;
+raft.setCpuContended(isContended);
+} }
+
+/** Successive calls try the successors in turn. */
     private boolean tryTransfer(List<Integer> successorIds) {
         return !successorIds.isEmpty()
                 && raft.transferLeadership(successorIds.get(Math.floorMod(transferCount++, successorIds.size())));

@@ -39,7 +39,8 @@ final class SlownessDetector {
     private final DelayHistory link = new DelayHistory(QUEUE_THRESHOLD_NS);
     private final DelayHistory lag = new DelayHistory(QUEUE_THRESHOLD_NS);
     private final DelayHistory cpu = new DelayHistory(TIMER_THRESHOLD_NS);
-    private long lastSampleNs;
+    private final CpuContention contention = new CpuContention();
+private long lastSampleNs;
     private long windowStartNs;
     private long lagNs;
     private long delayExpiryNs;
@@ -64,6 +65,7 @@ final class SlownessDetector {
                 transitDelay.measureNs(raft.getRound(), raft.getConfirmedRound(), nowNs) - MAX_ROUND_TRIP_NS));
         long latenessNs = Math.max(0, nowNs - lastSampleNs - tickIntervalNs);
         cpu.addSample(latenessNs);
+contention.addSample(latenessNs);
         if (Math.max(lagNs, latenessNs) >= QUEUE_THRESHOLD_NS) {
             delayExpiryNs = nowNs + WINDOW_COUNT * WINDOW_NS;
         }
@@ -84,7 +86,9 @@ final class SlownessDetector {
         return lastSampleNs - delayExpiryNs < 0;
     }
 
-    VoterHealth getHealth() {
+    boolean isCpuContended() { return contention.isContended(); }
+
+VoterHealth getHealth() {
         return new VoterHealth(
                 raft.getVoterState(),
                 getSlowness(),
