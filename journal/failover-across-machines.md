@@ -17,6 +17,16 @@ failover needs that follower's pre-vote.
 | Use only the leader's own stalls | A follower that was slow a minute ago would ask for 1 s once it leads |
 | The lower of the follower's and the leader's sums | Chosen. A needless election needs a majority that hears nothing, and the leader observes exactly that as a silent quorum |
 
+## Busy cores
+
+Three replicas, the generator at 25,000 fills/s and two spinning processes shared 2 cores. Ten minutes passed without an
+election. In a run of 30, the sum of stalls hovered around its threshold, and one stall of about 350 ms cost four terms.
+
+I first counted loop intervals from 20 ms instead of 40. A trace showed that this raised a calm minute's sum only from 87 to
+125 ms, against a threshold of 280, so I dropped it. What separates such a machine is the number of much shorter delays. A voter
+now counts as contended while its timer is 2 ms late in a tenth of the samples. On those 2 cores that holds throughout. On 8
+cores I saw it for about 20 s after a start or a CPU fault, and it matters only if the leader and the follower both have it.
+
 ## After the election
 
 Timestamps in the clients and the new leader, three faults of each kind:

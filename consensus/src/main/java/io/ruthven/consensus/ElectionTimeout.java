@@ -24,7 +24,7 @@ final class ElectionTimeout {
 
     private long startUpEndNs;
     private boolean hasStalled;
-private boolean isCpuContended;
+    private boolean isCpuContended;
 
     ElectionTimeout(RaftSettings settings) {
         this.settings = settings;
@@ -42,9 +42,11 @@ private boolean isCpuContended;
                 : Math.min(allStalls.computeTimeoutNs(nowNs), Math.max(minTimeoutNs, leaderLimitNs));
     }
 
-    void setCpuContended(boolean isContended) { isCpuContended = isContended; }
+    void setCpuContended(boolean isContended) {
+        isCpuContended = isContended;
+    }
 
-long getSilenceLimitNs(long nowNs) {
+    long getSilenceLimitNs(long nowNs) {
         return ownStalls.computeTimeoutNs(nowNs);
     }
 
@@ -97,7 +99,8 @@ long getSilenceLimitNs(long nowNs) {
         }
 
         long computeTimeoutNs(long nowNs) {
-            if (isCpuContended || nowNs < prolongedStartUpEndNs) { return maxTimeoutNs;
+            if (isCpuContended || nowNs < prolongedStartUpEndNs) {
+                return maxTimeoutNs;
             }
             return Math.max(minTimeoutNs, Math.min(maxTimeoutNs, computeSumNs(nowNs) - minTimeoutNs));
         }

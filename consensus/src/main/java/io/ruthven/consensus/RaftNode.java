@@ -99,9 +99,11 @@ public final class RaftNode implements ReplicatedLog {
     }
 
     /** Reports whether this voter competes for its CPU, which makes stalls likely. */
-public void setCpuContended(boolean isContended) { context.electionTimeout.setCpuContended(isContended); }
+    public void setCpuContended(boolean isContended) {
+        context.electionTimeout.setCpuContended(isContended);
+    }
 
-/** Reports the latest result of a peer's {@link #getSilenceLimitNs}. */
+    /** Reports the latest result of a peer's {@link #getSilenceLimitNs}. */
     public void setPeerSilenceLimit(int peerId, long limitNs) {
         context.silenceLimitsNs[voters.getSlot(peerId)] = limitNs;
     }

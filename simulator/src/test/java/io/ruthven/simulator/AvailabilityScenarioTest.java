@@ -53,18 +53,19 @@ class AvailabilityScenarioTest extends ThreeReplicaFixture {
     }
 
     @Test
-void stallOfALeaderOnBusyCoresCausesNoElection() {
-cluster.runFor(Duration.ofSeconds(6));
-cluster.getReplicas().forEach(replica -> replica.getProcess().throttleThreads("sequencer", 8_000_000));
-cluster.runFor(Duration.ofSeconds(6));
+    void stallOfALeaderOnBusyCoresCausesNoElection() {
+        cluster.runFor(Duration.ofSeconds(6));
+        cluster.getReplicas().forEach(replica -> replica.getProcess().throttleThreads("sequencer", 8_000_000));
+        cluster.runFor(Duration.ofSeconds(6));
 
-a.getProcess().stallThreads("sequencer", Duration.ofMillis(400).toNanos());
-cluster.runFor(Duration.ofSeconds(1));
+        a.getProcess().stallThreads("sequencer", Duration.ofMillis(400).toNanos());
+        cluster.runFor(Duration.ofSeconds(1));
 
-assertThat(countElections()).isEqualTo(1);
-}
+        assertThat(countElections()).isEqualTo(1);
+    }
 
-@Test void slowFollowerIsAvoidedAndIsTheOnlyOneThatMayStop() {
+    @Test
+    void slowFollowerIsAvoidedAndIsTheOnlyOneThatMayStop() {
         scenario.workload.start(Duration.ofMillis(20));
         slowDown(b, Condition.SLOW_CPU);
         cluster.runFor(Duration.ofSeconds(2));

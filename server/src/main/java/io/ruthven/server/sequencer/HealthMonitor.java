@@ -30,7 +30,7 @@ final class HealthMonitor {
     private @Nullable Failure followerRefusal;
     private Condition slowness = Condition.HEALTHY;
     private boolean isCpuContended;
-private long nextTransferNs;
+    private long nextTransferNs;
     private long nextLinkTransferNs;
     private int transferCount;
 
@@ -64,7 +64,7 @@ private long nextTransferNs;
             return;
         }
         publishSlowness(peers.getSlownessDetector().getSlowness());
-publishContention(peers.getSlownessDetector().isCpuContended());
+        publishContention(peers.getSlownessDetector().isCpuContended());
         HealthAssessment assessment = peers.assessHealth();
         if (assessment.voterIds().stream()
                 .anyMatch(id -> id != ownId && assessment.getCondition(id) == Condition.SLOW_LINK)) {
@@ -93,13 +93,15 @@ publishContention(peers.getSlownessDetector().isCpuContended());
         }
     }
 
-    private void publishContention(boolean isContended) { if (isContended != isCpuContended) {
-LOG.info("The sequencer {} waits for a core", isContended ? "often" : "no longer");
-isCpuContended = isContended;
-raft.setCpuContended(isContended);
-} }
+    private void publishContention(boolean isContended) {
+        if (isContended != isCpuContended) {
+            LOG.info("The sequencer {} waits for a core", isContended ? "often" : "no longer");
+            isCpuContended = isContended;
+            raft.setCpuContended(isContended);
+        }
+    }
 
-/** Successive calls try the successors in turn. */
+    /** Successive calls try the successors in turn. */
     private boolean tryTransfer(List<Integer> successorIds) {
         return !successorIds.isEmpty()
                 && raft.transferLeadership(successorIds.get(Math.floorMod(transferCount++, successorIds.size())));

@@ -40,7 +40,7 @@ final class SlownessDetector {
     private final DelayHistory lag = new DelayHistory(QUEUE_THRESHOLD_NS);
     private final DelayHistory cpu = new DelayHistory(TIMER_THRESHOLD_NS);
     private final CpuContention contention = new CpuContention();
-private long lastSampleNs;
+    private long lastSampleNs;
     private long windowStartNs;
     private long lagNs;
     private long delayExpiryNs;
@@ -65,7 +65,7 @@ private long lastSampleNs;
                 transitDelay.measureNs(raft.getRound(), raft.getConfirmedRound(), nowNs) - MAX_ROUND_TRIP_NS));
         long latenessNs = Math.max(0, nowNs - lastSampleNs - tickIntervalNs);
         cpu.addSample(latenessNs);
-contention.addSample(latenessNs);
+        contention.addSample(latenessNs);
         if (Math.max(lagNs, latenessNs) >= QUEUE_THRESHOLD_NS) {
             delayExpiryNs = nowNs + WINDOW_COUNT * WINDOW_NS;
         }
@@ -86,9 +86,11 @@ contention.addSample(latenessNs);
         return lastSampleNs - delayExpiryNs < 0;
     }
 
-    boolean isCpuContended() { return contention.isContended(); }
+    boolean isCpuContended() {
+        return contention.isContended();
+    }
 
-VoterHealth getHealth() {
+    VoterHealth getHealth() {
         return new VoterHealth(
                 raft.getVoterState(),
                 getSlowness(),
