@@ -98,7 +98,15 @@ final class OutcomeChecker {
         if (isFirstApplication && outcome.position() <= earlierPosition) {
             violations.addViolation(Kind.OUT_OF_ORDER, outcome + " follows its client's result at " + earlierPosition);
         }
-        clientPositions[outcome.clientIndex()] = Math.max(earlierPosition, outcome.position());
+        if (isFirstApplication || !mayFollowRefusal(outcome.operationId())) {
+            clientPositions[outcome.clientIndex()] = Math.max(earlierPosition, outcome.position());
+        }
+    }
+
+    /** If a refusal is lost and another client's copy applies later, the retry is a duplicate of that copy. */
+    private boolean mayFollowRefusal(int id) {
+        Operation operation = history.script().getOperation(id);
+        return operation instanceof Operation.EarlyFill || operation instanceof Operation.Reversal;
     }
 
     /** An operation follows everything that any client saw before it was sent. */

@@ -149,12 +149,24 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void acceptsARefusedFillThatAnotherClientAppliedLater() {
+        int id = findOperationId(Operation.EarlyFill.class);
+        outcomes.add(new Outcome(OTHER_CLIENT_INDEX, id, false, Status.DUPLICATE, findPosition(id)));
+        replaceOutcomes(FILL_ID, Status.APPLIED, findPosition(FILL_ID));
+        assertThat(findViolations()).isEmpty();
+    }
+
+    @Test
+    void detectsARefusedFillThatItsOwnRetryAppliedLater() {
+        int id = findOperationId(Operation.EarlyFill.class);
+        replaceOutcomes(id, Status.APPLIED, findPosition(id));
+        replaceOutcomes(FILL_ID, Status.APPLIED, findPosition(FILL_ID));
+        assertThat(findViolations()).containsExactly(Kind.OUT_OF_ORDER);
+    }
+
+    @Test
     void detectsAnAcknowledgedCopyOfARejectedFill() {
-        int id = outcomes.stream()
-                .map(Outcome::operationId)
-                .filter(candidate -> recorded.script().getOperation(candidate) instanceof Operation.InvalidFill)
-                .findFirst()
-                .orElseThrow();
+        int id = findOperationId(Operation.InvalidFill.class);
         outcomes.add(new Outcome(OTHER_CLIENT_INDEX, id, false, Status.DUPLICATE, cut.position()));
         assertThat(findViolations()).contains(Kind.WRONG_RESULT);
     }
@@ -277,6 +289,14 @@ class HistoryCheckerTest {
     void detectsAnAcknowledgementFromAMinority() {
         minorityRequests.add(new History.MinorityRequest(1, "cut", true));
         assertThat(findViolations()).containsExactly(Kind.MINORITY_ACKNOWLEDGED);
+    }
+
+    private int findOperationId(Class<? extends Operation> type) {
+        return outcomes.stream()
+                .map(Outcome::operationId)
+                .filter(id -> type.isInstance(recorded.script().getOperation(id)))
+                .findFirst()
+                .orElseThrow();
     }
 
     private long findPosition(int id) {
