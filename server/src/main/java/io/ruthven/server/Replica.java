@@ -17,7 +17,6 @@ import io.ruthven.server.sequencer.ClockStatus;
 import io.ruthven.server.sequencer.ReplicaActivity;
 import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.sequencer.Sequencer;
-import io.ruthven.server.session.LoopBalancer;
 import io.ruthven.server.session.SessionLoop;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.settings.ThreadSettings;
@@ -31,14 +30,14 @@ import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.log.LogExecutors;
 import io.ruthven.storage.log.SegmentedLog;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One voter or learner with all its threads. It runs from construction until its platform closes. */
@@ -48,8 +47,8 @@ public final class Replica {
     private final List<Integer> peerIds;
     private final Sequencer sequencer;
     private final Acceptor acceptor;
-    private final LoopBalancer<SessionLoop> sessionLoops;
-    private final LoopBalancer<SessionLoop> bulkLoops;
+    private final Queue<SessionLoop> sessionLoops = new ArrayDeque<>();
+    private final Queue<SessionLoop> bulkLoops = new ArrayDeque<>();
 
     /** Blocks while it recovers the log, then listens. The state loads in the background. */
     public Replica(
@@ -110,8 +109,7 @@ public final class Replica {
                 host -> new StateStore(storeEnvironment, log, fileSources, host),
                 listener));
 
-        sessionLoops = startSessionLoops(platform, settings.threads());
-        bulkLoops = startBulkLoops(platform, settings.threads().bulkLoopCount());
+        startSessionLoops(platform, settings.threads());
         sequencer.start();
         acceptor.listen(config.getAddress(replicaId));
     }
@@ -172,7 +170,9 @@ public final class Replica {
                     (connection, protocolVersion) -> sequencer.acceptPeer(principal.getReplicaId(), connection));
         }
         boolean isSession = purpose == Purpose.SESSION;
-        SessionLoop next = (isSession ? sessionLoops : bulkLoops).selectLoop();
+        Queue<SessionLoop> loops = isSession ? sessionLoops : bulkLoops;
+        SessionLoop next = loops.remove();
+        loops.add(next);
         return new Acceptor.Route(
                 next.getEventLoop(),
                 (connection, protocolVersion) -> next.openSession(connection, principal, protocolVersion, isSession));
@@ -195,27 +195,17 @@ public final class Replica {
         return result;
     }
 
-    private LoopBalancer<SessionLoop> startSessionLoops(Platform platform, ThreadSettings threads) {
-        int count = threads.sessionLoopCount();
-        Stream<EventLoop> loops = count == 0
-                ? Stream.of(sequencer.getLoop())
-                : IntStream.range(0, count + threads.spareLoopCount())
-                        .mapToObj(index -> platform.startEventLoop("session-" + index, threads.sessionSpinNs()));
-        return createBalancer(platform, loops, Math.max(1, count));
-    }
-
-    private LoopBalancer<SessionLoop> startBulkLoops(Platform platform, int count) {
-        return createBalancer(
-                platform,
-                IntStream.range(0, count).mapToObj(index -> platform.startBulkEventLoop("bulk-" + index)),
-                count);
-    }
-
-    private LoopBalancer<SessionLoop> createBalancer(Platform platform, Stream<EventLoop> loops, int minLoopCount) {
-        return new LoopBalancer<>(
-                loops.map(loop -> new SessionLoop(loop, platform.getClock(), sequencer))
-                        .toList(),
-                minLoopCount,
-                SessionLoop::getSessionCount);
+    private void startSessionLoops(Platform platform, ThreadSettings threads) {
+        for (int index = 0; index < threads.sessionLoopCount(); index++) {
+            EventLoop loop = platform.startEventLoop("session-" + index, threads.sessionSpinNs());
+            sessionLoops.add(new SessionLoop(loop, platform.getClock(), sequencer));
+        }
+        if (sessionLoops.isEmpty()) {
+            sessionLoops.add(new SessionLoop(sequencer.getLoop(), platform.getClock(), sequencer));
+        }
+        for (int index = 0; index < threads.bulkLoopCount(); index++) {
+            bulkLoops.add(
+                    new SessionLoop(platform.startBulkEventLoop("bulk-" + index), platform.getClock(), sequencer));
+        }
     }
 }

@@ -122,7 +122,7 @@ class ConcurrentRetryTest {
         return new ReplicaSettings(
                 small.raft(),
                 small.sequencer(),
-                new ThreadSettings(3, 0, 1, SPIN_NS, SPIN_NS, false),
+                new ThreadSettings(3, 1, SPIN_NS, SPIN_NS, false),
                 small.log(),
                 small.store(),
                 new HistorySettings(32 << 10, 4096, 256, 4000),

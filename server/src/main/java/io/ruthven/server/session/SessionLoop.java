@@ -33,7 +33,7 @@ public final class SessionLoop {
 
     private final ByteWriter frameWriter = new ByteWriter();
     private final Set<Session> noticeReceivers = new LinkedHashSet<>();
-    private volatile int sessionCount;
+
     private boolean isHeartbeatScheduled;
     private LeaderNotice notice = new LeaderNotice(0, 0, false);
 
@@ -54,18 +54,12 @@ public final class SessionLoop {
         return loop;
     }
 
-    /** Excludes bulk connections. Thread-safe. */
-    public int getSessionCount() {
-        return sessionCount;
-    }
-
     /** Starts to serve an authenticated connection of this loop. */
     public ConnectionHandler openSession(
             Connection connection, Principal principal, int protocolVersion, boolean receivesNotices) {
         Session session = new Session(this, connection, principal, protocolVersion);
         if (receivesNotices) {
             noticeReceivers.add(session);
-            sessionCount = noticeReceivers.size();
             session.sendResponse(Frame.NOTICE_ID, notice);
         }
         return session;
@@ -95,7 +89,6 @@ public final class SessionLoop {
 
     void removeSession(Session session) {
         noticeReceivers.remove(session);
-        sessionCount = noticeReceivers.size();
     }
 
     private void broadcastNotice(LeaderNotice current) {

@@ -78,7 +78,7 @@ public record ReplicaSettings(
         return new ReplicaSettings(
                 raft,
                 new SequencerSettings(MICROSECONDS.toNanos(500), checkpointCommandCount, 4 << 20, 256 << 10, 512),
-                new ThreadSettings(1, 0, 1, 0, 0, false),
+                new ThreadSettings(1, 1, 0, 0, false),
                 LogSettings.TINY,
                 store,
                 history,
@@ -144,7 +144,6 @@ public record ReplicaSettings(
         boolean maySpin = mode == ThreadingMode.POLLING;
         return new ThreadSettings(
                 values.takeInt("session_threads", mode.getSessionLoopCount(coreCount), 0, 64),
-                values.takeInt("spare_session_threads", mode.getSpareLoopCount(coreCount), 0, 32),
                 values.takeInt("bulk_threads", clamp(coreCount / 8, 1, 2), 1, 64),
                 MICROSECONDS.toNanos(values.takeInt("sequencer_spin_us", maySpin ? 1000 : 0, 0, 1_000_000)),
                 MICROSECONDS.toNanos(values.takeInt("session_spin_us", maySpin ? 2000 : 0, 0, 1_000_000)),

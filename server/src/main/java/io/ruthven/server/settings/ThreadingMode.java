@@ -13,7 +13,6 @@ enum ThreadingMode {
 
     private static final int CORES_PER_SESSION_LOOP = 4;
     private static final int MAX_SESSION_LOOP_COUNT = 3;
-    private static final int MAX_TOTAL_LOOP_COUNT = 8;
 
     /** Polling would use up a CPU quota, and the kernel would then suspend every thread until the next period. */
     static ThreadingMode selectDefault(int coreCount, boolean hasCpuQuota) {
@@ -21,11 +20,6 @@ enum ThreadingMode {
             return SHARED;
         }
         return Platform.hasSpareCores(coreCount) && !hasCpuQuota ? POLLING : BLOCKING;
-    }
-
-    int getSpareLoopCount(int coreCount) {
-        int totalCount = Math.min(coreCount / CORES_PER_SESSION_LOOP, MAX_TOTAL_LOOP_COUNT);
-        return this == SHARED ? 0 : Math.max(0, totalCount - MAX_SESSION_LOOP_COUNT);
     }
 
     int getSessionLoopCount(int coreCount) {

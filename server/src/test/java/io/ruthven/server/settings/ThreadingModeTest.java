@@ -31,7 +31,7 @@ class ThreadingModeTest {
     void settingOverridesDefaultMode() {
         assertThat(ReplicaSettings.parse(Map.of("threading", "shared"), 32, false)
                         .threads())
-                .isEqualTo(new ThreadSettings(0, 0, 2, 0, 0, false));
+                .isEqualTo(new ThreadSettings(0, 2, 0, 0, false));
     }
 
     @Test
