@@ -26,4 +26,4 @@ Both were found by reading, before a test. The first replay wrote checkpoints wi
 does not need. But a checkpoint in the replayed log already has a confirmed checksum, which covers that list. And the
 first clean-up deleted every unlisted file below the output directory; it now deletes only names that a backup writes.
 
-The time of an incremental backup over a large history has not been measured.
+[docs/longevity.md](../docs/longevity.md) has the time of an incremental backup over a large history.
