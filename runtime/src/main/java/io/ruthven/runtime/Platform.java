@@ -43,6 +43,9 @@ public interface Platform extends AutoCloseable {
      */
     default void yieldCore() {}
 
+    /** Runs {@code task}, which only trains the JIT compiler, on a thread that then ends. A simulation skips it. */
+    default void startWarmUp(String name, Runnable task) {}
+
     /** Stops every thread and closes every socket. Tasks submitted afterwards are dropped. */
     @Override
     void close();

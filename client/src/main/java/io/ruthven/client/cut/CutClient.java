@@ -69,11 +69,11 @@ public final class CutClient implements AutoCloseable {
     private CutClient(RuthvenClient client, int streamsPerReplica, int threadCount) {
         this.client = client;
         clock = client.getPlatform().getClock();
-        List<EventLoop> loops = client.getBulkConnector().getLoops(threadCount);
         for (int replicaId : client.getSettings().selectReplicaIds(client.getConfig())) {
             int firstIndex = streams.size() % threadCount;
+            List<EventLoop> loops = client.getBulkConnector().getLoops(firstIndex + streamsPerReplica);
             replicas.add(new CutDownload.Replica(
-                    replicaId, startStreams(replicaId, loops.subList(firstIndex, firstIndex + streamsPerReplica))));
+                    replicaId, startStreams(replicaId, loops.subList(firstIndex, loops.size()))));
         }
         streams.forEach(BulkStream::connect);
         client.getBulkConnector().addCloseListener(closeListener);

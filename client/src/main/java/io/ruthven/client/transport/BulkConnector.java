@@ -34,7 +34,7 @@ public final class BulkConnector {
             throw new IllegalStateException("the client is closed");
         }
         if (loops.isEmpty()) {
-            platform.startLowPriorityPool("cut-warm-up", 1).execute(Sha256::warmUp);
+            platform.startWarmUp("cut-warm-up", Sha256::warmUp);
         }
         while (loops.size() < count) {
             loops.add(platform.startBulkEventLoop("cut-" + loops.size()));

@@ -109,6 +109,11 @@ public final class NioPlatform implements Platform {
         Thread.yield();
     }
 
+    @Override
+    public void startWarmUp(String name, Runnable task) {
+        createThread(name, task).start();
+    }
+
     /** Waits for running tasks instead of interrupting them, because an interrupt closes any file channel in use. */
     @Override
     public void close() {
