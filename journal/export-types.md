@@ -17,3 +17,6 @@ have the narrow types. A value that does not fit widens its column in either.
 
 Delta encoding is gone. Fields of accounts and instruments use dictionaries, and the three decimals per row are plain, 44
 bytes together. The first attempt still failed in fastparquet: a book without marks gave an empty dictionary page.
+
+Quantities and multipliers later became (28, 9), which still fits 12 bytes, because brokers state fractional shares with nine
+decimals. (37, 18) would never widen, but DuckDB's product of such a quantity and a mark would keep two integer digits.
