@@ -64,6 +64,8 @@ a bound on latency under one lasting fault, and the rule that every injected cor
 | The scrub missed stale copies of the hard state, and truncated log batches, which the next start reads | It checks both |
 | A crash between deleting a file and its checksum table leaked the table | The next checkpoint deletes it |
 | A crash during a log repair let segment numbers be used again | The new segment is created before the old ones are moved |
+| A voter lost its log and a history file that no peer could write without its vote | It discards that checkpoint for a peer's older one |
+| A loading leader told its clients that it retains no results, so a rejected retry ended as unknown | The notice takes the version from the hard state |
 
 The simulator had errors too. Its model lacked the rules for unloaded and restored marks, for marks of retired instruments,
 and for the gaps that version 1 leaves in history. A slow link kept its queue after the fault had ended, which I first

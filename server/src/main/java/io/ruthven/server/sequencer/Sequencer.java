@@ -289,11 +289,13 @@ public final class Sequencer {
 
     private void publishLeaderChange() {
 
-        if (!hasLeaderChanged() && isVersion2Active == notice.tracksClients() && role.isSlow() == notice.isSlow()) {
+        // Unlike the state, the log knows the cluster's version also during a load.
+        boolean tracksClients = environment.log.getFormatVersion() > 1;
+        if (!hasLeaderChanged() && tracksClients == notice.tracksClients() && role.isSlow() == notice.isSlow()) {
             return;
         }
         LeaderNotice current = new LeaderNotice(
-                raft.getTerm(), Math.max(0, raft.getLeaderId()), raft.isServing(), isVersion2Active, role.isSlow());
+                raft.getTerm(), Math.max(0, raft.getLeaderId()), raft.isServing(), tracksClients, role.isSlow());
         subscribers.forEach(subscriber -> subscriber.outbox.execute(() -> subscriber.onNotice.accept(current)));
         if (hasLeaderChanged()) {
             proposals.failAll(new Failure(ErrorCode.NOT_LEADER, "this replica no longer leads term " + notice.term()));

@@ -113,6 +113,10 @@ final class FileCatalog {
         commitInstallation(getMaxInstalledPosition());
     }
 
+    void deleteCheckpoint(CheckpointHeader checkpoint) {
+        deleteFile(checkpoint.getFileName());
+    }
+
     boolean hasCorruptCheckpointAfter(long position) {
         return corruptNames.stream()
                 .anyMatch(name ->

@@ -218,7 +218,8 @@ final class FileRecovery {
         isCheckpointLost = isLost;
         if (index < minLoadIndex || !hotNames.stream().allMatch(catalog::isUsable)) {
             collectOffers(offers -> repairOneFile(
-                    offers, () -> installNewerCheckpoint(request, position, offers, () -> retryLoad(request))));
+                    offers,
+                    () -> installNewerCheckpoint(request, position, offers, () -> retryLoad(request, header, offers))));
         } else if (request.installationCount == 1) {
             // The peers may have compacted their logs during a long download. This runs once per load, so that frequent
             // checkpoints cannot postpone the load indefinitely.
@@ -265,11 +266,25 @@ final class FileRecovery {
     }
 
     /** If the start of the log is lost, the peers' checkpoints may be too old as well, and an idle cluster writes none. */
-    private void retryLoad(Load request) {
+    private void retryLoad(Load request, CheckpointHeader local, Offers offers) {
         if (isCheckpointLost && ++request.retryCount % RETRIES_PER_CHECKPOINT_REQUEST == 0) {
             environment.sequencer().execute(host::requestCheckpoint);
         }
+        if (!isCheckpointLost && canRegenerate(local, offers) && ++request.retryCount % RETRIES_BEFORE_RELOAD == 0) {
+            LOG.warn("Discarding {}, whose files no peer has yet; the log will regenerate it", local.getFileName());
+            catalog.deleteCheckpoint(local);
+        }
         retryStep(describeLoadWait());
+    }
+
+    /** Returns whether a peer's older checkpoint needs no damaged file. The peers may need this voter to advance. */
+    private boolean canRegenerate(CheckpointHeader local, Offers offers) {
+        CheckpointHeader offered = offers.findNewestCheckpoint(1);
+        return offered.position() > 0
+                && offered.position() < local.position()
+                && offered.metadata().index() >= minLoadIndex
+                && catalog.listCorruptFiles().stream()
+                        .allMatch(name -> SealedFileNames.parseNumber(name) > offered.position());
     }
 
     private String describeLoadWait() {

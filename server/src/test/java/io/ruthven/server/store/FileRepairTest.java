@@ -162,6 +162,21 @@ class FileRepairTest {
     }
 
     @Test
+    void returnsToAPeersOlderCheckpointIfItsOwnIsIncompleteAndItsLogIsLost() {
+        StoreFixture replica = createAtIndex(40, createAtIndex(30));
+        replica.directory.deleteFile(historyNames.get(3));
+        replica.directory.listFiles("log").forEach(replica.directory::deleteFile);
+        replica.restart();
+        for (int count = 0; count < 60; count++) {
+            replica.fireTimers();
+        }
+
+        assertThat(replica.state.metadata().index()).isEqualTo(30);
+        replica.applyThrough(40);
+        assertSameAsPeer(replica);
+    }
+
+    @Test
     void stopsWhenLogIsDeleted() {
         peer.directory.listFiles("log").forEach(peer.directory::deleteFile);
         assertThatThrownBy(peer::fireTimers)

@@ -112,6 +112,10 @@ public final class SegmentedLog implements RaftLog {
         lastHardStateOperation = submitOperation(new LogWriter.SaveHardState(newHardState, formatVersion));
     }
 
+    public int getFormatVersion() {
+        return formatVersion;
+    }
+
     /** Makes every release that does not support {@code version} refuse this data directory. */
     public void raiseFormatVersion(int version) {
         if (version > formatVersion) {
