@@ -63,6 +63,7 @@ public final class SimulatedReplica {
     private @Nullable Counter pendingRecovery;
 
     private boolean damageDetected;
+    private long appliedIndex;
 
     private @Nullable Replica replica;
 
@@ -144,7 +145,13 @@ public final class SimulatedReplica {
                         && disk.listAllFiles().stream()
                                 .filter(this::isCorruptFile)
                                 .allMatch(name -> name.startsWith("log/0") || name.startsWith(MemoryDirectory.SCRATCH))
-                        && new LogReader(disk.copyImage()).getCorruption() == null);
+                        && isLogIntact());
+    }
+
+    /** A corrupt last batch looks like a torn write, so only the missing entries reveal it. */
+    private boolean isLogIntact() {
+        LogReader log = new LogReader(disk.copyImage());
+        return log.getCorruption() == null && log.getLastIndex() >= appliedIndex;
     }
 
     /** Starts a process, unless one is running. */
@@ -262,6 +269,7 @@ public final class SimulatedReplica {
         trace.printEvent(() -> "starting " + getHost() + " with " + disk.listAllFiles());
         status = null;
         replica = null;
+        appliedIndex = RaftNode.NO_INDEX;
         allowedReloadCount = corruptBlocks.size();
         process = new SimulatedProcess(cluster.getNetwork(), getHost(), this::onFatalError);
         try {
@@ -331,7 +339,6 @@ public final class SimulatedReplica {
 
     /** Watches one incarnation. */
     private final class Observer implements ReplicaListener {
-        private long appliedIndex = RaftNode.NO_INDEX;
 
         @Override
         public void onEntryApplied(LogEntry entry, long position) {
