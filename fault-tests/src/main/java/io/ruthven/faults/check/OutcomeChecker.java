@@ -1,5 +1,7 @@
 package io.ruthven.faults.check;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.ruthven.faults.check.Outcome.Status;
 import io.ruthven.faults.check.Violations.Kind;
 import java.util.BitSet;
@@ -16,7 +18,7 @@ final class OutcomeChecker {
     private final BitSet appliedIds = new BitSet();
     private final BitSet unknownIds = new BitSet();
     private final BitSet alteredIds = new BitSet();
-    private final long[] clientPositions = new long[Byte.MAX_VALUE];
+    private final Map<Integer, Outcome> highestOutcomeByClient = new HashMap<>();
 
     OutcomeChecker(History history, Violations violations) {
         this.history = history;
@@ -93,15 +95,12 @@ final class OutcomeChecker {
         if (!outcome.isAcknowledged() && outcome.status() != Status.CONFLICT) {
             return;
         }
-        long earlierPosition = clientPositions[outcome.clientIndex()];
-        boolean isFirstApplication = outcome.status() == Status.APPLIED || !resubmittedIds.get(outcome.operationId());
-        if (isFirstApplication && outcome.position() <= earlierPosition) {
-            violations.addViolation(Kind.OUT_OF_ORDER, outcome + " follows its client's result at " + earlierPosition);
-        }
-        if (isFirstApplication || !mayFollowRefusal(outcome.operationId())) {
-            clientPositions[outcome.clientIndex()] = Math.max(earlierPosition, outcome.position());
-        }
-    }
+        Outcome earlier = highestOutcomeByClient.get(outcome.clientIndex());
+boolean isFirstApplication = outcome.status() == Status.APPLIED || !resubmittedIds.get(outcome.operationId());
+if (earlier == null || outcome.position() > earlier.position()) {
+ if (isFirstApplication || !mayFollowRefusal(outcome.operationId())) { highestOutcomeByClient.put(outcome.clientIndex(), outcome); }
+} else if (isFirstApplication) {
+ violations.addViolation(Kind.OUT_OF_ORDER, outcome + " follows " + earlier + " for " + history.script().getOperation(earlier.operationId())); } }
 
     /** If a refusal is lost and another client's copy applies later, the retry is a duplicate of that copy. */
     private boolean mayFollowRefusal(int id) {
