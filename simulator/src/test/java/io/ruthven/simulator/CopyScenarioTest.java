@@ -99,6 +99,30 @@ class CopyScenarioTest extends ThreeReplicaFixture {
     }
 
     @Test
+    void retryOfALostRejectionIsADuplicateOnlyIfAnotherClientHasBookedTheFill() {
+        List<Fill> early = fills.subList(0, 2).stream()
+                .map(fill -> Fill.of(fill.id(), 999, fill.execution().instrumentId(), BigDecimal.ONE, BigDecimal.TEN))
+                .toList();
+        cluster.getNetwork().setPartition((sender, recipient) -> recipient.equals(dropCopy.getHost()));
+        List<CompletableFuture<Result>> retried =
+                submitCommands(dropCopy, List.of(early.get(0), early.get(1), fills.get(2)));
+        cluster.runFor(Duration.ofMillis(100));
+        scenario.submitCommand(new PutAccount(new Account(999, "defined-late", "")));
+        Result copy = cluster.awaitResult(scenario.client.submitCommand(early.get(0)));
+        a.kill();
+        cluster.getNetwork().setPartition((sender, recipient) -> sender.equals(a.getHost()));
+
+        List<Result> results = awaitResults(retried);
+        cluster.getNetwork().healPartition();
+        assertThat(copy.status()).isEqualTo(Status.APPLIED);
+        assertThat(results.get(0)).isEqualTo(Result.ofDuplicate(copy.position()));
+        assertThat(results.get(1).reason()).isEqualTo(Reason.UNKNOWN_ACCOUNT);
+        assertThat(results.get(2).status()).isEqualTo(Status.DUPLICATE);
+        assertThat(results.get(2).position()).isLessThan(copy.position());
+        a.start();
+    }
+
+    @Test
     void laterCopiesSeeCancelsConflictsAndClosedDates() {
         List<Result> originals = awaitResults(submitCommands(scenario.client, fills));
         scenario.submitCommand(createCancel(fills.get(0)));

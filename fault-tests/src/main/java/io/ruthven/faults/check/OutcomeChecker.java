@@ -1,10 +1,10 @@
 package io.ruthven.faults.check;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.ruthven.faults.check.Outcome.Status;
 import io.ruthven.faults.check.Violations.Kind;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Checks that the results of all submissions give each operation at most one position, in a possible order. */
 final class OutcomeChecker {
@@ -96,11 +96,17 @@ final class OutcomeChecker {
             return;
         }
         Outcome earlier = highestOutcomeByClient.get(outcome.clientIndex());
-boolean isFirstApplication = outcome.status() == Status.APPLIED || !resubmittedIds.get(outcome.operationId());
-if (earlier == null || outcome.position() > earlier.position()) {
- if (isFirstApplication || !mayFollowRefusal(outcome.operationId())) { highestOutcomeByClient.put(outcome.clientIndex(), outcome); }
-} else if (isFirstApplication) {
- violations.addViolation(Kind.OUT_OF_ORDER, outcome + " follows " + earlier + " for " + history.script().getOperation(earlier.operationId())); } }
+        boolean isFirstApplication = outcome.status() == Status.APPLIED || !resubmittedIds.get(outcome.operationId());
+        if (earlier == null || outcome.position() > earlier.position()) {
+            if (isFirstApplication || !mayFollowRefusal(outcome.operationId())) {
+                highestOutcomeByClient.put(outcome.clientIndex(), outcome);
+            }
+        } else if (isFirstApplication) {
+            violations.addViolation(
+                    Kind.OUT_OF_ORDER,
+                    outcome + " follows " + earlier + " for " + history.script().getOperation(earlier.operationId()));
+        }
+    }
 
     /** If a refusal is lost and another client's copy applies later, the retry is a duplicate of that copy. */
     private boolean mayFollowRefusal(int id) {
