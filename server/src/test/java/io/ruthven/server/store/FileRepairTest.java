@@ -20,9 +20,11 @@ import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.file.MemoryDirectory;
+import io.ruthven.storage.sealed.SealedFile;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.SealedFileWriter;
+import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.time.LocalDate;
 import java.util.Collections;
 import java.util.List;
@@ -174,6 +176,16 @@ class FileRepairTest {
         assertThat(replica.state.metadata().index()).isEqualTo(30);
         replica.applyThrough(40);
         assertSameAsPeer(replica);
+    }
+
+    @Test
+    void readsAFileWhoseTableCannotBeSaved() {
+        peer.directory.listFiles("checksums").forEach(peer.directory::deleteFile);
+        peer.directory.setCapacityBytes(0);
+
+        try (SealedFile file = SealedFile.open(new VerifiedDirectory(peer.directory, null, 0), historyNames.get(1))) {
+            assertThat(file.getInfo()).isIn(peer.verifyRequiredFiles());
+        }
     }
 
     @Test

@@ -4,11 +4,9 @@ import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.Result;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +15,7 @@ final class MarksModel {
     private static final int MAX_LOADED_COUNT = 16;
 
     private final Book book;
-    private final Set<String> stagedVersions = new HashSet<>();
+    private final Map<String, Long> stagedPositions = new HashMap<>();
     private final Map<String, Long> commitPositions = new HashMap<>();
 
     /** Has a key for each loaded version. */
@@ -52,7 +50,7 @@ final class MarksModel {
         if (chunk.marks().stream().anyMatch(mark -> book.retiredIds.contains(mark.instrumentId()))) {
             return ReferenceModel.REJECTED;
         }
-        stagedVersions.add(chunk.version());
+        stagedPositions.put(chunk.version(), book.position);
         return Result.ofApplied(book.position);
     }
 
@@ -62,7 +60,7 @@ final class MarksModel {
         if (committed != null) {
             return Result.ofDuplicate(committed);
         }
-        if (!stagedVersions.remove(version)) {
+        if (stagedPositions.remove(version) == null) {
             return ReferenceModel.REJECTED;
         }
         commitPositions.put(version, book.position);
@@ -93,7 +91,13 @@ final class MarksModel {
         }
     }
 
-    void unloadVersionsBefore(long position) {
+    /** The effect of closing a date whose predecessor was pinned at {@code position}. */
+    void discardBefore(long position) {
+        unloadVersionsBefore(position);
+        stagedPositions.values().removeIf(staged -> staged < position && !book.isVersion1());
+    }
+
+    private void unloadVersionsBefore(long position) {
         lastUsePositions
                 .entrySet()
                 .removeIf(

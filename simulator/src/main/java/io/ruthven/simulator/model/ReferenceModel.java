@@ -399,7 +399,7 @@ public final class ReferenceModel {
             version1DeletedPosition = archivedPosition;
         }
         Optional.ofNullable(endOfDayCuts.lowerEntry(close.tradeDate()))
-                .ifPresent(previous -> marks.unloadVersionsBefore(previous.getValue()));
+                .ifPresent(previous -> marks.discardBefore(previous.getValue()));
         return Result.ofApplied(position);
     }
 }

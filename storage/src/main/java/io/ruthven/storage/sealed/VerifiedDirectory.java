@@ -134,8 +134,7 @@ public final class VerifiedDirectory implements DataDirectory {
         DataFile file = openAnyCopy(expected);
         try {
             CheckedFile.SealedBlocks blocks = findTable(expected);
-            return new CheckedFile(
-                    file, name, blocks != null ? blocks : saveTable(expected, BlockChecksums.scanFile(file, expected)));
+            return new CheckedFile(file, name, blocks != null ? blocks : rebuildTable(file, expected));
         } catch (RuntimeException e) {
             file.close();
             throw e;
@@ -206,6 +205,16 @@ public final class VerifiedDirectory implements DataDirectory {
         }
         BlockChecksums table = file.size() > maxScannedBytes ? BlockChecksums.loadTable(disk, file) : null;
         return table == null ? null : cacheTable(file, table);
+    }
+
+    /** A disk that cannot store the table does not make the file unreadable. The scrub saves it later. */
+    private CheckedFile.SealedBlocks rebuildTable(DataFile file, SealedFileInfo expected) {
+        BlockChecksums table = BlockChecksums.scanFile(file, expected);
+        try {
+            return saveTable(expected, table);
+        } catch (UncheckedIOException e) {
+            return cacheTable(expected, table);
+        }
     }
 
     private CheckedFile.SealedBlocks saveTable(SealedFileInfo file, BlockChecksums table) {
