@@ -8,6 +8,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import quickfix.FieldConvertError;
 import quickfix.field.converter.UtcTimestampConverter;
 
@@ -16,6 +17,9 @@ import quickfix.field.converter.UtcTimestampConverter;
  * {@link UnbookableReportException} for invalid input.
  */
 final class FieldList {
+    /** Contra firm, contra clearing firm, underlying contra firm and contra trader. */
+    private static final Set<String> CONTRA_ROLES = Set.of("17", "18", "20", "37");
+
     private static final int TAG_FILTER_BITS = 512;
     private static final int TYPICAL_FIELD_COUNT = 40;
     private static final int DATE_LENGTH = 8;
@@ -74,6 +78,22 @@ final class FieldList {
                 .map(field -> message.substring(field.valueStart(), field.valueEnd()))
                 .distinct()
                 .toList();
+    }
+
+    /** Returns whether every entry of the Parties group with {@code partyId} has a role on the other side of the trade. */
+    boolean isContraParty(String partyId) {
+        int ownEntryCount = 0;
+        boolean isInEntry = false;
+        for (var field : fields) {
+            String value = message.substring(field.valueStart(), field.valueEnd());
+            if (field.tag() == Tags.PARTY_ID) {
+                isInEntry = value.equals(partyId);
+                ownEntryCount += isInEntry ? 1 : 0;
+            } else if (isInEntry && field.tag() == Tags.PARTY_ROLE && CONTRA_ROLES.contains(value)) {
+                ownEntryCount--;
+            }
+        }
+        return ownEntryCount <= 0;
     }
 
     /** Refuses a tag with several values, which FIX allows only in the entries of a repeating group. */

@@ -66,7 +66,7 @@ record NameDirectory(
         Integer id = null;
         for (String name : fields.listTexts(tag)) {
             Integer found = accountIds.get(name);
-            if (found != null) {
+            if (found != null && !(tag == Tags.PARTY_ID && fields.isContraParty(name))) {
                 id = id == null || id.equals(found) ? found : AMBIGUOUS;
             }
         }

@@ -32,6 +32,8 @@ final class Tags {
     static final int LEG_FACTOR = 253;
     static final int PRICE_TYPE = 423;
     static final int MULTI_LEG_REPORTING_TYPE = 442;
+    static final int PARTY_ID = 448;
+    static final int PARTY_ROLE = 452;
     static final int CFI_CODE = 461;
     static final int NO_LEGS = 555;
     static final int LEG_CURRENCY = 556;

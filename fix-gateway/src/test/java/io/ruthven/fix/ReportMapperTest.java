@@ -209,6 +209,10 @@ class ReportMapperTest {
                 .isEqualTo(mapReport(fill));
         assertThatThrownBy(() -> mapReport(fill + "453=2|448=beta|448=alpha|", lines))
                 .hasMessageContaining("more than one account");
+        assertThat(mapReport(fill + "453=2|448=beta|452=17|448=alpha|452=24|", lines))
+                .isEqualTo(mapReport(fill));
+        assertThatThrownBy(() -> mapReport(fill + "453=2|448=undefined|452=24|448=beta|452=17|", lines))
+                .isInstanceOf(UnbookableReportException.class);
         assertThatThrownBy(() -> mapReport(fill + "32=7|")).hasMessage("tag 32 has the values [100, 7]");
     }
 
