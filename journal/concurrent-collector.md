@@ -33,7 +33,9 @@ unmapped ([failover](failover.md)), which is the likely cause of its gap. Shenan
 archive. We suspected its mark bitmap of adding small pages, but a replica had only 72 MB of those. Its 10 ms of extra gap are unexplained;
 that machine had more runnable threads than cores.
 
-With the final options, 10 minutes on the single replica had 108 pauses, of which none exceeded 1 ms. On a machine without
+With the final options, 10 minutes on the single replica had 108 pauses, of which none exceeded 1 ms. Three replicas on separate
+machines, with TLS, had 372 in 10 minutes, of which one did: 1.3 ms. In three runs of a minute two more took 2.0 and 2.2 ms. So the target is
+narrowly missed. A leader without TLS now allocates 21 MB/s. On a machine without
 spare cores they reach 3 to 7 ms at saturation, and 28 ms while three replicas start on 8 cores, where G1 takes up to 420.
 
 **Costs.** The barriers took 6% of the saturation rate in one pair of runs (3.5 against 3.7 million fills/s), and 5% in another. Oracle's

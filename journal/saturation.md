@@ -4,7 +4,7 @@ This continues [highest-rate](highest-rate.md). The target was 1.6 times the rat
 a whole run, and about 35% in the best seconds with five session threads.**
 
 Unless stated, figures are single closed-loop runs of 40 million UUID fills with `benchmarks/saturation`, with three replicas and the
-generator on one 32-core virtual machine. Each row of a table had a machine of its own, so compare only within a row.
+generator on one 32-core virtual machine. Machines differed, so compare only within a row.
 
 ## Result
 
@@ -23,7 +23,8 @@ searched here.
 | Five session threads while the sequencer still wrote to its peers; without zero-filling; with a history cache so large that nothing is read | 3.3; 3.4; 3.4 |
 | 0.1.0; with peer writes on other threads and the resolver's fix; also five session threads | About 2.8; 3.55; 3.85 |
 
-The first two rows shared a machine. Neither zero-filling nor the reads of retries were the limit, so both stay.
+The first two rows shared a machine, and in the second only the run without zero-filling pinned its log writers. Neither zero-filling nor the
+reads of retries were the limit, so both stay.
 
 | Change | Gain alone |
 | --- | --- |
