@@ -66,7 +66,25 @@ a bound on latency under one lasting fault, and the rule that every injected cor
 | A crash during a log repair let segment numbers be used again | The new segment is created before the old ones are moved |
 | A voter lost its log and a history file that no peer could write without its vote | It discards that checkpoint for a peer's older one |
 | A loading leader told its clients that it retains no results, so a rejected retry ended as unknown | The notice takes the version from the hard state |
+| A failed write of a checksum table was reported as damage to its file | The table stays in memory |
 
 The simulator had errors too. Its model lacked the rules for unloaded and restored marks, for marks of retired instruments,
 and for the gaps that version 1 leaves in history. A slow link kept its queue after the fault had ended, which I first
 blamed on Raft's flow control. A download may rightly report a cut as released if it is retained again meanwhile.
+
+## Sweeps
+
+| Commit | First seed | Seeds run | Failures |
+| --- | --- | --- | --- |
+| 462a021d | 200,000 and 300,000 | About 47,000 | At least 83 |
+| 55bd5537 | 1,000,000 | Nearly 100,000 | At least 22 |
+| 3b5e9ac5 | 2,000,000 | Nearly 100,000 | 2 |
+| c86d37a0 | 3,000,000 | 100,000 | 2 |
+| 9483e523 | 3,000,000 | Nearly 100,000 | 2 |
+| **73e26ffd** | 3,000,000 | 100,000 | 0 |
+
+A seed costs about 0.35 s of one core. No failure lost or repeated a fill. Any change of timing gives each seed another
+history, and the last fixes changed almost none. So the final row confirms those fixes, while each of the three fresh samples
+before it found two failures: another sample would probably find more.
+
+The power-loss check passed 101 losses in two runs at 73e26ffd. Its control run, without log syncs, lost an acknowledged fill.
