@@ -8,6 +8,7 @@ from statistics import median
 from measure import FAULTS
 
 BASELINE_S = 5
+MAX_SKEW_S = 0.3
 BUCKETS_PER_SECOND = 10
 
 
@@ -27,10 +28,10 @@ def find_normal_time(buckets, limit_ms):
 def describe_fault(timeline, name, start_s, next_s):
     end_s = start_s + max((step.end_s for step in FAULTS[name].values()), default=BASELINE_S)
     baseline_ms = median(bucket["p99"] for bucket in select_buckets(timeline, start_s - 1 - BASELINE_S, start_s - 1))
-    during = select_buckets(timeline, start_s - 0.3, max(start_s + 1, end_s - 0.3))
+    during = select_buckets(timeline, start_s - 2 * MAX_SKEW_S, max(start_s + 1, end_s - MAX_SKEW_S))
     after = select_buckets(timeline, during[-1]["second"] + 0.05, next_s - 2)
     worst = max(during, key=lambda bucket: bucket["p99"])
-    normal_s = find_normal_time(select_buckets(timeline, start_s + 0.1, next_s), 2 * baseline_ms) - start_s
+    normal_s = find_normal_time(select_buckets(timeline, start_s + MAX_SKEW_S, next_s), 2 * baseline_ms) - start_s
     return {
         "gap_ms": round(max(bucket["longest_gap"] for bucket in during)),
         "normal_s": round(normal_s, 1),
