@@ -25,7 +25,8 @@ election. In a run of 30, the sum of stalls hovered around its threshold, and on
 I first counted loop intervals from 20 ms instead of 40. A trace showed that this raised a calm minute's sum only from 87 to
 125 ms, against a threshold of 280, so I dropped it. What separates such a machine is the number of much shorter delays. A voter
 now counts as contended while its timer is 2 ms late in a tenth of the samples. On those 2 cores that holds throughout. On 8
-cores I saw it for about 20 s after a start or a CPU fault, and it matters only if the leader and the follower both have it.
+cores I saw it only for about 20 s after a start, and took it for harmless. But the fault checks' mixed load at peak also causes it,
+and their silent leaders then cost 1.0 to 1.3 s. It now counts only below 4 cores.
 
 ## After the election
 

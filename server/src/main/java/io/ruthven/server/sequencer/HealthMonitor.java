@@ -23,6 +23,7 @@ final class HealthMonitor {
     private static final long LINK_BACKOFF_NS = 600_000_000_000L;
 
     private final int ownId;
+    private final boolean hasFewCores;
     private final long transferIntervalNs;
     private final RaftNode raft;
     private final Peers peers;
@@ -40,6 +41,7 @@ final class HealthMonitor {
         this.peers = peers;
         this.ownPressure = ownPressure;
         ownId = environment.replicaId();
+        hasFewCores = environment.settings().sequencer().hasFewCores();
         transferIntervalNs =
                 QUORUM_TIMEOUTS_PER_TRANSFER * environment.settings().raft().quorumTimeoutNs();
         nextTransferNs = environment.platform().getClock().getMonotonicNs();
@@ -64,7 +66,7 @@ final class HealthMonitor {
             return;
         }
         publishSlowness(peers.getSlownessDetector().getSlowness());
-        publishContention(peers.getSlownessDetector().isCpuContended());
+        publishContention(hasFewCores && peers.getSlownessDetector().isCpuContended());
         HealthAssessment assessment = peers.assessHealth();
         if (assessment.voterIds().stream()
                 .anyMatch(id -> id != ownId && assessment.getCondition(id) == Condition.SLOW_LINK)) {

@@ -45,7 +45,8 @@ public record ReplicaSettings(
                         values.takeInt("checkpoint_commands", 8_000_000, 100, 16_000_000),
                         1L << 30,
                         values.takeMebibytes("disk_reserve_mb", 1024, 0),
-                        32 << 10),
+                        32 << 10,
+                        coreCount < 4),
                 parseThreads(values, coreCount, hasCpuQuota),
                 LogSettings.DEFAULT,
                 parseStore(values),
@@ -77,7 +78,7 @@ public record ReplicaSettings(
             HistorySettings history) {
         return new ReplicaSettings(
                 raft,
-                new SequencerSettings(MICROSECONDS.toNanos(500), checkpointCommandCount, 4 << 20, 256 << 10, 512),
+                new SequencerSettings(MICROSECONDS.toNanos(500), checkpointCommandCount, 4 << 20, 256 << 10, 512, true),
                 new ThreadSettings(1, 1, 0, 0, false),
                 LogSettings.TINY,
                 store,

@@ -8,10 +8,12 @@ package io.ruthven.server.settings;
  * @param checkpointLogBytes the log size after which a checkpoint is due, since a small entry still takes a block
  * @param diskReserveBytes the free disk space below which fills are refused
  * @param prepareBatchBytes the committed entries that one worker parses and resolves at a time
+ * @param hasFewCores whether CPU contention extends the election timeout; with more cores, peak load alone causes it
  */
 public record SequencerSettings(
         long pipelineIntervalNs,
         long checkpointCommandCount,
         long checkpointLogBytes,
         long diskReserveBytes,
-        int prepareBatchBytes) {}
+        int prepareBatchBytes,
+        boolean hasFewCores) {}

@@ -159,7 +159,8 @@ final class InMemoryCluster implements AutoCloseable {
     private static ReplicaSettings reduceSizes(ReplicaSettings settings) {
         return new ReplicaSettings(
                 RaftSettings.DEFAULT,
-                new SequencerSettings(settings.sequencer().pipelineIntervalNs(), 1_000_000, 64 << 20, 0, 8 << 10),
+                new SequencerSettings(
+                        settings.sequencer().pipelineIntervalNs(), 1_000_000, 64 << 20, 0, 8 << 10, false),
                 new ThreadSettings(Math.min(1, settings.threads().sessionLoopCount()), 1, 0, 0, false),
                 new LogSettings(512 << 10, 1, 2, 2, 256 << 10, 256),
                 StoreSettings.DEFAULT,
