@@ -43,14 +43,14 @@ against 28 and 48 without faults and 279 and 424 for 0.1.0. That is one run each
 - **Kill.** The kernel alone takes 22 to 41 ms; [failover-across-machines.md](failover-across-machines.md) has the designs. The
   178 ms are unexplained. In alternating runs of ten kills each, G1 had 61 to 98 ms (median 81), and the default, Shenandoah, 55
   to 120 (median of all ten 103), plus 305 and 703. Those two elected a replica that was still in its JVM warm-up.
-- **Normal after a failover or a handover.** The successor was chosen in time. In the timelines that I examined, the p99 then
+- **Normal after a failover or a handover.** I did not examine each miss. In earlier runs with 5 voters, the p99
   followed the leading machine: 8 to 10 ms under some, and 20 to 30 under others. In the run with the gap of 318 ms it never
   returned to twice the earlier value. No rule moves leadership for such a difference, and I tried none.
 - **Restart.** A cold JVM must load and replay beside the peak's traffic; [restart-time.md](restart-time.md) has the designs. After
   3 s of downtime a replica took 4.5 to 14 s. Two of the slowest spent 5 and 7.6 s loading, which I did not explain. While only one
   replica serves, cuts wait for a second: 5 to 8 s in the row with one voter down. A billion IDs did not fit these disks.
 - **Replay.** It is three times as fast as in 0.1.0, and disturbs new fills more. I did not diagnose it on these machines. An earlier
-  build of that day replayed 346,000 fills/s at 1.25 x.
+  build replayed 346,000 fills/s at 1.25 x.
 
 ## Needless elections
 
