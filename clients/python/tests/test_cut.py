@@ -94,7 +94,7 @@ def test_parquet_export_has_fixed_types_and_equals_table(
     cuts[name].write_file(tmp_path / "book.cut")
     cluster.run_command("cut", "export", tmp_path / "book.cut", "--format", "parquet", "--output", export_file)
     exported = pq.read_table(export_file)
-    assert [exported[column].type.scale for column in DECIMAL_COLUMNS] == [8, 18, 18, 18, 8]
+    assert [exported[column].type.scale for column in DECIMAL_COLUMNS] == [9, 18, 18, 18, 9]
     assert exported.to_pylist() == pl.read_parquet(export_file).to_dicts() == cuts[name].to_table().to_pylist()
 
 
