@@ -23,9 +23,11 @@ fills waited behind it, in the client's queue and on its connection. The target 
 | The same | 8 | 608,000 | 2.27 |
 | Reads of only the blocks that the index names | 2; 4 | 274,000; 433,000 | 1.29; 1.29 |
 | ... which a random retry in the batch no longer evicts | 8 | 793,000 | 2.21 |
+| The default, with 12, 36 and 55 s of steal | 12 | 1,069,000; 582,000; 663,000 | Unusable baselines; p99 5.8, 17 and 15 ms |
 
 A batch takes over 1 ms, because its two or more reads queue among the replicas' syncs. So the rate follows the batches in flight, and so does the
 disturbance: the median commit rose from 0.49 to 0.93 ms with 8. Between machines two followers can commit without the leader's disk, so the default is 12.
+On one shared disk, no setting reached both the rate and normal latency.
 
 Those fills were loaded at full speed and lie together in the history. If 30 sources alternate fill by fill, a 4 KiB block holds under three of one
 source, and 1 million/s needs 1.6 GB/s of reads, about this disk's limit. Such a replay reached 535,000/s on a busy machine, against 97,000 before.

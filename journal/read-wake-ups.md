@@ -8,3 +8,5 @@ polling their p50 fell from 0.22 to 0.07 ms and their p99 to 0.40 ms. We did not
 
 The default is now 2 ms. A session thread therefore polls from roughly 1,000 requests/s on, which costs that replica a core. It
 still never polls when idle or under a quota.
+
+That default was timed only with 43 to 100 s of steal. Both kinds of read then had nearly the same p99, 1.5 to 3.2 ms.

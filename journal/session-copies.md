@@ -77,3 +77,6 @@ With every burst fixed at 7 ms, the probe switched each change on and off every 
 To stay within twice the steady p99, a burst may queue for about 1 ms. That takes about 90% of its rate of 3.75 million submissions/s. A
 burst of 7 ms now ends about 3.5 ms late, which implies 2.5 million. The sequencer would have to share deduplication with other threads, and the
 session threads would have to number five. That is 6.5 cores at any load, more than the peer's 5.1.
+
+All of that tuning used runs of under a minute. Three runs of 60 s on another host then gave a p99 of 6.7, 6.8 and 7.7 ms, about four times the steady one, against 24 ms for
+0.1.0. The difference was not profiled. One candidate is that retries outlive the history's cache after about 20 s, so that frames wait for disk reads.
