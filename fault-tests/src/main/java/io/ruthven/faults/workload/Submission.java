@@ -1,5 +1,6 @@
 package io.ruthven.faults.workload;
 
+import java.util.stream.Stream;
 import io.ruthven.faults.check.Outcome;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Reason;
@@ -28,7 +29,10 @@ record Submission(
         return new Outcome(clientIndex, operationId, isAltered, convertStatus(status, reason), position);
     }
 
-    private Outcome.Status convertStatus(Status status, Reason reason) {
+    /** The cluster retains a bounded number of rejections for retries. A valid booking never depends on those. */
+private boolean isLostRejection(Reason reason) { return reason == Reason.OUT_OF_ORDER && Stream.of(Reason.values()).anyMatch(isExpectedRejection); }
+
+private Outcome.Status convertStatus(Status status, Reason reason) {
         return switch (status) {
             case APPLIED -> Outcome.Status.APPLIED;
             case DUPLICATE -> Outcome.Status.DUPLICATE;
@@ -37,7 +41,7 @@ record Submission(
                 TRANSIENT_REASONS.contains(reason) || isExpectedRejection.test(reason)
                         ? Outcome.Status.REFUSED
                         : Outcome.Status.INVALID;
-            case UNKNOWN -> TRANSIENT_REASONS.contains(reason) ? Outcome.Status.UNKNOWN : Outcome.Status.INVALID;
+            case UNKNOWN -> TRANSIENT_REASONS.contains(reason) || isLostRejection(reason) ? Outcome.Status.UNKNOWN : Outcome.Status.INVALID;
         };
     }
 }
