@@ -1,6 +1,5 @@
 package io.ruthven.faults.workload;
 
-import java.util.stream.Stream;
 import io.ruthven.faults.check.Outcome;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Reason;
@@ -9,6 +8,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One copy of an operation.
@@ -30,9 +30,11 @@ record Submission(
     }
 
     /** The cluster retains a bounded number of rejections for retries. A valid booking never depends on those. */
-private boolean isLostRejection(Reason reason) { return reason == Reason.OUT_OF_ORDER && Stream.of(Reason.values()).anyMatch(isExpectedRejection); }
+    private boolean isLostRejection(Reason reason) {
+        return reason == Reason.OUT_OF_ORDER && Stream.of(Reason.values()).anyMatch(isExpectedRejection);
+    }
 
-private Outcome.Status convertStatus(Status status, Reason reason) {
+    private Outcome.Status convertStatus(Status status, Reason reason) {
         return switch (status) {
             case APPLIED -> Outcome.Status.APPLIED;
             case DUPLICATE -> Outcome.Status.DUPLICATE;
@@ -41,7 +43,10 @@ private Outcome.Status convertStatus(Status status, Reason reason) {
                 TRANSIENT_REASONS.contains(reason) || isExpectedRejection.test(reason)
                         ? Outcome.Status.REFUSED
                         : Outcome.Status.INVALID;
-            case UNKNOWN -> TRANSIENT_REASONS.contains(reason) || isLostRejection(reason) ? Outcome.Status.UNKNOWN : Outcome.Status.INVALID;
+            case UNKNOWN ->
+                TRANSIENT_REASONS.contains(reason) || isLostRejection(reason)
+                        ? Outcome.Status.UNKNOWN
+                        : Outcome.Status.INVALID;
         };
     }
 }
