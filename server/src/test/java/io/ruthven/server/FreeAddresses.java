@@ -1,5 +1,8 @@
 package io.ruthven.server;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.net.DatagramSocket;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -10,6 +13,10 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class FreeAddresses {
     private static final int FIRST_EPHEMERAL_PORT = 32_768;
 
+/** A TCP port is free until its replica starts. The UDP port of that number stops parallel test processes from choosing it. */
+@SuppressWarnings("ModifiedButNotUsed") // Keeps the sockets open.
+private static final List<DatagramSocket> RESERVATIONS = new ArrayList<>();
+
     private static int nextPort = ThreadLocalRandom.current().nextInt(10_000, 30_000);
 
     private FreeAddresses() {}
@@ -17,7 +24,8 @@ public final class FreeAddresses {
     public static synchronized InetSocketAddress findAddress() {
         while (true) {
             try (ServerSocket socket = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
-                return InetSocketAddress.createUnresolved("127.0.0.1", socket.getLocalPort());
+                RESERVATIONS.add(new DatagramSocket(socket.getLocalSocketAddress()));
+return InetSocketAddress.createUnresolved("127.0.0.1", socket.getLocalPort());
             } catch (IOException e) {
                 if (nextPort >= FIRST_EPHEMERAL_PORT) {
                     throw new IllegalStateException("no free port below " + FIRST_EPHEMERAL_PORT, e);
