@@ -61,7 +61,7 @@ Three alternating runs each on the 8-core machines, still with G1.
 | Workaround | Load and figure | With | Without | Decision |
 | --- | --- | --- | --- | --- |
 | `HeapHeadroom` | 8 million rows; p99.9, ms | 6.2, 7.8, 9.5 | 96, 62, 89 | Kept |
-| Touching the old generation by allocating arrays | The same | 6.2, 7.8, 9.5 | 8.6, 8.4, 11.2 | Moved to [experiments](../experiments/heap-pretouch) |
+| Touching the old generation by allocating arrays | The same | 6.2, 7.8, 9.5 | 8.6, 8.4, 11.2 | Moved to experiments (`experiments/heap-pretouch`) |
 | Both, and touching the young generation | The same | 6.2, 7.8, 9.5 | 27, 55, 8.3 | `HeapHeadroom` now does all of it, in the background |
 | Warm-up cluster | Gap after a kill, ms | 59, 47, 38 | 94, 67, 79 | Kept |
 | BoringSSL | One replica with TLS; p99, ms | 2.8, 2.6, 2.8 | 4.0, 4.2, 3.0; 20 collections instead of 3 | Kept |

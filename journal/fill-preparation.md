@@ -41,7 +41,7 @@ Two races showed up on paper, and fix the order of the reads in `RetryMatcher`:
 
 So they did pay in a bulk load, contrary to what we expected. But a range starts only after 8 consecutive counters, and at the peak of
 250,000 fills/s a frame has two or three fills. Only the sequencer could read them, so a gateway that resent its day took the slow path. Making
-them concurrent would have added to 500 lines that no target needs. They are kept as [a patch](../experiments/counter-ranges). An index file
+them concurrent would have added to 500 lines that no target needs. They are kept as a patch (`experiments/counter-ranges`). An index file
 of release 0.1.0 that has ranges is rebuilt, at about 20 million IDs/s; the hash function is unchanged, so all others stay valid.
 
 ## The second pointer mode stays

@@ -15,7 +15,7 @@ logged checksum. Each pair is one run: median / slowest, in ms.
 | Download from replicas of 0.1.0 | 123 / 177, 101 / 104, 126 / 161 | | 19 |
 | Download | 110 / 137, 116 / 137, 139 / 218 | 87 / 107, 106 / 130, 116 / 133, 122 / 148 | 19 |
 | Six raw TCP streams, beside those | 165 / 387, 128 / 139, 190 / 270 | 107 / 116, 116 / 379, 129 / 283, 140 / 497 | 19 |
-| [Delta](../experiments/cut-delta), without TLS | 56 / 375, 57 / 96 | 188 / 315, 262 / 382, 257 / 320, 201 / 380 | 1.9; 11 |
+| Delta (`experiments/cut-delta`), without TLS | 56 / 375, 57 / 96 | 188 / 315, 262 / 382, 257 / 320, 201 / 380 | 1.9; 11 |
 | **Live book** | 23 / 27, 36 / 53, 35 / 48 | 27 / 31, 27 / 40, 33 / 45, 40 / 51 | 11; 224 |
 
 The 3 s runs of the download and the book are at 88e5f858; the others precede the last change below. At 60 s the designs

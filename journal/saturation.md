@@ -86,7 +86,7 @@ The target of twice the main job's p99 is missed. Runs of 20 s:
 | Main job | 0.74 / 1.39 | 21 |
 | Large book | 2.1 / 9.6 | 169 |
 | ... without cuts | 1.3 / 5.0 | |
-| ... with cuts and [eight session loops](../experiments/spare-session-loops), on a contended host | 16.5 / 106 | 301 |
+| ... with cuts and eight session loops (`experiments/spare-session-loops`), on a contended host | 16.5 / 106 | 301 |
 
 No collector pause exceeded 1 ms. With 300 gateways nearly every fill is a frame of its own. We blamed the system calls of the three session
 loops, but eight gained nothing, in a pair of runs on a busy machine either. There the sequencer took 2 to 2.5 µs per fill, spread evenly over its first

@@ -47,7 +47,7 @@ That validation exists only in batches of 8 fills or more, so a copy of a smalle
 
 ## Measurements
 
-A probe build stamped each frame at ten stages; see [experiments/latency-probe](../experiments/latency-probe). One run of 12 s each on a quiet 32-core
+A probe build stamped each frame at ten stages; see experiments/latency-probe (`experiments/latency-probe`). One run of 12 s each on a quiet 32-core
 host, whose steady p99 was 1.5 ms. Means in µs over the fills near p99:
 
 | Threads | Total | Pacing | To the leader | Prepare | Admission | Batching | Commit | Apply | Back to the session | Reply |

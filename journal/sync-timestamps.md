@@ -25,7 +25,7 @@ Switched every 250 ms within one run of the main job, `access` lowered the p50 f
 
 ## What else was tried for steady traffic
 
-The same method, with [the probe](../experiments/latency-probe). Changes in µs:
+The same method, with the probe (`experiments/latency-probe`). Changes in µs:
 
 | Change | p50 | p99 |
 | --- | --- | --- |

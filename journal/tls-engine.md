@@ -8,7 +8,7 @@ Mutual TLS added 51% to the acknowledgement p99 and 28% to the slowest cut, agai
 
 ## Candidates
 
-[`experiments/tls-engines`](../experiments/tls-engines/README.md): thread CPU time and heap allocation to wrap and then unwrap one
+`experiments/tls-engines`: thread CPU time and heap allocation to wrap and then unwrap one
 record. Best of five rounds on JDK 17, on a machine that was also running builds.
 
 | Engine and buffers | 70 bytes, µs | 16,000 bytes, µs | Bytes allocated, 70-byte record | JVM's first handshake, ms |
