@@ -114,3 +114,10 @@ on shared virtual machines, and includes the recorder's backlog and garbage coll
   holds apply while a worker plans it. All other runs have 50 reversals a second, so that their gaps measure the faults.
 - **A live book stands still while its cut waits** (13005, open). After both followers restarted, fills resumed at once, but no cut
   completed while they replayed. A book within `createCut` stayed at its position for over 17 s, while a stream of the same client was current.
+
+## The forgotten rejections
+
+The mixed run was repeated once with the corrected rule, at 041e96f with the same seed: 59.1 million operations and no violation. The
+voters were down for 3.4 s instead of 2. No `out_of_order` occurred, so that run did not exercise the rule. An instrumented run with
+failovers during a backlog gave 650 of them in 22.2 million operations, each from the range limit in `ClientCatalog.enforceLimit`.
+The corrected rule does not verify that the limit was reached, so it would accept a rejection that was forgotten too early.
