@@ -47,5 +47,7 @@ of release 0.1.0 that has ranges is rebuilt, at about 20 million IDs/s; the hash
 ## The second pointer mode stays
 
 Without it a billion IDs take 9.7 bytes each, against a target of 8 ([id-index-at-scale](id-index-at-scale.md)); we did not repeat that
-measurement. But it tripled the reads of every retry from 134 million IDs on, where memory is not scarce. It now starts when the table would
-exceed a sixth of the heap, at 537 million IDs at the latest. The table is then still smaller than at a billion.
+measurement. But it tripled the reads of every retry from 134 million IDs on, where memory is not scarce. We tried starting it when the table would
+exceed a sixth of the heap, at 537 million IDs at the latest. That failed: `bench --scenario full-day --replicas 1`, at 4 million fills/s
+on 32 cores, stopped at 551 million IDs until the client's timeout. The likely cause is the conversion of a table four times as large, during
+which apply pauses; it was not profiled. The threshold is 134 million again.

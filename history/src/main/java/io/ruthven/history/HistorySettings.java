@@ -21,8 +21,6 @@ public record HistorySettings(long cacheBytes, int bufferBytes, int memtableSlot
     /** Reaches cache eviction, cold reads, merges and run pointers within a few hundred records, for tests. */
     public static final HistorySettings TINY = new HistorySettings(2 * BLOCK_BYTES, BLOCK_BYTES, 64, 128);
 
-    private static final int BYTES_PER_BLOCK_POINTER_ENTRY = 7;
-
     public HistorySettings {
         if (bufferBytes <= 0 || bufferBytes > 16 << 20 || bufferBytes % BLOCK_BYTES != 0) {
             throw new IllegalArgumentException(
@@ -44,16 +42,6 @@ public record HistorySettings(long cacheBytes, int bufferBytes, int memtableSlot
 
     public HistorySettings withCacheBytes(long byteCount) {
         return new HistorySettings(byteCount, bufferBytes, memtableSlotCount, maxBlockPointerCount);
-    }
-
-    /**
-     * Keeps block pointers for as long as the table fits a sixth of the heap, between 134 and 537 million entries. The
-     * upper limit takes less memory than a billion run pointers.
-     */
-    public HistorySettings withPointersForHeap(long heapBytes) {
-        long count = Long.highestOneBit(heapBytes / 6 / BYTES_PER_BLOCK_POINTER_ENTRY);
-        return new HistorySettings(
-                cacheBytes, bufferBytes, memtableSlotCount, Math.max(1L << 27, Math.min(count, 1L << 29)) - 1);
     }
 
     /** Returns the size of each range of {@link DiskFillHistory#openParallelCursors}: 512 KiB by default. */

@@ -50,10 +50,8 @@ public record ReplicaSettings(
                 parseThreads(values, coreCount, hasCpuQuota),
                 LogSettings.DEFAULT,
                 parseStore(values),
-                HistorySettings.DEFAULT
-                        .withPointersForHeap(Runtime.getRuntime().maxMemory())
-                        .withCacheBytes(
-                                values.takeMebibytes("history_cache_mb", clamp(heapMebibytes / 8, 16, 256), 16)),
+                HistorySettings.DEFAULT.withCacheBytes(
+                        values.takeMebibytes("history_cache_mb", clamp(heapMebibytes / 8, 16, 256), 16)),
                 PositionSettings.createDefault(
                         values.takeInt("shards", clamp(coreCount * 3 / 8, 1, 4), 1, PositionSettings.MAX_SHARD_COUNT)),
                 CutSettings.createDefault(values.takeInt("render_threads", clamp(coreCount / 2, 1, 8), 1, 64)),
