@@ -46,10 +46,11 @@ final class ReferenceDataCommands {
             return true;
         }
 
-        /** Returns the property of {@code current} if the file lacks {@code field}; otherwise parses the field. */
+        /** Returns the property of {@code current} if {@code field} is absent or empty, unless {@code --value} states it. */
         final <V> V mergeField(
                 CsvField field, @Nullable T current, Function<T, V> property, Function<CsvField, V> parser) {
-            return current != null && !field.isPresent() ? property.apply(current) : parser.apply(field);
+            boolean isConstant = field.isPresent() && field.getIndex() < 0;
+            return current != null && field.isEmpty() && !isConstant ? property.apply(current) : parser.apply(field);
         }
     }
 
@@ -103,15 +104,13 @@ final class ReferenceDataCommands {
                                 Instrument::quantityScale,
                                 field -> parseScale(field, Instrument.DEFAULT_QUANTITY_SCALE)));
             };
-            if (currency.getIndex() < 0) {
-                ColumnChecks.checkCurrencies(
-                        input,
-                        () -> Optional.of(mergeField(
-                                currency,
-                                currentDefinitions.get(id.getInt(1, Integer.MAX_VALUE)),
-                                Instrument::currency,
-                                Instruments::parseCurrency)));
-            }
+            ColumnChecks.checkCurrencies(
+                    input,
+                    () -> Optional.of(mergeField(
+                            currency,
+                            currentDefinitions.get(id.getInt(1, Integer.MAX_VALUE)),
+                            Instrument::currency,
+                            Instruments::parseCurrency)));
             KeyedRows<Integer, Instrument> instruments = new KeyedRows<>(id);
             return () -> {
                 Instrument instrument = parser.get();
