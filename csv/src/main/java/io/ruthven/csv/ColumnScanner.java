@@ -1,12 +1,14 @@
 package io.ruthven.csv;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Answers questions about whole columns with a separate pass over the file. All segments share one. Thread-safe. */
 final class ColumnScanner {
@@ -17,6 +19,8 @@ final class ColumnScanner {
     private final Map<Question, Double> shares = new ConcurrentHashMap<>();
     private final Map<Question, Boolean> matches = new ConcurrentHashMap<>();
     private final Map<Integer, Boolean> trailingSeparatorsByFieldCount = new ConcurrentHashMap<>();
+    private final Map<List<Integer>, Boolean> equalityByColumnPair = new ConcurrentHashMap<>();
+    private volatile long truncatedLineNumber = -1;
 
     ColumnScanner(SourceFile file, Header header) {
         this.file = file;
@@ -83,6 +87,44 @@ final class ColumnScanner {
             }
             return hasUnambiguousRow;
         });
+    }
+
+    /** Returns the line of the last row if it has no line end and fewer fields than every other row, else 0. */
+    long findTruncatedLine() {
+        if (truncatedLineNumber < 0) {
+            truncatedLineNumber = file.hasFinalLineEnd() ? 0 : findNarrowestLastLine();
+        }
+        return truncatedLineNumber;
+    }
+
+    /** Returns whether two columns have the same value in every row, as {@code normalizer} spells it. */
+    boolean hasEqualValues(int firstIndex, int secondIndex, UnaryOperator<String> normalizer) {
+        return equalityByColumnPair.computeIfAbsent(List.of(firstIndex, secondIndex), key -> {
+            try (RowReader scan = openRows()) {
+                while (scan.nextRow()) {
+                    RowBuffer row = scan.getRow();
+                    if (!normalizer
+                            .apply(row.getString(firstIndex))
+                            .equals(normalizer.apply(row.getString(secondIndex)))) {
+                        return false;
+                    }
+                }
+            }
+            return true;
+        });
+    }
+
+    private long findNarrowestLastLine() {
+        int minWidth = Integer.MAX_VALUE;
+        long lineNumber = 0;
+        try (RowReader scan = openRows()) {
+            while (scan.nextRow()) {
+                RowBuffer row = scan.getRow();
+                lineNumber = row.getWrittenWidth() < minWidth ? row.getLineNumber() : 0;
+                minWidth = Math.min(minWidth, row.getWrittenWidth());
+            }
+        }
+        return lineNumber;
     }
 
     private RowReader openRows() {

@@ -5,6 +5,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,11 @@ final class ColumnSelection {
         }
     }
 
+    /** Three digits after the separator may be thousands, so their zeros are significant. */
+    private static final Pattern TRAILING_ZEROS = Pattern.compile("(?![.,]\\d{3}$)(?:[.,]0+|([.,]\\d{0,30}[1-9])0+)$");
+
     private final SourceFile file;
+    private final ColumnScanner scanner;
     private final Header header;
     private final ColumnOverrides overrides;
     private final BitSet readIndexes = new BitSet();
@@ -31,7 +37,8 @@ final class ColumnSelection {
     private final BitSet genericIndexes = new BitSet();
     private final Set<String> usedOverrides = new HashSet<>();
 
-    ColumnSelection(SourceFile file, Header header) {
+    ColumnSelection(SourceFile file, Header header, ColumnScanner scanner) {
+        this.scanner = scanner;
         this.file = file;
         this.header = header;
         this.overrides = header.overrides();
@@ -91,7 +98,7 @@ final class ColumnSelection {
         if (index == Header.ABSENT) {
             throw header.createMissingColumnsError(file, List.of(column));
         }
-        checkUnique(index, header.names());
+        checkUnique(index, header.names(), column.type());
         usedOverrides.add(name);
         return new Source(index, name);
     }
@@ -110,7 +117,7 @@ final class ColumnSelection {
             }
             genericIndexes.set(indexes[0]);
         }
-        checkUnique(indexes[0], header.normalizedNames());
+        checkUnique(indexes[0], header.normalizedNames(), column.type());
         return new Source(
                 indexes[0], header.names().get(indexes[0]), null, indexes.length > 1 ? indexes[1] : Header.ABSENT);
     }
@@ -121,11 +128,20 @@ final class ColumnSelection {
         }
     }
 
-    private void checkUnique(int index, List<String> names) {
-        int lastIndex = names.lastIndexOf(names.get(index));
-        if (lastIndex != index) {
-            throw createError(
-                    "columns " + (index + 1) + " and " + (lastIndex + 1) + " are both named " + quoteName(index));
+    /** Headers that differ in punctuation, such as _price and Price, are accepted if their values agree. */
+    private void checkUnique(int index, List<String> names, CsvColumn.Type type) {
+        UnaryOperator<String> normalizer = value -> type == CsvColumn.Type.TEXT
+                ? value
+                : TRAILING_ZEROS.matcher(value).replaceFirst("$1");
+        for (int other = index + 1; other < names.size(); other++) {
+            if (names.get(other).equals(names.get(index))
+                    && (header.names()
+                                    .get(other)
+                                    .equalsIgnoreCase(header.names().get(index))
+                            || !scanner.hasEqualValues(index, other, normalizer))) {
+                throw createError(
+                        "columns " + (index + 1) + " and " + (other + 1) + " are both named " + quoteName(index));
+            }
         }
     }
 

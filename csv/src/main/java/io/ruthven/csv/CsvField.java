@@ -9,6 +9,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -60,7 +61,9 @@ public final class CsvField implements InputField {
         this.type = type;
         this.synonym = synonym;
         normalizedName = CsvColumn.normalizeName(source.name());
-        keyKind = KeyKind.classifyHeader(normalizedName);
+        KeyKind headerKind = KeyKind.classifyHeader(normalizedName);
+        // "Account #" means "Account Number".
+        keyKind = headerKind == KeyKind.ID_OR_NAME && source.name().endsWith("#") ? KeyKind.NAME : headerKind;
         String constant = source.constant();
         row = constant == null ? input.getRow() : RowBuffer.ofValue(constant);
         index = constant == null ? source.index() : 0;
@@ -148,6 +151,10 @@ public final class CsvField implements InputField {
     @Override
     public String getIdText() {
         String text = getText();
+        if (text.endsWith("\"") && (text.startsWith("\"") || text.startsWith("=\"")) && !hasExactIds()) {
+            throw createError(
+                    "the quotation marks would become part of this ID; remove the space or = before them, or pass --exact-ids if the ID is spelled that way");
+        }
         if (text.indexOf('+') >= 0
                 && !hasExactIds()
                 && SCIENTIFIC_NOTATION.matcher(text).matches()) {
@@ -230,6 +237,26 @@ public final class CsvField implements InputField {
     @Override
     public boolean isNumber() {
         return parseDigits() >= 0 || NumberParser.isNumber(row.getString(index));
+    }
+
+    @Override
+    public boolean isFormattedNumber() {
+        return parseDigits() < 0 && isNumber() && !getText().chars().allMatch(Character::isDigit);
+    }
+
+    /** Returns the value's words in lower case. Letters after a digit count only in a value with spaces, which is no ID. */
+    public List<String> getWords() {
+        if (isEmpty()) {
+            return List.of();
+        }
+        WordCache.Word prefix = getWord();
+        char[] characters = row.getCharacters();
+        for (int i = row.getOffset(index), end = i + row.getLength(index); i < end; i++) {
+            if (characters[i] == ' ' && !isWord()) {
+                return WordCache.splitWords(row.getString(index));
+            }
+        }
+        return prefix.words;
     }
 
     @Override

@@ -61,8 +61,9 @@ public final class CsvInput implements AutoCloseable {
         this.options = options;
         this.columns = new ArrayList<>(columns);
         header = Header.findHeader(file, columns, options.overrides());
-        selection = new ColumnSelection(file, header);
+        TitleRows.checkTitles(file, header, columns);
         scanner = new ColumnScanner(file, header);
+        selection = new ColumnSelection(file, header, scanner);
         dateOrders = new ConcurrentHashMap<>();
         rows = header.openDataRows(file, FileSegment.WHOLE_FILE);
         numberParser = new NumberParser(
@@ -78,7 +79,7 @@ public final class CsvInput implements AutoCloseable {
         options = parent.options;
         columns = new ArrayList<>(parent.columns);
         header = parent.header;
-        selection = new ColumnSelection(file, header);
+        selection = new ColumnSelection(file, header, parent.scanner);
         scanner = parent.scanner;
         dateOrders = parent.dateOrders;
         rows = header.openDataRows(file, segment);
@@ -200,6 +201,7 @@ public final class CsvInput implements AutoCloseable {
         while (rows.nextRow()) {
             structure.checkFields();
             if (!structure.isTotalRow()) {
+                structure.checkComplete();
                 runRowChecks();
                 return true;
             }
@@ -289,6 +291,9 @@ public final class CsvInput implements AutoCloseable {
     }
 
     private void reportUnusedColumns() {
+        if (header.lineNumber() > 1 && header.upperRows().isEmpty()) {
+            options.notices().accept(file + ", line " + header.lineNumber() + ": skipping the lines above this header");
+        }
         if (!ignoredFields.isEmpty()) {
             options.notices()
                     .accept(file + ": ignoring the column" + (ignoredFields.size() == 1 ? " " : "s ")

@@ -32,6 +32,11 @@ public interface InputField {
 
     boolean isNumber();
 
+    /** Returns whether the value is text that reads as a number but has more than digits, as 5E2 and 12.0 do. */
+    default boolean isFormattedNumber() {
+        return false;
+    }
+
     String getText();
 
     default boolean hasText(String text) {

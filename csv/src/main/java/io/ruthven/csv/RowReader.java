@@ -2,6 +2,7 @@ package io.ruthven.csv;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
@@ -25,8 +26,9 @@ final class RowReader implements AutoCloseable {
                     .fieldSeparator(separator)
                     .detectBomHeader(segment.start() == 0)
                     .trimWhitespacesAroundQuotes(padded)
-                    .allowExtraFields(true)
-                    .allowMissingFields(true)
+                    .allowUnclosedQuote(false)
+                    .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                    .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                     .maxBufferSize(MAX_FIELD_LENGTH)
                     .build(row, segment.openStream(file));
         } catch (IOException e) {
@@ -55,8 +57,9 @@ final class RowReader implements AutoCloseable {
         } catch (CsvParseException e) {
             String detail =
                     String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage());
-            throw createError("invalid quotation marks, or a field of over " + MAX_FIELD_LENGTH + " characters: "
-                    + detail.lines().findFirst().orElse(""));
+            throw createError(
+                    "invalid quotation marks, such as one that is not closed, or a field of over " + MAX_FIELD_LENGTH
+                            + " characters: " + detail.lines().findFirst().orElse(""));
         } catch (UncheckedIOException e) {
             throw file.createReadError(Objects.requireNonNull(e.getCause()));
         }

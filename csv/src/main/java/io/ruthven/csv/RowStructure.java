@@ -119,20 +119,29 @@ final class RowStructure {
     /** An unclosed quotation mark turns the rows below it into one field, which an ignored column would hide. */
     private void checkQuotesClosed() {
         char[] characters = row.getCharacters();
-        int rowSeparatorCount = Math.max(1, header.names().size() - 1);
+        int rowSeparatorCount = Math.max(1, row.getWidth() - 1);
         for (int index = 0; index < row.getWidth(); index++) {
             int separatorCount = 0;
             boolean multiline = false;
             for (int i = row.getOffset(index), end = i + row.getLength(index); i < end; i++) {
-                if (characters[i] == '\n' || characters[i] == '\r') {
-                    multiline = true;
-                    separatorCount = 0;
-                } else if (multiline && characters[i] == header.separator() && ++separatorCount == rowSeparatorCount) {
-                    throw rows.createError("the quotation mark in field "
-                            + CsvField.quoteValue(header.names().get(index)) + " is not closed, so the value "
-                            + CsvField.quoteValue(row.getString(index)) + " includes the next row");
-                }
+                multiline |= characters[i] == '\n' || characters[i] == '\r';
+                separatorCount += characters[i] == header.separator() ? 1 : 0;
             }
+            if (multiline && separatorCount >= rowSeparatorCount) {
+                throw rows.createError("the quotation mark in field "
+                        + CsvField.quoteValue(header.names().get(index)) + " is not closed, so the value "
+                        + CsvField.quoteValue(row.getString(index))
+                        + " includes the next row; close it, or remove the line break from the value");
+            }
+        }
+    }
+
+    /** Refuses the last row of a file that seems to end inside it. */
+    void checkComplete() {
+        if (row.getWrittenWidth() < header.names().size() && row.getLineNumber() == scanner.findTruncatedLine()) {
+            throw rows.createError(
+                    "the file seems to be truncated: its last row has no line end and only " + row.getWrittenWidth()
+                            + " of " + header.names().size() + " fields. If the row is complete, add a line end");
         }
     }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -37,6 +38,17 @@ final class SourceFile implements AutoCloseable {
 
     Path getReadablePath() {
         return readablePath;
+    }
+
+    /** The zero bytes of a line end in UTF-16 or UTF-32 are skipped. */
+    boolean hasFinalLineEnd() {
+        try (InputStream input = Files.newInputStream(readablePath)) {
+            input.skipNBytes(Math.max(0, Files.size(readablePath) - Integer.BYTES));
+            String suffix = new String(input.readNBytes(Integer.BYTES), StandardCharsets.ISO_8859_1).replace("\0", "");
+            return suffix.endsWith("\n") || suffix.endsWith("\r");
+        } catch (IOException e) {
+            throw createReadError(e);
+        }
     }
 
     CsvException createReadError(IOException cause) {

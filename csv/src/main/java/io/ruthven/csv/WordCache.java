@@ -1,18 +1,22 @@
 package io.ruthven.csv;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The spellings of one column's recent words. A word is a value up to its first digit, so that sides, venues and even prefixed IDs allocate nothing. */
 final class WordCache {
     private static final int SLOT_COUNT = 256;
     private static final int MAX_WORD_LENGTH = 24;
+    private static final Pattern LETTERS = Pattern.compile("\\p{L}+");
 
     static final class Word {
         final String text;
         final String lowerCaseText;
         final String keyword;
+        final List<String> words;
         private final char[] characters;
 
         private Word(char[] characters) {
@@ -20,6 +24,7 @@ final class WordCache {
             text = new String(characters);
             lowerCaseText = text.toLowerCase(Locale.ROOT);
             keyword = extractKeyword(characters);
+            words = splitWords(text);
         }
     }
 
@@ -61,6 +66,13 @@ final class WordCache {
             words[slot] = word;
         }
         return word;
+    }
+
+    static List<String> splitWords(String text) {
+        return LETTERS.matcher(text)
+                .results()
+                .map(match -> match.group().toLowerCase(Locale.ROOT))
+                .toList();
     }
 
     private static String extractKeyword(char[] characters) {

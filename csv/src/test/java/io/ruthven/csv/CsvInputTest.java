@@ -107,6 +107,34 @@ class CsvInputTest {
     }
 
     @Test
+    void readsLastRowWithQuotedCarriageReturn() throws IOException {
+        assertThat(readRows("trade_date,price,note\n2024-01-31,1,x\n2024-01-31,2,\"a\rb\"\n"))
+                .containsExactly("2024-01-31 1 -", "2024-01-31 2 -");
+    }
+
+    @Test
+    void refusesDataAboveHeader() {
+        assertRefused("2024-01-31,1\ntrade_date,price\n2024-01-31,2\n", "line 1", "above the header in line 2");
+    }
+
+    @Test
+    void refusesQuoteThatIsOpenAtEndOfFile() {
+        assertRefused("trade_date,price,note\n2024-01-31,1,\"late\n2024-01-31,2\n", "line 2", "not closed");
+    }
+
+    @Test
+    void refusesRowsMergedByQuotationMarks() {
+        assertRefused("trade_date,note,price\n2024-01-30,\",1\n2024-01-31,\",2\n", "line 2", "includes the next row");
+    }
+
+    @Test
+    void refusesTruncatedLastRow() throws IOException {
+        String contents = "trade_date,price,name\n2024-01-31,125.5,a\n2024-01-31,12";
+        assertRefused(contents, "line 3", "truncated");
+        assertThat(readRows(contents + "\n")).hasSize(2);
+    }
+
+    @Test
     void refusesInvalidText() {
         assertRefused("trade_date,price,name\n2024-01-31,1,\u001b[31mred\n", "'\\x1b[31mred'", "control character");
         byte[] latin1 = "trade_date,price,name\n2024-01-31,1,Zoë x\n".getBytes(ISO_8859_1);

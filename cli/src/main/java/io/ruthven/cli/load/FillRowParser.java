@@ -25,6 +25,7 @@ final class FillRowParser implements RowParser {
             input.requireColumns(FillParser.EXECUTION_COLUMNS);
         }
         ColumnChecks.checkActions(input, action);
+        ColumnChecks.checkExecutedAmounts(input);
     }
 
     @Override

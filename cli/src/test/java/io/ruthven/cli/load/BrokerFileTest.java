@@ -47,7 +47,7 @@ class BrokerFileTest {
         loadLines(
                         "accounts",
                         "account_id,name"
-                                + IntStream.rangeClosed(1, 99)
+                                + IntStream.rangeClosed(1, 199)
                                         .mapToObj(id -> " / " + id + ",a" + id)
                                         .collect(Collectors.joining()))
                 .assertExitStatus(0);
@@ -77,6 +77,9 @@ class BrokerFileTest {
             fill_id,instrument_id,qty,price / 7.0,000002,1,1 | --exact-ids | 2 1 -1
             fill_id,instrument_id,qty,price / a,000002,1,1 | --column symbol=instrument_id | 3 1 -1
             fill_id,instrument_id,symbol,qty,price / a,2,S,1,1 | | 2 1 -1
+            fill_id,symbol,qty,_price,Price / a,ACME,-2,10.5,10.50 | | 1 -2 21
+            fill_id,symbol,side,qty,price,TIF,Cancelled,Contra Side / a,ACME,buy,4,1,Good Till Cancel,N,Sell | | 1 4 -4
+            fill_id,symbol,side,LastQty,LastPx,Avg Fill Price / a,ACME,buy,4,1,1.5 | | 1 4 -4
             """)
     void booksWhatTheFileMeans(String lines, String options, String expectedRows) {
         loadFills(lines, options).assertExitStatus(0);
@@ -122,6 +125,19 @@ class BrokerFileTest {
             fill_id,symbol,qty,price / a,ACME,1,1 | --value sdie=sell | sdie
             fill_id,symbol,qty,price / a,ACME,1,1 | --column side=Way | --column side=Way
             fill_id,symbol,qty,price / a,ACME,1,1 | --value price=2 | conflicts with the column
+            fill_id,symbol,qty,_price,Price / a,ACME,-2,10.5,10.6 | | are both named
+            fill_id,symbol,side,qty,price,Status / a,ACME,buy,4,1,Trade Cancelled | | --column action='Status'
+            fill_id,symbol,side,qty,price,Note / a,ACME,buy,4,1,Trade 17 was busted | | --column action='Note'
+            fill_id,symbol,side,qty,price,is_cancelled / a,ACME,buy,4,1,true | | --ignore-column 'is_cancelled'
+            fill_id,symbol,side,qty,price,ExecType / a,ACME,buy,4,1,H | | --ignore-column 'ExecType'
+            fill_id,symbol,Long/Short,Trade Type,qty,price / a,ACME,S,Buy,4,1 | | --column side='Trade Type'
+            fill_id,symbol,side,Client Side,qty,price / a,ACME,Buy,S,4,1 | | --column side='Client Side'
+            fill_id,symbol,Way,qty,price / a,ACME,Buy,-4,1 | | --column side='Way'
+            fill_id,symbol,qty,price,Currency,Price Currency / a,SAP,-4,1,EUR,USD | | the currency of SAP is EUR
+            fill_id,symbol,qty,price,Currency,Unit / a,SAP,-4,1,EUR,USD | | --column currency='Unit'
+            fill_id,symbol,side,qty,price,Executed Qty / a,ACME,buy,4,1,3 | | --column quantity='Executed Qty'
+            fill_id,symbol,side,qty,price,Avg Fill Price / a,ACME,buy,4,1,2 | | --column price='Avg Fill Price'
+            fill_id,symbol,qty,price / ="0012",ACME,4,1 | | quotation marks would become part
             """)
     void refusesWhatItCouldMisread(String lines, String options, String expectedMessage) {
         assertThat(loadFills(lines, options).assertExitStatus(2).err()).contains(expectedMessage);
@@ -217,6 +233,44 @@ class BrokerFileTest {
                         .assertExitStatus(2)
                         .err())
                 .contains("account 999 is not defined");
+    }
+
+    @Test
+    void doesNotReadSymbolAsExponent() {
+        assertThat(loadFills("fill_id,instrument_id,qty,price / a,4E0,1,1", null)
+                        .assertExitStatus(1)
+                        .err())
+                .contains("unknown_instrument");
+        assertThat(readRows()).isEmpty();
+    }
+
+    @Test
+    void doesNotReadBrokerAccountNumberAsId() {
+        loadLines(
+                        "fills",
+                        "trade_date,source,fill_id,Account #,symbol,qty,price / 2026-03-02,%d,a,%<d,ACME,1,1"
+                                .formatted(accountId))
+                .assertExitStatus(1);
+        assertThat(readRows()).isEmpty();
+    }
+
+    @Test
+    void updateKeepsValuesOfEmptyCells() {
+        loadLines("instruments", "instrument_id,symbol,multiplier,currency,price_scale / 19,E1,5,JPY,2")
+                .assertExitStatus(0);
+        loadLines("instruments", "instrument_id,symbol,currency,price_scale / 19,E2,,")
+                .assertExitStatus(0);
+        loadLines("accounts", "account_id,name,desk / 300,e0,Credit / 301,e1,Credit")
+                .assertExitStatus(0);
+        loadLines("accounts", "account_id,name,desk / 300,e2,").assertExitStatus(0);
+        loadLines("accounts", "account_id / 301", "--value", "desk=").assertExitStatus(0);
+        try (RuthvenClient client = RuthvenClient.connect(
+                ClusterConfig.load(cluster.getCluster().getConfigFile()), ClientSettings.DEFAULT)) {
+            assertThat(client.listInstruments().join().value())
+                    .contains(new Instrument(19, "E2", "JPY", BigDecimal.valueOf(5), 2, 0));
+            assertThat(client.listAccounts().join().value())
+                    .contains(new Account(300, "e2", "Credit"), new Account(301, "e1", ""));
+        }
     }
 
     private CommandResult loadFills(String lines, String options) {

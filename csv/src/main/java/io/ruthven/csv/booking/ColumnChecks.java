@@ -9,15 +9,14 @@ import io.ruthven.protocol.command.Instrument;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Refuses a file in which a column that the reader does not use would change a row's meaning. A header cannot be relied
@@ -27,16 +26,10 @@ public final class ColumnChecks {
     static final double MAJORITY = 0.5;
     private static final Predicate<String> IS_CURRENCY = Currencies::isKnownCode;
     private static final Pattern OTHER_AMOUNT_HEADER = Pattern.compile("comm|fee|tax|settle|base|account|report");
-    private static final Set<String> VOID_KEYWORDS = Set.of(
-            "cancel canceled cancelled cxl canc bust busted void voided rejected delete deleted reversed".split(" "));
-    /** The additional words may describe the purpose of a back-office booking, but not that of a fill. */
-    private static final Set<String> AMENDMENT_KEYWORDS = Stream.concat(
-                    VOID_KEYWORDS.stream(),
-                    Stream.of(
-                            "cancellation tradecancel reversal correct corrected correction tradecorrect amend amended"
-                                    .split(" ")))
-            .collect(Collectors.toSet());
-
+    private static final Pattern EXECUTED_QUANTITY_HEADER = Pattern.compile(
+            "^(filled|executed)$|(?<!un)(fill|exec|last).*(qty|quantity|shares|size)$|^(qty|quantity|shares|size)(filled|executed)$");
+    private static final Pattern EXECUTED_PRICE_HEADER =
+            Pattern.compile("(fill|exec).*(price|px)$|^lastpx$|^price(filled|executed)$");
     private static final Pattern POWER_OF_TEN = Pattern.compile("10*([.,]0+)?");
     private static final Predicate<String> IS_NO_POWER_OF_TEN =
             POWER_OF_TEN.asMatchPredicate().negate();
@@ -54,9 +47,7 @@ public final class ColumnChecks {
                 .map(found -> Currencies.isSignOf(sign, found.currency()))
                 .orElse(true));
         createUnitsCheck(input::getField, instrumentField, instruments).ifPresent(input::addRowCheck);
-        if (input.getField(Columns.CURRENCY).getIndex() < 0) {
-            checkCurrencies(input, () -> instrument.get().map(Instrument::currency));
-        }
+        checkCurrencies(input, () -> instrument.get().map(Instrument::currency));
         BitSet contractHeaders = findHeaders(input, CONTRACT_HEADERS::contains);
         input.addIgnoredFieldCheck(field -> {
             String keyword = field.getKeyword();
@@ -92,8 +83,9 @@ public final class ColumnChecks {
 
     /** Refuses a row without an {@code action} that an ignored column marks as cancelled or corrected. */
     public static void checkActions(CsvInput input, CsvField action) {
+        CancelMarkers markers = CancelMarkers.ofFills(input);
         input.addIgnoredFieldCheck(field -> {
-            if (action.isEmpty() && AMENDMENT_KEYWORDS.contains(field.getKeyword())) {
+            if (action.isEmpty() && markers.isMarked(field)) {
                 throw createRefusal(field, "cancels or corrections, which would be booked as new fills", "action");
             }
         });
@@ -101,11 +93,36 @@ public final class ColumnChecks {
 
     /** Refuses a row that an ignored column marks as cancelled, in an input that has no column for that. */
     public static void checkVoidRows(CsvInput input) {
+        CancelMarkers markers = CancelMarkers.ofBackOfficeBookings(input);
         input.addIgnoredFieldCheck(field -> {
-            if (VOID_KEYWORDS.contains(field.getKeyword())) {
+            if (markers.isMarked(field)) {
                 throw field.createError(
                         "this column is not read but seems to mark the row as cancelled; remove the row, or pass --ignore-column "
                                 + field.getQuotedHeader());
+            }
+        });
+    }
+
+    /** Refuses a row whose quantity or price is the order's, while an ignored column has another for the execution. */
+    public static void checkExecutedAmounts(CsvInput input) {
+        checkExecutedAmount(input, Columns.QUANTITY, EXECUTED_QUANTITY_HEADER);
+        checkExecutedAmount(input, Columns.PRICE, EXECUTED_PRICE_HEADER);
+    }
+
+    private static void checkExecutedAmount(CsvInput input, CsvColumn column, Pattern executedHeader) {
+        CsvField amount = input.getField(column);
+        BitSet headers = findHeaders(input, executedHeader.asPredicate());
+        // Beside the execution's own amount, such a column holds the order's total or average.
+        if (headers.isEmpty() || (amount.getIndex() >= 0 && headers.get(amount.getIndex()))) {
+            return;
+        }
+        input.addIgnoredFieldCheck(field -> {
+            if (headers.get(field.getIndex())
+                    && !amount.isEmpty()
+                    && (field.isNumber() || field.hasCurrencySign())
+                    && field.getDecimal().abs().compareTo(amount.getDecimal().abs()) != 0) {
+                String name = column.names().get(0);
+                throw createRefusal(field, "the executed " + name + ", which differs from " + amount.getText(), name);
             }
         });
     }
@@ -129,11 +146,15 @@ public final class ColumnChecks {
         if (!currency.isPresent() && !multiplier.isPresent()) {
             return Optional.empty();
         }
+        InputField secondCurrency = Objects.requireNonNullElse(currency.getSynonym(), currency);
+        InputField secondMultiplier = Objects.requireNonNullElse(multiplier.getSynonym(), multiplier);
+        boolean hasSynonym = currency.getSynonym() != null || multiplier.getSynonym() != null;
         return Optional.of(() -> {
-            if (!multiplier.isEmpty() || !currency.hasText(instruments.findCurrency(instrumentField))) {
-                instruments
-                        .findInstrument(instrumentField)
-                        .ifPresent(instrument -> checkUnits(instrument, currency, multiplier));
+            if (hasSynonym || !multiplier.isEmpty() || !currency.hasText(instruments.findCurrency(instrumentField))) {
+                instruments.findInstrument(instrumentField).ifPresent(instrument -> {
+                    checkUnits(instrument, currency, multiplier);
+                    checkUnits(instrument, secondCurrency, secondMultiplier);
+                });
             }
         });
     }

@@ -68,6 +68,11 @@ public final class Currencies {
         if (!code.matches("[A-Za-z0-9]+")) {
             throw field.createError("expected a currency code, such as USD");
         }
+        CsvField synonym = field.getSynonym();
+        if (synonym != null && !synonym.isEmpty() && !isSameCurrency(synonym.getText(), normalizeCode(code))) {
+            throw synonym.createError(
+                    "this contradicts the currency " + code + "; pass --ignore-column for one of the two");
+        }
         return normalizeCode(code);
     }
 

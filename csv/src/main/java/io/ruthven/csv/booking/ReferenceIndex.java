@@ -33,6 +33,8 @@ public final class ReferenceIndex {
             CsvColumn.ofText("instrument_id", "symbol", "ticker", "instrument", "trading_symbol");
 
     private static final Pattern DIGITS = Pattern.compile("\\d{1,10}");
+    /** A symbol such as 5E2. Spreadsheets write an exponent with its sign. */
+    private static final Pattern UNSIGNED_EXPONENT = Pattern.compile("\\d+[Ee]\\d+");
 
     private record Entry(int id, String name, @Nullable Instrument instrument) {}
 
@@ -221,15 +223,28 @@ public final class ReferenceIndex {
         if (field.getKeyKind() == KeyKind.ID_OR_NAME || !field.isNumber()) {
             return findId(field.getText());
         }
+        if (field.isFormattedNumber()) {
+            if (UNSIGNED_EXPONENT.matcher(field.getText()).matches()) {
+                return findIdByName(field.getText());
+            }
+            if (!isExactId && findIdByName(field.getText()) != UNKNOWN) {
+                throw createAmbiguityError(
+                        field, "the value is ambiguous: it is both a number and the name of an " + kind);
+            }
+        }
         if (isExactId || numericEntries.get().ids.length == 0 || !isNumericName(field.getText())) {
             return field.getInt(1, Integer.MAX_VALUE);
         }
         try {
             return findId(field.getText());
         } catch (IllegalArgumentException e) {
-            throw field.createError(e.getMessage() + "; pass --exact-ids if the column holds IDs, or --column "
-                    + (kind.equals("account") ? "account_name" : "symbol") + "=HEADER if it holds names");
+            throw createAmbiguityError(field, String.valueOf(e.getMessage()));
         }
+    }
+
+    private RuntimeException createAmbiguityError(InputField field, String problem) {
+        return field.createError(problem + "; pass --exact-ids if the column holds IDs, or --column "
+                + (kind.equals("account") ? "account_name" : "symbol") + "=HEADER if it holds names");
     }
 
     /** A name beside an ID may be outdated or the broker's own, but must not belong to another entry. */

@@ -52,11 +52,19 @@ public final class SideCheck {
     private final Quantities quantities;
     private final boolean canReadSide;
     private final @Nullable CsvField side;
+    private final BitSet sideHeaders;
+    private final BitSet counterpartyHeaders;
     private final BitSet acceptedIndexes = new BitSet();
 
     private SideCheck(CsvInput input, CsvField quantity, Quantities quantities) {
         this.quantity = quantity;
         this.quantities = quantities;
+        sideHeaders = ColumnChecks.findHeaders(
+                input, Pattern.compile("side|buysell|direction|^bs$").asPredicate());
+        counterpartyHeaders = ColumnChecks.findHeaders(
+                input,
+                Pattern.compile("contra(?!ct)|counterpart|aggressor|taker|maker")
+                        .asPredicate());
         canReadSide = input.isRequested(SignedQuantity.SIDE);
         side = input.findRequestedField(SignedQuantity.SIDE).orElse(null);
     }
@@ -75,9 +83,10 @@ public final class SideCheck {
         if (quantity.isEmpty()) {
             return;
         }
-        if ((side != null && side.getIndex() >= 0)
-                ? contradictsPositionSide(field, side.getKeyword())
-                : (holdsSale(field) && quantity.getDecimal().signum() > 0)) {
+        boolean hidesSide = (side != null && side.getIndex() >= 0)
+                ? contradictsPositionSide(field, side)
+                : (holdsSale(field) && quantity.getDecimal().signum() > 0);
+        if (hidesSide || contradictsSign(field)) {
             throw createRefusal(
                     field, "this column is not read but seems to hold sides, which decide the sign of a quantity", "");
         }
@@ -90,6 +99,20 @@ public final class SideCheck {
             }
             acceptedIndexes.set(field.getIndex());
         }
+    }
+
+    /** An abbreviation counts only under a header that mentions a side. The counterparty's side is always the opposite. */
+    private boolean contradictsSign(CsvField field) {
+        String keyword = field.getKeyword();
+        boolean isSide = SignedQuantity.UNAMBIGUOUS_KEYWORDS.contains(keyword)
+                || (sideHeaders.get(field.getIndex()) && (keyword.equals("b") || keyword.equals("s")));
+        if (!isSide || counterpartyHeaders.get(field.getIndex())) {
+            return false;
+        }
+        int sign =
+                side == null || side.isEmpty() ? quantity.getDecimal().signum() : side.getChoice(SignedQuantity.SIGNS);
+        return sign * SignedQuantity.SIGNS_BY_KEYWORD.getOrDefault(keyword, 0) < 0
+                && field.computeShare(MENTIONS_SIDE) > MAJORITY;
     }
 
     private boolean mayHoldSides(CsvField field) {
@@ -112,8 +135,10 @@ public final class SideCheck {
     }
 
     /** Long and short may describe the position, which a purchase, a sale or a closing trade then changes either way. */
-    private static boolean contradictsPositionSide(CsvField field, String side) {
-        return switch (side) {
+    private static boolean contradictsPositionSide(CsvField field, CsvField side) {
+        boolean isShort =
+                side.getKeyword().equals("s") && side.getNormalizedName().equals("longshort");
+        return switch (isShort ? "short" : side.getKeyword()) {
             case "long", "l" -> CLOSING_KEYWORDS.contains(field.getKeyword()) || holdsSale(field);
             case "short" ->
                 CLOSING_KEYWORDS.contains(field.getKeyword())

@@ -19,7 +19,7 @@ public final class SignedQuantity {
             "sell s sold sld sale short ss sellshort shortsell shortsale sellshortexempt selltoopen selltoclose sto stc");
 
     /** Under a generic header, S may be a stock and "short" a type of account, so only these words imply sides. */
-    private static final Set<String> UNAMBIGUOUS_KEYWORDS = SIGNS_BY_KEYWORD.keySet().stream()
+    static final Set<String> UNAMBIGUOUS_KEYWORDS = SIGNS_BY_KEYWORD.keySet().stream()
             .filter(Pattern.compile("buy|bought|bot|sell|sold|sld").asPredicate())
             .collect(Collectors.toSet());
 
@@ -35,7 +35,7 @@ public final class SignedQuantity {
                     "type",
                     "direction");
 
-    private static final Map<String, Integer> SIGNS = addFixSides(SIGNS_BY_KEYWORD);
+    static final Map<String, Integer> SIGNS = addFixSides(SIGNS_BY_KEYWORD);
 
     private final InputField quantity;
     private final InputField side;

@@ -1,0 +1,73 @@
+package io.ruthven.csv.booking;
+
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.CsvField;
+import io.ruthven.csv.CsvInput;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Recognizes a value of an ignored column that marks its row as cancelled or corrected. */
+final class CancelMarkers {
+    private static final Set<String> VOID_KEYWORDS = Set.of(
+            "cancel canceled cancelled cxl canc bust busted void voided rejected delete deleted reversed".split(" "));
+    /** The additional words may describe the purpose of a back-office booking, but not that of a fill. */
+    private static final Set<String> AMENDMENT_KEYWORDS = Stream.concat(
+                    VOID_KEYWORDS.stream(),
+                    Stream.of(
+                            "cancellation tradecancel reversal correct corrected correction tradecorrect amend amended"
+                                    .split(" ")))
+            .collect(Collectors.toSet());
+
+    /** They precede "cancel" in a time in force: "Good Till Cancel", "Immediate or Cancel". */
+    private static final Set<String> TIME_IN_FORCE_WORDS = Set.of("till", "til", "until", "or");
+    /** The codes of FIX and of Interactive Brokers, which mean something else under other headers. */
+    private static final Map<String, Set<String>> CODES_BY_HEADER =
+            Map.of("exectype", Set.of("g", "h"), "code", Set.of("ca", "co"), "notescodes", Set.of("ca", "co"));
+
+    private static final Pattern FALSE_FLAG = Pattern.compile("(?i)n|no|f|false|none|null|nan|n/?a|-+|0+([.,]0+)?");
+
+    private final Set<String> keywords;
+    private final BitSet flagHeaders;
+    private final List<Set<String>> codesByColumn;
+
+    private CancelMarkers(CsvInput input, Set<String> keywords) {
+        this.keywords = keywords;
+        flagHeaders = ColumnChecks.findHeaders(
+                input,
+                Pattern.compile("(is|was|trade|fill)?(" + String.join("|", keywords)
+                                + ")(flag|ind|indicator|yn|trade|at|on|date|time)?")
+                        .asMatchPredicate());
+        codesByColumn = input.getColumnNames().stream()
+                .map(name -> CODES_BY_HEADER.getOrDefault(CsvColumn.normalizeName(name), Set.of()))
+                .toList();
+    }
+
+    static CancelMarkers ofFills(CsvInput input) {
+        return new CancelMarkers(input, AMENDMENT_KEYWORDS);
+    }
+
+    static CancelMarkers ofBackOfficeBookings(CsvInput input) {
+        return new CancelMarkers(input, VOID_KEYWORDS);
+    }
+
+    /** Requires a {@code field} that is not empty. */
+    boolean isMarked(CsvField field) {
+        if (flagHeaders.get(field.getIndex())) {
+            return !FALSE_FLAG.matcher(field.getText()).matches();
+        }
+        List<String> words = field.getWords();
+        for (int i = 0; i < words.size(); i++) {
+            if (codesByColumn.get(field.getIndex()).contains(words.get(i))
+                    || (keywords.contains(words.get(i))
+                            && (i == 0 || !TIME_IN_FORCE_WORDS.contains(words.get(i - 1))))) {
+                return true;
+            }
+        }
+        return keywords.contains(field.getKeyword());
+    }
+}
