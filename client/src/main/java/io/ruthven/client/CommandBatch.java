@@ -80,7 +80,12 @@ final class CommandBatch {
                 && sentTerm == next.sentTerm
                 && sentConnection == next.sentConnection
                 && abandonedTerm == next.abandonedTerm
-                && getByteCount() + next.getByteCount() <= Request.Submit.MAX_COMMAND_BYTES;
+                && hasCapacityFor(next.commandCount, next.getByteCount());
+    }
+
+    boolean hasCapacityFor(int addedCommandCount, int addedByteCount) {
+        return commandCount + addedCommandCount <= Request.Submit.MAX_COMMAND_COUNT
+                && getByteCount() + addedByteCount <= Request.Submit.MAX_COMMAND_BYTES;
     }
 
     /** Copies the commands of {@code next} and takes its seal time, so that no command times out early. */

@@ -45,7 +45,7 @@ final class CommandQueue {
         if (batch == null) {
             onNonEmpty.run();
         }
-        if (batch == null || batch.getByteCount() + length > Request.Submit.MAX_COMMAND_BYTES) {
+        if (batch == null || !batch.hasCapacityFor(1, length)) {
             batch = pool.isEmpty() ? new CommandBatch() : pool.removeLast();
             batch.setFirstSequence(submittedCount);
             batches.add(batch);

@@ -137,6 +137,17 @@ class CopyScenarioTest extends ThreeReplicaFixture {
         assertThat(awaitResults(submitCommands(dropCopy, fills))).containsOnly(Result.ofUnknown(Reason.DATE_CLOSED));
     }
 
+    @Test
+    void copyReportsTheCancelThatItsClientSubmittedBeforeIt() {
+        List<Result> originals = awaitResults(submitCommands(scenario.client, fills));
+
+        List<Result> results =
+                awaitResults(submitCommands(dropCopy, List.of(createCancel(fills.get(3)), fills.get(3))));
+
+        assertThat(results.get(1))
+                .isEqualTo(new Result(Status.DUPLICATE, originals.get(3).position(), Reason.CANCELLED));
+    }
+
     private List<CompletableFuture<Result>> submitWithoutCommit(List<? extends Command> commands) {
         List<String> followerHosts = List.of(b.getHost(), c.getHost());
         cluster.getNetwork()

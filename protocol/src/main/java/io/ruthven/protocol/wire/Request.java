@@ -18,6 +18,9 @@ public sealed interface Request extends Message {
             implements Request {
         public static final int MAX_COMMAND_BYTES = 256 << 10;
 
+        /** Above the number of bookings that fit. A parsed command takes about 100 bytes, however short it is. */
+        public static final int MAX_COMMAND_COUNT = 1 << 15;
+
         /** For a client that cannot count its attempts: each of its batches waits until the previous one is applied. */
         public static final long UNNUMBERED_ATTEMPT = Long.MAX_VALUE;
 

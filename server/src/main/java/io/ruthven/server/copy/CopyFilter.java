@@ -56,24 +56,39 @@ public final class CopyFilter {
 
     /**
      * Divides the commands of {@code input} between {@code copies} and {@code remaining}, and returns their number. A
-     * forbidden fill remains, so its sender does not learn whether it is booked.
+     * forbidden fill remains, so its sender does not learn whether it is booked. So does a fill after any other type
+     * of command, which may change its result.
      *
      * @throws MalformedDataException if the boundaries between the commands cannot be determined
      */
     public int removeCopies(ByteReader input, CommandPermissions permissions, CopyList copies, ByteWriter remaining) {
+        return filterCommands(input, permissions, copies, remaining, isActive());
+    }
+
+    /** Does {@link #removeCopies}, except that every command remains. */
+    public int keepCopies(ByteReader input, CommandPermissions permissions, CopyList copies, ByteWriter remaining) {
+        return filterCommands(input, permissions, copies, remaining, false);
+    }
+
+    private int filterCommands(
+            ByteReader input, CommandPermissions permissions, CopyList copies, ByteWriter remaining, boolean isActive) {
         byte[] buffer = input.getArray();
         int copiedOffset = input.getOffset();
         int commandCount = 0;
-        boolean isActive = isActive();
+        copies.hasOnlyFills = true;
         copies.epoch = table.getEpoch();
         for (; !isActive && input.hasRemaining(); commandCount++) {
-            input.skip(input.readVarInt(input.getRemaining()));
+            int length = input.readVarInt(input.getRemaining());
+            copies.hasOnlyFills &= hasFillType(buffer, input.skip(length), length - 1);
         }
         while (input.hasRemaining()) {
             int chunkCount = probeChunk(input);
             for (int index = 0; index < chunkCount; index++, commandCount++) {
                 long entry = entries[index];
+                copies.hasOnlyFills &=
+                        hasFillType(buffer, bodyOffsets[index] - 1, offsets[index + 1] - bodyOffsets[index]);
                 if (entry != 0
+                        && copies.hasOnlyFills
                         && permissions.allowsTrade(FillView.peekSource(buffer, bodyOffsets[index]))
                         && table.getRing(entry)
                                 .tryAddCopy(
@@ -138,9 +153,13 @@ public final class CopyFilter {
     private static long hashFill(byte[] buffer, int typeOffset, int bodyLength) {
         boolean isFill = bodyLength > Integer.BYTES
                 && bodyLength <= FillRing.MAX_BODY_BYTES
-                && buffer[typeOffset] == CommandType.FILL.getCode();
+                && hasFillType(buffer, typeOffset, bodyLength);
         return isFill
                 ? CopyTable.hashKey(buffer, typeOffset + 1, FillView.peekKeyLength(buffer, typeOffset + 1, bodyLength))
                 : NO_FILL;
+    }
+
+    private static boolean hasFillType(byte[] buffer, int typeOffset, int bodyLength) {
+        return bodyLength >= 0 && buffer[typeOffset] == CommandType.FILL.getCode();
     }
 }

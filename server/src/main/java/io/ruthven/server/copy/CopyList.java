@@ -10,6 +10,8 @@ public final class CopyList {
     /** No original was admitted before this epoch. */
     long epoch;
 
+    boolean hasOnlyFills;
+
     /** Consecutive copies mostly have their originals in one batch, which is then listed once. */
     private final List<PublishedBatch> batches = new ArrayList<>();
 
@@ -19,6 +21,11 @@ public final class CopyList {
     private int count;
     private int dequeuedBatchCount;
     private boolean hasRefusedOriginal;
+
+    /** Returns whether every command of the submission is a fill. {@link #clear} keeps this value. */
+    public boolean hasOnlyFills() {
+        return hasOnlyFills;
+    }
 
     public int getCount() {
         return count;

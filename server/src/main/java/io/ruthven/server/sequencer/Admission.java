@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves commands from the connections' queues into the open log entry, each connection in turn.
  *
- * <p>A retry of an applied command is answered here and never reaches the log. While its original is read from disk,
+ * <p>A retry of an applied command is answered here, unless the {@link EarlyResultGuard} has it logged. While its original is read from disk,
  * only its own connection waits.
  */
 final class Admission {
@@ -142,7 +142,7 @@ final class Admission {
         Failure earlier = batch.getSubmission()
                 .getQueue()
                 .findRefusal(batch.getSubmission().request.getAttempt());
-        Failure refusal = earlier != null ? earlier : fence.enterAttempt(batch.getSubmission().request);
+        Failure refusal = earlier != null ? earlier : fence.enterAttempt(batch.getSubmission());
         return refusal != null ? refusal : resourceCheck.apply(batch);
     }
 
@@ -152,7 +152,7 @@ final class Admission {
                 || (batch.endsEntry() && !applier.hasCapacityForCheckpoint())
                 || (queue.getUsedBytes(proposals.getOpenEntryNumber()) >= QUOTA_BYTES && !isExclusive(queue))
                 || !checkWatermark(queue, batch.getSubmission())
-                || !fence.isOpen(batch.getSubmission().request)
+                || !fence.isOpen(batch.getSubmission())
                 || !checkRepeats(queue, batch)) {
             return false;
         }
@@ -160,7 +160,7 @@ final class Admission {
             batch.failSubmission(new Failure(ErrorCode.UNAVAILABLE, "the leader cannot read the history of a retry"));
             return true;
         }
-        queue.addUsedBytes(proposals.getOpenEntryNumber(), batch.length);
+        queue.addUsedBytes(proposals.getOpenEntryNumber(), Math.max(batch.length, 1));
         lastSubmitterBytes = batch.length + (queue == lastSubmitter ? lastSubmitterBytes : 0);
         lastSubmitter = queue;
         fence.recordAdmission(batch);

@@ -38,13 +38,14 @@ final class AttemptFence {
         this.proposals = proposals;
     }
 
-    /** Makes the attempt of {@code request} current, or returns a failure if a later one is. */
+    /** Makes the attempt of {@code submission} current, or returns a failure if a later one is. */
     @Nullable
-    Failure enterAttempt(SubmitHeader request) {
+    Failure enterAttempt(Submission submission) {
+        SubmitHeader request = submission.request;
         if (!request.getSequence().isPresent()) {
             return null;
         }
-        Client client = clients.getOrAdd(request.getSequence().clientId());
+        Client client = clients.getOrAdd(submission.boundClientId);
         if (request.getAttempt() > client.attempt) {
             client.attempt = request.getAttempt();
             client.fenceIndex = client.entryNumber < 0 ? 0 : UNKNOWN_INDEX;
@@ -53,11 +54,12 @@ final class AttemptFence {
     }
 
     /** Returns whether the current attempt may look for duplicates and enter the log: once earlier attempts are applied. */
-    boolean isOpen(SubmitHeader request) {
+    boolean isOpen(Submission submission) {
+        SubmitHeader request = submission.request;
         if (!request.getSequence().isPresent()) {
             return true;
         }
-        Client client = clients.getOrAdd(request.getSequence().clientId());
+        Client client = clients.getOrAdd(submission.boundClientId);
         if (client.fenceIndex == UNKNOWN_INDEX && client.entryNumber < proposals.getOpenEntryNumber()) {
             client.fenceIndex = raft.getStatus().lastIndex();
         }
@@ -65,11 +67,12 @@ final class AttemptFence {
     }
 
     void recordAdmission(SubmittedBatch batch) {
-        SubmitHeader request = batch.getSubmission().request;
+        Submission submission = batch.getSubmission();
+        SubmitHeader request = submission.request;
         if (!request.getSequence().isPresent()) {
             return;
         }
-        Client client = clients.getOrAdd(request.getSequence().clientId());
+        Client client = clients.getOrAdd(submission.boundClientId);
         client.entryNumber = proposals.getEntryNumberFor(batch);
         if (request.getAttempt() == Request.Submit.UNNUMBERED_ATTEMPT) {
             client.fenceIndex = UNKNOWN_INDEX;

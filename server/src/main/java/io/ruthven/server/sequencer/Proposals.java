@@ -88,12 +88,13 @@ final class Proposals {
         isCutSharingEnabled = isEnabled;
     }
 
-    /** A cut must follow the earlier commands of its connection, so none of those may be in the open entry. */
+    /** A cut must follow the earlier commands of its connection, so neither those nor the originals of its copies may be in the open entry. */
     private boolean canShareOpenCut(SubmittedBatch batch) {
         return isCutSharingEnabled
                 && open.cutMarksVersion != null
                 && open.cutMarksVersion.equals(batch.findCutMarksVersion())
                 && batch.commands.getCommandCount() == 1
+                && batch.getSubmission().copies.getCount() == 0
                 && batch.getSubmission().getQueue().getUsedBytes(openEntryNumber) == 0;
     }
 
@@ -107,6 +108,11 @@ final class Proposals {
         if (getEntryNumberFor(batch) != openEntryNumber) {
             proposeOpenEntry();
         }
+        Submission submission = batch.getSubmission();
+        submission
+                .getQueue()
+                .earlyResults
+                .discardOutdatedResults(batch.commands, openEntryNumber, submission.lookupPosition);
         ByteWriter entry = payload.openSection(batch.getLoggedPrincipal());
         int start = entry.getLength();
         batch.commands.copyLoggedCommands(entry);
@@ -167,6 +173,7 @@ final class Proposals {
                 hasUndecidedCut &= !batch.hasCut();
                 hasUndecidedCheckpoint &= !batch.endsEntry();
                 undecidedActionCount -= batch.startsEntry() ? 1 : 0;
+                batch.getSubmission().getQueue().earlyResults.recordDecision(proposal.entryNumber, applied.position());
                 batch.complete(applied, nowNs, listener);
             }
             proposal.batches.clear();
@@ -208,6 +215,7 @@ final class Proposals {
             open.term = raft.getTerm();
             open.index = raft.propose(bytes);
         }
+        open.entryNumber = openEntryNumber;
         open.proposedNs = clock.getMonotonicNs();
         outstandingBytes += open.byteCount;
         outstanding.add(open);
@@ -221,6 +229,7 @@ final class Proposals {
 
     private static final class Proposal {
         final List<SubmittedBatch> batches;
+        long entryNumber;
         long proposedNs;
         long index;
         long term;

@@ -33,6 +33,12 @@ final class Submission {
     long arrivalNs;
     int cost;
 
+    /** The client ID of {@link #request}, bound to the principal. */
+    long boundClientId;
+
+    /** Every lookup of a repeat includes this log position. */
+    long lookupPosition;
+
     /** Includes the copies. */
     int commandCount;
 

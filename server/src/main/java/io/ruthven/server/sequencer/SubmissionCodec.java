@@ -62,7 +62,8 @@ public final class SubmissionCodec {
         stages = state == null ? null : new Stages(state.createResolver(), state.createRetryFinder());
     }
 
-    Submission decodeSubmission(SubmitHeader request, ByteReader frame, CommandPermissions permissions) {
+    Submission decodeSubmission(
+            SubmitHeader request, ByteReader frame, CommandPermissions permissions, boolean mayRemoveCopies) {
         Submission submission = takeSubmission();
         submission.arrivalNs = clock.getMonotonicNs();
         submission.request.copyFields(request);
@@ -71,7 +72,15 @@ public final class SubmissionCodec {
             throw new MalformedDataException(
                     "a submission has " + byteCount + " bytes of commands; expected 1 to " + Submit.MAX_COMMAND_BYTES);
         }
-        submission.commandCount = copyFilter.removeCopies(frame, permissions, submission.copies, submission.commands);
+        Stages current = stages;
+        submission.lookupPosition = current == null ? 0 : current.retryFinder.getCompletedPosition();
+        submission.commandCount = mayRemoveCopies
+                ? copyFilter.removeCopies(frame, permissions, submission.copies, submission.commands)
+                : copyFilter.keepCopies(frame, permissions, submission.copies, submission.commands);
+        if (submission.commandCount > Submit.MAX_COMMAND_COUNT) {
+            throw new MalformedDataException("a submission has " + submission.commandCount + " commands; the limit is "
+                    + Submit.MAX_COMMAND_COUNT);
+        }
         if (submission.copies.getCount() > 0) {
             submission.unfilteredCommands.writeRaw(frame.getArray(), frame.getOffset() - byteCount, byteCount);
         }

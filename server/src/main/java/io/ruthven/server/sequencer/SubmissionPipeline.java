@@ -3,6 +3,7 @@ package io.ruthven.server.sequencer;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.wire.SubmitHeader;
 import java.util.ArrayDeque;
@@ -35,6 +36,11 @@ public final class SubmissionPipeline {
     private boolean isTurnScheduled;
     private int lookupCount;
     private int replayLookupCount;
+    private long statedClientId;
+    private long boundClientId;
+
+    /** The unanswered submissions with a command other than a fill, which may change the result of a later copy. */
+    private int mixedSubmissionCount;
 
     /** {@code responder} receives each encoded response, which is valid during the call, with the cost of its submission. */
     public SubmissionPipeline(
@@ -55,7 +61,9 @@ public final class SubmissionPipeline {
      * @throws MalformedDataException if the boundaries between the commands cannot be determined
      */
     public void addSubmission(long requestId, SubmitHeader request, ByteReader commands, int cost) {
-        Submission submission = codec.decodeSubmission(request, commands, queue.permissions);
+        Submission submission = codec.decodeSubmission(request, commands, queue.permissions, mixedSubmissionCount == 0);
+        mixedSubmissionCount += submission.copies.hasOnlyFills() ? 0 : 1;
+        submission.boundClientId = bindClientId(request.getSequence().clientId());
         submission.setPipeline(this);
         submission.requestId = requestId;
         submission.cost = cost;
@@ -75,7 +83,21 @@ public final class SubmissionPipeline {
     }
 
     void sendResponse(Submission submission) {
+        mixedSubmissionCount -= submission.copies.hasOnlyFills() ? 0 : 1;
         responder.accept(codec.encodeResponse(submission, protocolVersion), submission.cost);
+    }
+
+    /** Derives an ID that no other principal can state. A learner may name any principal, so its clients get other IDs. */
+    private long bindClientId(long clientId) {
+        if (clientId != statedClientId) {
+            ByteWriter key = new ByteWriter()
+                    .writeLong(clientId)
+                    .writeBoolean(queue.isFromLearner)
+                    .writeString(queue.principal);
+            statedClientId = clientId;
+            boundClientId = new ByteReader(Sha256.createDigest().digest(key.toByteArray())).readLong();
+        }
+        return boundClientId;
     }
 
     private void runScheduledTurn() {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class SubmissionQueue {
     final String principal;
     final CommandPermissions permissions;
+    final EarlyResultGuard earlyResults = new EarlyResultGuard();
 
     /** Set before the first submission. */
     boolean isFromLearner;

@@ -49,6 +49,7 @@ final class SubmittedBatch {
     private int offset;
     private @Nullable PublishedBatch published;
     private boolean isSequenceLogged;
+    private long loggedClientId;
     private boolean isLikelyReplay;
     private boolean addsData;
     private boolean hasCut;
@@ -224,7 +225,29 @@ final class SubmittedBatch {
         ClientSequence sequence = getSubmission().request.getSequence();
         return !sequence.isPresent()
                 || state.getVersion() < ClientCatalog.MIN_VERSION
-                || sequence.first() + startIndex < state.getClients().getNextSequence(sequence.clientId());
+                || sequence.first() + startIndex < getNextSequence(state.getClients());
+    }
+
+    /** A leader that does not bind client IDs may have logged the client's earlier commands. */
+    private long getNextSequence(ClientCatalog clients) {
+        return Math.max(
+                clients.getNextSequence(getSubmission().request.getSequence().clientId()),
+                clients.getNextSequence(getSubmission().boundClientId));
+    }
+
+    private @Nullable Result findRetainedResult(ClientCatalog clients, int index, long sequence) {
+        long statedId = getSubmission().request.getSequence().clientId();
+        Result result = clients.findResult(
+                sequence < clients.getNextSequence(statedId) ? statedId : getSubmission().boundClientId, sequence);
+        // The success of a booking is never retained, so it is that of another command with this number.
+        return result != null && result.isSuccess() && ClientCatalog.hasIdentity(commands.getCommand(index))
+                ? Result.ofUnknown(Reason.OUT_OF_ORDER)
+                : result;
+    }
+
+    private ClientSequence getLoggedSequence() {
+        ClientSequence stated = getSubmission().request.getSequence();
+        return new ClientSequence(loggedClientId, stated.first(), stated.oldestPending());
     }
 
     /** A failed check counts too: it leaves the command to apply, which looks it up again. */
@@ -241,12 +264,15 @@ final class SubmittedBatch {
         isSequenceLogged = sequence.isPresent() && state.getVersion() >= ClientCatalog.MIN_VERSION;
         int copyCount = 0;
         long first = sequence.first() + startIndex;
-        long decidedCount = state.getClients().getNextSequence(sequence.clientId()) - first;
+        loggedClientId = state.getVersion() >= ClientCatalog.MIN_BOUND_ID_VERSION
+                ? getSubmission().boundClientId
+                : sequence.clientId();
+        long decidedCount = getNextSequence(state.getClients()) - first;
         for (int index = 0; index < Math.min(decidedCount, commands.getCommandCount()); index++) {
             copyCount = getSubmission().copies.countCopiesBefore(startIndex + index, copyCount);
             Result result = commands.hasEarlyResult(index)
                     ? null
-                    : state.getClients().findResult(sequence.clientId(), first + index + copyCount);
+                    : findRetainedResult(state.getClients(), index, first + index + copyCount);
             if (result == null
                     || (result.reason() == Reason.OUT_OF_ORDER && hasClosedDate(commands.getCommand(index), state))) {
                 continue;
@@ -282,7 +308,7 @@ final class SubmittedBatch {
             int submissionIndex = startIndex + start + copyCount;
             if (isSequenceLogged && count > 0) {
                 if (loggedCount == 0) {
-                    SequenceRange.encode(ranges, getSubmission().request, submissionIndex, entryIndex, count);
+                    SequenceRange.encode(ranges, getLoggedSequence(), submissionIndex, entryIndex, count);
                 } else {
                     SequenceRange.encodeContinuation(ranges, submissionIndex - previousEnd, count);
                 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the retries of applied bookings in one batch before it enters the log, without blocking for the disk. Applied
- * state is committed, so these answers are final. Every other command is logged, and apply checks its identity again.
+ * state is committed, so only their reasons can change. Every other command is logged, and apply checks its identity again.
  */
 final class DuplicateDetector {
     private static final CompletableFuture<Void> COMPLETED = CompletableFuture.allOf();

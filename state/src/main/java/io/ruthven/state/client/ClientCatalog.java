@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClientCatalog {
     public static final int MIN_VERSION = 2;
 
+    /** From this version on, the logged client IDs are bound to their principals. */
+    public static final int MIN_BOUND_ID_VERSION = 2;
+
     /** Above this, the least recently active clients lose their results, and their retries are unknown. */
     static final int MAX_RANGE_COUNT = 1 << 16;
 
@@ -47,8 +50,7 @@ public final class ClientCatalog {
 
     /** Records the result at {@code position} of the current entry, unless the booking's identity determines it. */
     public void recordResult(long position, Command command, Result result) {
-        boolean hasIdentity = command instanceof Booking || command instanceof Group;
-        if ((hasIdentity && result.status() != Status.REJECTED) || !entryRanges.seekPosition(position)) {
+        if ((hasIdentity(command) && result.status() != Status.REJECTED) || !entryRanges.seekPosition(position)) {
             return;
         }
         ClientRecord client = clients.find(entryRanges.clientId);
@@ -56,6 +58,11 @@ public final class ClientCatalog {
             client.recordResult(entryRanges.firstSequence + position - entryRanges.firstPosition, result);
             additionCount++;
         }
+    }
+
+    /** Returns whether only a rejection of {@code command} is retained, because its identity determines other results. */
+    public static boolean hasIdentity(@Nullable Command command) {
+        return command instanceof Booking || command instanceof Group;
     }
 
     /** Returns the number after that of the client's last logged command. */

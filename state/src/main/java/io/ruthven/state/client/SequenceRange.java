@@ -3,7 +3,6 @@ package io.ruthven.state.client;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.ClientSequence;
-import io.ruthven.protocol.wire.SubmitHeader;
 
 /** A cursor over the ranges of one log entry. A range gives consecutive commands their client and their numbers. */
 public final class SequenceRange {
@@ -23,12 +22,11 @@ public final class SequenceRange {
     /**
      * Appends a range.
      *
-     * @param submissionIndex the index of its first command in {@code request}
+     * @param submissionIndex the index of its first command in the submission with {@code sequence}
      * @param entryIndex the index of that command in the log entry
      */
     public static void encode(
-            ByteWriter writer, SubmitHeader request, int submissionIndex, int entryIndex, int commandCount) {
-        ClientSequence sequence = request.getSequence();
+            ByteWriter writer, ClientSequence sequence, int submissionIndex, int entryIndex, int commandCount) {
         long first = sequence.first() + submissionIndex;
         writer.writeLong(sequence.clientId()).writeVarLong(first).writeVarLong(first - sequence.oldestPending());
         writer.writeVarLong(entryIndex).writeVarLong(commandCount).writeByte(NO_CONTINUATION);

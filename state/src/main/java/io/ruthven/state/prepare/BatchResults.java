@@ -52,6 +52,17 @@ final class BatchResults {
         highEarlyBits |= getHighBit(index);
     }
 
+    /** The command stays marked for single apply. */
+    void discardResult(int index) {
+        lowEarlyBits &= ~getLowBit(index);
+        highEarlyBits &= ~getHighBit(index);
+        lowDuplicateBits &= ~getLowBit(index);
+        highDuplicateBits &= ~getHighBit(index);
+        if (results != null) {
+            results[index] = null;
+        }
+    }
+
     boolean isEarly(int index) {
         return hasBit(lowEarlyBits, highEarlyBits, index);
     }

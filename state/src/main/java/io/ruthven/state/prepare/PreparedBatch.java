@@ -136,6 +136,11 @@ public final class PreparedBatch {
         results.markEarly(index);
     }
 
+    /** Takes back an early result, so that the command is logged and applied. */
+    public void discardEarlyResult(int index) {
+        results.discardResult(index);
+    }
+
     public boolean hasEarlyResult(int index) {
         return results.isEarly(index);
     }

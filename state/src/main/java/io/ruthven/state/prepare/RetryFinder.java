@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 
 /**
  * The third stage of the pipeline. It answers the fills that have the bytes of an applied, unamended fill of an open
- * date. Applied state is committed, so these answers are final. Whatever it misses is left to the sequencer. One thread
+ * date. Admission discards an answer that an earlier command of its client may change. Whatever it misses is left to the sequencer. One thread
  * uses an instance at a time.
  */
 public final class RetryFinder {
@@ -44,6 +44,11 @@ public final class RetryFinder {
             task.start(batch, deferredCount, onDone);
         }
         return deferredCount == 0;
+    }
+
+    /** Returns a log position whose state every later lookup includes. */
+    public long getCompletedPosition() {
+        return completedPosition.getAsLong();
     }
 
     /** Returns the number of {@link #deferredCommands}. */

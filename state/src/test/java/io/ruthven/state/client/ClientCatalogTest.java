@@ -8,7 +8,6 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.wire.ClientSequence;
-import io.ruthven.protocol.wire.SubmitHeader;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -57,8 +56,7 @@ class ClientCatalogTest {
 
     private void logCommand(long clientId, long sequence, long oldestPending, Result result) {
         ByteWriter ranges = new ByteWriter();
-        SequenceRange.encode(
-                ranges, new SubmitHeader().setSequence(new ClientSequence(clientId, sequence, oldestPending)), 0, 0, 1);
+        SequenceRange.encode(ranges, new ClientSequence(clientId, sequence, oldestPending), 0, 0, 1);
         catalog.beginEntry(ranges.toByteArray(), 0, ++position);
         catalog.recordResult(position, new ReleaseCut(1), result);
     }

@@ -1,0 +1,22 @@
+# A resend was answered before its client's earlier cancel
+
+Model testers of exactly-once delivery, of load under faults and of the connectors each found it. A file that cancelled a
+booked fill and booked its ID again loaded with exit status 0 and no position. Cases: `exactly-once/resend-overtakes-cancel`,
+`under-load/rebooking-after-cancel-in-second-file`, `connectors/rebooking-of-applied-fill-succeeds`.
+
+**Cause.** `RetryMatcher`, `DuplicateDetector` and `CopyFilter` answer a repeat outside the log. We assumed that an answer from
+committed state is final. Its status is, but its reason depends on the client's unapplied commands.
+
+**Fix.** `EarlyResultGuard` runs once, as a batch enters the log. It has a repeat logged if an earlier command of its
+connection, other than a fill, was unapplied at the lookup. Testing only for commands that are unapplied at admission would
+miss a cancel that applies in between, so it compares log positions. `pending` and `group_partly_booked`, which a fill can
+change, are always decided by the log. No copy is removed behind an unanswered command other than a fill.
+
+**Not built.** Matching only the amended ID misses a cancel that names a correction. Waiting for the cancel costs a commit each time.
+
+**Tests.** `SubmissionResultTest`, `CopyScenarioTest.copyReportsTheCancelThatItsClientSubmittedBeforeIt`.
+
+**Cost.** Such repeats take a log position and a lookup on each replica; not measured. No format changes.
+
+**Still open.** A second run of the failed load exits 0 (`connectors/repeated-rebooking-succeeds`): `RebookingCheck` reports
+only a cancel that its own run applied.

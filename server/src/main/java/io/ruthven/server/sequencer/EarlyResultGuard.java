@@ -1,0 +1,60 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.state.client.ClientCatalog;
+import io.ruthven.state.prepare.PreparedBatch;
+import java.util.Objects;
+
+/**
+ * Keeps the early results of one connection in submission order. A repeat is looked up in the applied state, which may
+ * lack earlier commands of its connection. If one of those could change the result, the repeat is logged instead.
+ */
+final class EarlyResultGuard {
+    private static final long NO_ENTRY = -1;
+
+    /** The number of the last entry with a command of this connection other than fills, until it is decided. */
+    private long undecidedEntryNumber = NO_ENTRY;
+
+    /** A lookup below this log position may have missed a decided command other than fills. */
+    private long minLookupPosition;
+
+    /** Runs directly before {@code commands} are logged. Their lookups included {@code lookupPosition}. */
+    void discardOutdatedResults(PreparedBatch commands, long entryNumber, long lookupPosition) {
+        for (int index = commands.findSingleApplyCommand(0);
+                index < commands.getCommandCount();
+                index = commands.findSingleApplyCommand(index + 1)) {
+            boolean isLookupOutdated = undecidedEntryNumber != NO_ENTRY || lookupPosition < minLookupPosition;
+            if (!commands.hasEarlyResult(index)) {
+                undecidedEntryNumber = commands.hasOnlyFills(index) ? undecidedEntryNumber : entryNumber;
+            } else if ((isLookupOutdated || !commands.isSingleFill(index)) && isRepeatedBooking(commands, index)) {
+                Result result = Objects.requireNonNull(commands.getResult(index));
+                if (!commands.hasOnlyFills(index)) {
+                    // An earlier attempt may have applied this command after the lookups of the following ones.
+                    minLookupPosition = Math.max(minLookupPosition, result.position());
+                }
+                // A fill suffices to change these two reasons.
+                if (isLookupOutdated
+                        || result.reason() == Reason.PENDING
+                        || result.reason() == Reason.GROUP_PARTLY_BOOKED) {
+                    commands.discardEarlyResult(index);
+                }
+            }
+        }
+    }
+
+    /** Reports that the entries through {@code entryNumber} have applied at or below {@code position}. */
+    void recordDecision(long entryNumber, long position) {
+        if (undecidedEntryNumber != NO_ENTRY && entryNumber >= undecidedEntryNumber) {
+            undecidedEntryNumber = NO_ENTRY;
+            minLookupPosition = position;
+        }
+    }
+
+    private static boolean isRepeatedBooking(PreparedBatch commands, int index) {
+        Status status = commands.getStatus(index);
+        return (status == Status.DUPLICATE || status == Status.CONFLICT)
+                && (commands.hasOnlyFills(index) || ClientCatalog.hasIdentity(commands.getCommand(index)));
+    }
+}

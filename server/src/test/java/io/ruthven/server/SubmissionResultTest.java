@@ -1,0 +1,79 @@
+package io.ruthven.server;
+
+import static io.ruthven.server.InProcessCluster.ADMINISTRATOR;
+import static io.ruthven.server.InProcessCluster.GATEWAY;
+import static io.ruthven.server.InProcessCluster.GATEWAY_SOURCE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.protocol.command.AdvanceLogTime;
+import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.wire.ClientSequence;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.server.sequencer.ReplicaListener;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A result that the leader gives without logging the command must be the one that the log would give. */
+class SubmissionResultTest {
+    @AutoClose
+    private static final InProcessCluster CLUSTER = new InProcessCluster(ReplicaListener.NONE);
+
+    private final RawSession gateway = CLUSTER.openSession(GATEWAY, CLUSTER.getLeaderId());
+    private final RawSession administrator = CLUSTER.openSession(ADMINISTRATOR, CLUSTER.getLeaderId());
+    private final Fill fill = CLUSTER.createFill(GATEWAY_SOURCE);
+    private final Cancel cancel = new Cancel(CLUSTER.createFill(GATEWAY_SOURCE).id(), fill.id());
+
+    @Test
+    void resendReportsTheCancelThatPrecedesItInItsFrame() {
+        long position = CLUSTER.applyCommand(fill);
+
+        assertThat(gateway.submitCommands(cancel, fill).get(1))
+                .isEqualTo(new Result(Status.DUPLICATE, position, Reason.CANCELLED));
+    }
+
+    @Test
+    void resentCancelIsNotPendingAfterItsOriginal() {
+        long position = gateway.submitCommands(cancel).get(0).position();
+
+        assertThat(gateway.submitCommands(fill, cancel).get(1)).isEqualTo(Result.ofDuplicate(position));
+    }
+
+    @Test
+    void principalsWithTheSameClientIdShareNeitherAttemptsNorResults() {
+        assertThat(submitFirstCommand(administrator, 42, 9, new AdvanceLogTime())
+                        .status())
+                .isEqualTo(Status.APPLIED);
+
+        Result result = submitFirstCommand(gateway, 42, 1, fill);
+
+        assertThat(result.status()).isEqualTo(Status.APPLIED);
+        assertThat(administrator.submitCommands(fill)).containsExactly(Result.ofDuplicate(result.position()));
+    }
+
+    @Test
+    void fillWithTheNumberOfAnotherCommandIsNotAcknowledged() {
+        submitFirstCommand(administrator, 43, 1, new AdvanceLogTime());
+
+        assertThat(submitFirstCommand(administrator, 43, 2, fill)).isEqualTo(Result.ofUnknown(Reason.OUT_OF_ORDER));
+    }
+
+    @Test
+    void frameOfEmptyCommandsIsRefused() {
+        assertThat(gateway.findError(gateway.createSubmit(new byte[Request.Submit.MAX_COMMAND_BYTES])))
+                .isEqualTo(ErrorCode.MALFORMED_REQUEST);
+    }
+
+    private static Result submitFirstCommand(RawSession session, long clientId, long attempt, Command command) {
+        long term = CLUSTER.getReplica(CLUSTER.getLeaderId()).getStatus().join().term();
+        Request request = new Request.Submit(
+                term, attempt, Watermark.NONE, new ClientSequence(clientId, 0, 0), command.toBytes());
+        return RawSession.decodeResults(session.sendRequest(request)).get(0);
+    }
+}
