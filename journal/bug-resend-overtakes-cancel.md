@@ -18,5 +18,6 @@ change, are always decided by the log. No copy is removed behind an unanswered c
 
 **Cost.** Such repeats take a log position and a lookup on each replica; not measured. No format changes.
 
-**Still open.** A second run of the failed load exits 0 (`connectors/repeated-rebooking-succeeds`): `RebookingCheck` reports
-only a cancel that its own run applied.
+**A second cause.** A second run of the failed load exited 0 (`connectors/repeated-rebooking-succeeds`), because `RebookingCheck`
+reported only a cancel that its own run applied. It now also reports a duplicate cancel whose position follows the fill's. That
+costs a write of 8 bytes to a temporary file per duplicate. An array would have grown with the input.

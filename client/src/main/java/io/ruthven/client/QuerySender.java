@@ -50,8 +50,10 @@ final class QuerySender {
     private long lastReadPosition;
     private long fastestReadNs = Long.MAX_VALUE;
 
-    /** Whether the watermark is known to cover everything that was acknowledged before this client started. */
+    /** Whether the watermark is known to cover everything that was acknowledged before the first position read. */
     private boolean hasReadIndex;
+
+    private boolean hasAnswer;
 
     private static final class PendingQuery {
         final Query query;
@@ -161,7 +163,7 @@ final class QuerySender {
         }
         Attempt attempt = new Attempt(pending, session, clock.getMonotonicNs());
         pending.attempt = attempt;
-        if (pending.query instanceof Query.Positions) {
+        if (isPositionRead(pending.query)) {
             orderedAttempts.add(attempt);
         }
         RequestConnection connection = session.openConnection();
@@ -182,7 +184,7 @@ final class QuerySender {
 
     private void sendRead(Attempt attempt, RequestConnection connection, Watermark minimum) {
         Query query = attempt.pending.query;
-        ReadBarrier barrier = new ReadBarrier(minimum, !hasReadIndex || claimReadIndex(query, connection));
+        ReadBarrier barrier = new ReadBarrier(minimum, !hasAnswer || claimReadIndex(query, connection));
         connection.send(new Request.Read(barrier, query), response -> onResponse(attempt, response));
     }
 
@@ -192,7 +194,7 @@ final class QuerySender {
      */
     private boolean claimReadIndex(Query query, RequestConnection connection) {
         if (!(query instanceof Query.Changes)) {
-            return !(query instanceof Query.Positions);
+            return !hasReadIndex || !(query instanceof Query.Positions);
         }
         long nowNs = clock.getMonotonicNs();
         if (nowNs - lastStreamReadIndexNs < STREAM_READ_INDEX_INTERVAL_NS) {
@@ -246,10 +248,11 @@ final class QuerySender {
         }
         attempt.answerPosition = answer.watermark().position();
         sessions.getHistory().advanceWatermark(answer.watermark());
-        hasReadIndex = true;
+        hasReadIndex |= isPositionRead(attempt.pending.query);
+        hasAnswer = true;
         if (attempt.pending.query instanceof Query.Positions) {
             recordReadLatency(attempt);
-        } else {
+        } else if (!isPositionRead(attempt.pending.query)) {
             completeQuery(attempt);
         }
     }
@@ -306,5 +309,9 @@ final class QuerySender {
         return new Failure(
                 ErrorCode.UNAVAILABLE,
                 "no replica answered within " + timeoutNs / 1_000_000 + " ms" + (cause.isEmpty() ? "" : ": " + cause));
+    }
+
+    private static boolean isPositionRead(Query query) {
+        return query instanceof Query.Positions || query instanceof Query.Rows;
     }
 }

@@ -8,6 +8,7 @@ import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.Watermark;
 import java.util.List;
@@ -125,5 +126,31 @@ class ReadTest {
         cluster.advanceMs(100);
         assertThatThrownBy(() -> read.getNow(null)).hasMessageContaining("did not prove that it is replica");
         assertThat(cluster.getReplicas()).noneMatch(ScriptedReplica::hasReceivedProof);
+    }
+
+    @Test
+    void repeatsDeskReadWhoseAnswerWouldGoBackwards() {
+        var accountRead = client.readPositions(1);
+        var deskRead = client.readPositions(new Query.Rows("rates", 0), 0);
+        Call accountCall = cluster.takeCall();
+        Call deskCall = cluster.takeCall();
+        accountCall.sendAnswer(20);
+        deskCall.sendAnswer(15);
+
+        assertThat(accountRead).isCompleted();
+        assertThat(deskRead).isNotDone();
+        assertThat(cluster.takeCall().getBarrier().minimum().position()).isEqualTo(20);
+    }
+
+    @Test
+    void obtainsReadIndexForFirstPositionReadAfterAnotherQuery() {
+        var query = client.query(Query.Table.ACCOUNTS);
+        cluster.takeCall().sendAnswer(10);
+        assertThat(query).isCompleted();
+
+        var read = client.readPositions(1);
+
+        assertThat(cluster.takeCall().getBarrier()).isEqualTo(new ReadBarrier(new Watermark(10, 1), true));
+        assertThat(read).isNotDone();
     }
 }

@@ -44,6 +44,8 @@ final class Json {
             return MAPPER.readTree(body);
         } catch (StreamConstraintsException e) {
             throw ApiException.ofTooLarge("the body exceeds a limit: " + e.getOriginalMessage());
+        } catch (NumberFormatException e) {
+            throw ApiException.ofBadRequest("the body has a number that is out of range: " + e.getMessage());
         } catch (JacksonException e) {
             throw ApiException.ofBadRequest("the body is not valid JSON: " + e.getOriginalMessage());
         }

@@ -92,6 +92,7 @@ class HttpApiTest {
         gateway.postJson(1, "/v1/fills", formatBody(formatFill("c", 2, ", \"sid\": \"sell\"")))
                 .assertError(400, "unknown field sid");
         gateway.postJson(1, "/v1/fills", "{").assertError(400, "not valid JSON");
+        gateway.postJson(1, "/v1/fills", formatBody("1e2147483648")).assertError(400, "out of range");
         gateway.sendRequest(1, "/v1/fills", "--data", formatBody(valid)).assertError(415, "application/json");
 
         String group = ", \"group_id\": \"g\"";

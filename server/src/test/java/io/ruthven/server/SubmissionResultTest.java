@@ -16,6 +16,7 @@ import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.server.security.Principal;
 import io.ruthven.server.sequencer.ReplicaListener;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,24 @@ class SubmissionResultTest {
     void frameOfEmptyCommandsIsRefused() {
         assertThat(gateway.findError(gateway.createSubmit(new byte[Request.Submit.MAX_COMMAND_BYTES])))
                 .isEqualTo(ErrorCode.MALFORMED_REQUEST);
+    }
+
+    @Test
+    void retryOfAnAppliedFillIsUnknownAfterItsSourceIsWithdrawn() {
+        assertThat(submitFirstCommand(forwardGateway(GATEWAY_SOURCE), 44, 1, fill)
+                        .status())
+                .isEqualTo(Status.APPLIED);
+
+        assertThat(submitFirstCommand(forwardGateway(GATEWAY_SOURCE + 1), 44, 2, fill))
+                .isEqualTo(Result.ofUnknown(Reason.FORBIDDEN));
+    }
+
+    private static RawSession forwardGateway(int source) {
+        RawSession peer =
+                CLUSTER.openSession(Principal.ofReplica(CLUSTER.getFollowerIds().get(0)), CLUSTER.getLeaderId());
+        assertThat(peer.findError(new Request.ForwardSession("venue", "GATEWAY", String.valueOf(source))))
+                .isNull();
+        return peer;
     }
 
     private static Result submitFirstCommand(RawSession session, long clientId, long attempt, Command command) {

@@ -30,8 +30,12 @@ final class RebookingCheck implements CommandSpool.Visitor {
     private final Set<FillId> resentFills = new HashSet<>();
     private final List<String> errors = new ArrayList<>();
     private final BitSet appliedLines = new BitSet();
+    private final LinePositions duplicatePositions = new LinePositions();
 
     void recordResult(long lineNumber, Result result) {
+        if (result.status() == Status.DUPLICATE) {
+            duplicatePositions.putPosition(lineNumber, result.position());
+        }
         if (result.status() == Status.DUPLICATE && result.reason() == Reason.CANCELLED) {
             cancelledResendLines.add(lineNumber);
         } else if (result.status() == Status.APPLIED) {
@@ -41,8 +45,10 @@ final class RebookingCheck implements CommandSpool.Visitor {
 
     /** Returns one message per rebooked fill, starting with its line number. Most loads need no second pass. */
     List<String> findErrors(CheckedInput input) throws IOException {
-        if (!cancelledResendLines.isEmpty()) {
-            input.replayCommands(this);
+        try (duplicatePositions) {
+            if (!cancelledResendLines.isEmpty()) {
+                input.replayCommands(this);
+            }
         }
         return errors;
     }
@@ -67,7 +73,11 @@ final class RebookingCheck implements CommandSpool.Visitor {
         } else if (command instanceof Fill fill && cancelledResendLines.contains(lineNumber)) {
             boolean isRepeated = !resentFills.add(fill.id());
             Long cancelLine = cancelLines.get(fill.id());
-            if (cancelLine != null && (isRepeated || appliedLines.get(toBitIndex(cancelLine)))) {
+            if (cancelLine != null
+                    && (isRepeated
+                            || appliedLines.get(toBitIndex(cancelLine))
+                            || duplicatePositions.getPosition(cancelLine)
+                                    > duplicatePositions.getPosition(lineNumber))) {
                 errors.add(lineNumber + ": the fill is not booked, because line " + cancelLine
                         + " cancels its fill_id; give it a new fill_id");
             }

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * command whose result is known beforehand, because it is invalid or already applied, is left out of the entry.
  */
 final class SubmittedBatch {
+    private static final Result FORBIDDEN = Result.ofRejected(Reason.FORBIDDEN);
 
     final PreparedBatch commands = new PreparedBatch();
 
@@ -270,6 +271,10 @@ final class SubmittedBatch {
         long decidedCount = getNextSequence(state.getClients()) - first;
         for (int index = 0; index < Math.min(decidedCount, commands.getCommandCount()); index++) {
             copyCount = getSubmission().copies.countCopiesBefore(startIndex + index, copyCount);
+            if (FORBIDDEN.equals(commands.getResult(index))) {
+                // The principal may have had the permission at the first attempt.
+                commands.setEarlyResult(index, Result.ofUnknown(Reason.FORBIDDEN));
+            }
             Result result = commands.hasEarlyResult(index)
                     ? null
                     : findRetainedResult(state.getClients(), index, first + index + copyCount);
