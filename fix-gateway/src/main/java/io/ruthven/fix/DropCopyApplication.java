@@ -11,6 +11,8 @@ import quickfix.field.GapFillFlag;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.NewSeqNo;
+import quickfix.field.NextExpectedMsgSeqNum;
+import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.Text;
 
 /** Follows the session-level messages, to admit a connection's reports and to detect reports that never arrived. */
@@ -67,13 +69,21 @@ final class DropCopyApplication extends ApplicationAdapter {
     @Override
     public void onLogout(SessionID sessionId) {
         connection = null;
+        store.setLogonReceived(false);
     }
 
-    private void handleLogon(Message logon) throws RejectLogon {
+    private void handleLogon(Message logon) throws FieldNotFound, RejectLogon {
+        boolean announcesReset = logon.isSetField(ResetSeqNumFlag.FIELD) && logon.getBoolean(ResetSeqNumFlag.FIELD);
+        if (store.getPhase() != SessionState.Phase.UNUSED
+                && !announcesReset
+                && logon.isSetField(NextExpectedMsgSeqNum.FIELD)) {
+            checkRequestedNumber(logon.getInt(NextExpectedMsgSeqNum.FIELD));
+        }
         connection = filter.acceptLogon(logon.toRawString());
         if (connection == null) {
             throw createDisconnect("the connection closed before its Logon was processed");
         }
+        store.setLogonReceived(true);
     }
 
     private void handleLogout(Message logout) throws FieldNotFound {
@@ -97,9 +107,15 @@ final class DropCopyApplication extends ApplicationAdapter {
         }
     }
 
-    /** A venue that requests a Logon which it has answered has started a new sequence without saying so. */
     private void handleResendRequest(Message request) throws FieldNotFound, RejectLogon {
-        if (isResumed && request.getInt(BeginSeqNo.FIELD) == 1) {
+        if (isResumed) {
+            checkRequestedNumber(request.getInt(BeginSeqNo.FIELD));
+        }
+    }
+
+    /** A venue that requests a Logon which it has answered has started a new sequence without saying so. */
+    private void checkRequestedNumber(int sequenceNumber) throws RejectLogon {
+        if (sequenceNumber == 1) {
             String cause = "the venue reset its sequence numbers without ResetSeqNumFlag";
             store.rewindInbound(cause);
             throw createDisconnect(cause);

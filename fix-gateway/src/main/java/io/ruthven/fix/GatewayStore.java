@@ -85,6 +85,14 @@ public final class GatewayStore {
     /** Sets the sequence numbers of a stopped gateway. Null keeps a number. */
     public void setSequenceNumbers(@Nullable Integer nextInbound, @Nullable Integer nextOutbound) throws IOException {
         try (SessionStateFile file = SessionStateFile.open(settings)) {
+            SessionState previous = file.getState();
+            if (nextInbound != null
+                    && (nextInbound > previous.nextInbound()
+                            || (nextInbound < previous.nextInbound() && previous.phase() == SessionState.Phase.OPEN))) {
+                gaps.addReports(List.of(new StoredReport(
+                        previous.describeRange("from " + previous.nextInbound()),
+                        "an operator set the inbound sequence number to " + nextInbound)));
+            }
             file.replaceState(state -> state.withInbound(
                             state.phase(), Objects.requireNonNullElse(nextInbound, state.nextInbound()))
                     .withOutbound(Objects.requireNonNullElse(nextOutbound, state.nextOutbound())));

@@ -42,7 +42,10 @@ final class ReportFilter extends IoFilterAdapter {
         }
         Connection connection = connections.get(session);
         if (connection != null) {
-            connection.countMessage(header.sequenceNumber());
+            // A SequenceReset replaces the message with its number, which has therefore not arrived.
+            if (!header.messageType().equals(MsgType.SEQUENCE_RESET)) {
+                connection.countMessage(header.sequenceNumber());
+            }
             boolean isReport = !MessageUtils.isAdminMessage(header.messageType());
             if (isReport) {
                 connection.addReport(new ReceivedReport(header.sequenceNumber(), message));

@@ -34,6 +34,7 @@ final class SequenceStore implements MessageStore {
     private final AtomicInteger nextInbound;
     private final BlockingQueue<StoredReport> newGaps = new LinkedBlockingQueue<>();
     private volatile Phase phase;
+    private volatile boolean hasLogon;
     private boolean hasFailed;
 
     SequenceStore(
@@ -102,6 +103,11 @@ final class SequenceStore implements MessageStore {
         file.replaceState(state -> state.withInbound(Phase.OPEN, state.nextInbound()));
     }
 
+    /** Records whether the venue has sent a Logon on the current connection. */
+    void setLogonReceived(boolean isReceived) {
+        hasLogon = isReceived;
+    }
+
     void markComplete() {
         phase = Phase.COMPLETE;
     }
@@ -148,7 +154,10 @@ final class SequenceStore implements MessageStore {
 
     @Override
     public void incrNextTargetMsgSeqNum() {
-        nextInbound.incrementAndGet();
+        // A venue that refuses a Logon before it opens uses the number of that Logout again after its reset.
+        if (hasLogon || phase != Phase.UNUSED) {
+            nextInbound.incrementAndGet();
+        }
     }
 
     @Override
@@ -204,7 +213,7 @@ final class SequenceStore implements MessageStore {
     }
 
     private String describeRange(String numbers) {
-        return "messages " + numbers + " of the sequence of " + file.getState().creationTime();
+        return file.getState().describeRange(numbers);
     }
 
     private void addGap(String range, String cause) {

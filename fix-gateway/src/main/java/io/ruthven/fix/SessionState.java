@@ -58,4 +58,8 @@ record SessionState(
     SessionState withHistory(@Nullable HistoryToken token) {
         return new SessionState(creationTime, phase, nextInbound, nextOutbound, token);
     }
+
+    String describeRange(String numbers) {
+        return "messages " + numbers + " of the sequence of " + creationTime;
+    }
 }

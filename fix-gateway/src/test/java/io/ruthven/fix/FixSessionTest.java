@@ -209,6 +209,49 @@ class FixSessionTest {
                 .containsExactly(10, 11);
     }
 
+    @Test
+    void refusedFirstLogonDoesNotUseSequenceNumber() throws Exception {
+        try (ScriptedVenue venue = new ScriptedVenue(directory, cluster)) {
+            venue.acceptConnection();
+            venue.sendMessage("5", 1, "58=closed|");
+            venue.awaitDisconnect();
+            assertThat(venue.acceptLogon(3).readField(7)).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void gapFillOfOneMessageIsRecorded() throws Exception {
+        try (ScriptedVenue venue = startSession(1)) {
+            venue.sendMessage("4", 2, "43=Y|123=Y|36=3|");
+            venue.awaitDelivery(3);
+        }
+        assertThat(openStore().listGaps()).singleElement().asString().contains("messages 2 to 2");
+    }
+
+    @Test
+    void logonThatExpectsNumberOneRevealsReset() throws Exception {
+        try (ScriptedVenue venue = startSession(1)) {
+            venue.awaitDelivery(2);
+        }
+        try (ScriptedVenue venue = new ScriptedVenue(directory, cluster)) {
+            venue.acceptConnection();
+            venue.sendMessage("A", 9, "98=0|108=30|789=1|");
+            venue.awaitDisconnect();
+            assertThat(venue.acceptLogon(10).readField(7)).isEqualTo("1");
+        }
+        assertThat(openStore().listGaps()).singleElement().asString().contains("messages from 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 9})
+    void manualResetOrSkipIsRecorded(int nextInbound) throws Exception {
+        try (ScriptedVenue venue = startSession(1)) {
+            venue.awaitDelivery(2);
+        }
+        openStore().setSequenceNumbers(nextInbound, 1);
+        assertThat(openStore().listGaps()).singleElement().asString().contains("messages from 3");
+    }
+
     private ScriptedVenue startSession(int logonNumber) throws IOException {
         return new ScriptedVenue(directory, cluster).acceptLogon(logonNumber);
     }

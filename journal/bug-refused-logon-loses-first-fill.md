@@ -1,0 +1,23 @@
+# A refused Logon lost the day's first fill
+
+Found by a model tester of the FIX gateway. Cases: `connectors/logon-before-open-loses-first-fill`.
+
+## Symptom
+
+The gateway tried to log on before the venue opened, and later requested a resend from 2. No gap was recorded.
+
+## Cause
+
+The session counted the venue's Logout, number 1. The venue then reset and used that number for a fill.
+
+## Fix
+
+`SequenceStore` does not advance in an unused sequence until a Logon arrives. Testing only the phase, as proposed, would also skip the Logon's own number, because the phase changes after it is counted.
+
+## Tests
+
+`FixSessionTest.refusedFirstLogonDoesNotUseSequenceNumber` failed before the fix.
+
+## Cost
+
+A venue that does not reset after a refusal is asked for those numbers again, and its gap fill is listed as a gap.
