@@ -35,7 +35,7 @@ final class PendingCalls {
         CompletableFuture<T> future = new CompletableFuture<>();
         long callId = ++lastCallId;
         futures.put(callId, future);
-        loop.execute(() -> operation.get().whenComplete((value, error) -> {
+        loop.execute(() -> startOperation(operation).whenComplete((value, error) -> {
             synchronized (this) {
                 futures.remove(callId);
             }
@@ -69,5 +69,14 @@ final class PendingCalls {
 
     private static RequestFailedException createClosedException() {
         return new RequestFailedException(ErrorCode.UNAVAILABLE, "the client is closed");
+    }
+
+    /** An exception that reached the event loop would close the client. */
+    private static <T> CompletableFuture<T> startOperation(Supplier<CompletableFuture<T>> operation) {
+        try {
+            return operation.get();
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 }

@@ -253,6 +253,9 @@ public final class RuthvenClient implements AutoCloseable {
     /** Reads one row, or the whole account if {@code instrumentId} is 0, at {@code minPosition} or later. */
     public CompletableFuture<Versioned<List<PositionRow>>> readPositions(
             int accountId, int instrumentId, long minPosition) {
+        if (accountId <= 0 || instrumentId < 0) {
+            return failAsUndefined(accountId <= 0 ? "account " + accountId : "instrument " + instrumentId);
+        }
         return runQuery(
                 new Query.Positions(accountId, instrumentId),
                 minPosition,
@@ -262,6 +265,9 @@ public final class RuthvenClient implements AutoCloseable {
     /** Lists the retained cuts. */
     /** Reads the rows of a desk, of an instrument or of both, at {@code minPosition} or later. Needs the reader role. */
     public CompletableFuture<Versioned<List<PositionRow>>> readPositions(Query.Rows filter, long minPosition) {
+        if (filter.instrumentId() < 0) {
+            return failAsUndefined("instrument " + filter.instrumentId());
+        }
         return runQuery(filter, minPosition, PositionRow::decodeAll);
     }
 
@@ -478,5 +484,11 @@ public final class RuthvenClient implements AutoCloseable {
             platform.close();
         }
         shutdown.complete(true);
+    }
+
+    /** A replica cannot decode a negative ID, and takes account 0 for an empty query. */
+    private static <T> CompletableFuture<T> failAsUndefined(String subject) {
+        return CompletableFuture.failedFuture(
+                new RequestFailedException(ErrorCode.NOT_FOUND, subject + " is not defined"));
     }
 }

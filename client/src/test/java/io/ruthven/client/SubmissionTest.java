@@ -11,6 +11,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -333,5 +334,26 @@ class SubmissionTest {
 
     private static Fill createFill(String text) {
         return Fill.of(new FillId(LocalDate.of(2027, 1, 8), 1, text), 1, 1, BigDecimal.ONE, BigDecimal.TEN);
+    }
+
+    @Test
+    void nullHistoryTokenFailsOnlyItsCall() {
+        var verification = client.verifyHistory(null);
+        var result = client.submit(createFill("a"));
+        leader.takeCall().sendResults(1, Result.ofApplied(1));
+        assertThat(verification).isCompletedExceptionally();
+        assertThat(result).isCompletedWithValue(Result.ofApplied(1));
+    }
+
+    @Test
+    void readOfInvalidIdIsNotFoundWithoutRequest() {
+        for (var read : List.of(
+                client.readPositions(0),
+                client.readPositions(-1),
+                client.readPositions(1, -1, 0),
+                client.readPositions(new Query.Rows("", -1), 0))) {
+            assertThat(read).failsWithin(Duration.ZERO).withThrowableThat().withMessageContaining("is not defined");
+        }
+        assertThat(leader.hasCall()).isFalse();
     }
 }
