@@ -102,10 +102,13 @@ public final class BackupCommand extends BaseCommand {
 
     private void checkOutputDirectory() throws IOException {
         if (Files.exists(outputDirectory)) {
+            // A backup creates its lock file first, so without one even a familiar name belongs to the user.
+            Set<String> acceptedNames =
+                    Files.exists(outputDirectory.resolve("lock")) ? OWN_ENTRIES : Set.of("lost+found");
             try (Stream<Path> entries = Files.list(outputDirectory)) {
                 Optional<String> foreignName = entries.map(
                                 entry -> entry.getFileName().toString())
-                        .filter(name -> !OWN_ENTRIES.contains(name) && !name.startsWith("."))
+                        .filter(name -> !acceptedNames.contains(name) && !name.startsWith("."))
                         .sorted()
                         .findFirst();
                 if (foreignName.isPresent()) {

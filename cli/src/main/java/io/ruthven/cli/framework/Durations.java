@@ -24,6 +24,10 @@ public final class Durations {
             throw new TypeConversionException(
                     "'" + text + "' is not a duration; expected a number and a unit (us, ms, s, m, h, d), such as 5s");
         }
+        if (text.endsWith("M")) {
+            throw new TypeConversionException(
+                    "'" + text + "' may mean minutes or months; write m for minutes, or a number of days such as 180d");
+        }
         TimeUnit unit = switch (matcher.group(2)) {
             case "us" -> TimeUnit.MICROSECONDS;
             case "ms" -> TimeUnit.MILLISECONDS;
