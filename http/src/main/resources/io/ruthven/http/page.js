@@ -18,7 +18,13 @@ const CHART = { width: 580, height: 180, left: 62, right: 574, top: 10, bottom: 
 const formatNumber = (value) => (value === null ? "" : value.toLocaleString("en-US"));
 const formatTime = (time) => new Date(time).toLocaleTimeString("en-GB");
 // The Swedish locale writes dates as ISO 8601 does.
-const formatDateTime = (time) => new Date(time).toLocaleString("sv-SE", { timeZoneName: "short" });
+const formatDateTime = (time) =>
+  new Date(time).toLocaleDateString("sv-SE", {
+    hour: "2-digit",
+    minute: "2-digit",
+    second: "2-digit",
+    timeZoneName: "short",
+  });
 const getAccountKey = () => new URLSearchParams(`key=${location.hash.slice(1)}`).get("key");
 
 function formatAge(milliseconds) {
