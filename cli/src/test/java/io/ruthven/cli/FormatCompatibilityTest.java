@@ -29,9 +29,9 @@ class FormatCompatibilityTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void reproducesCutsAndDeduplication(int formatVersion) throws IOException {
-        Path fixtures = Path.of("src/test/fixtures/format-" + formatVersion);
+    @ValueSource(strings = {"format-1", "format-2", "release-0.2.0"})
+    void reproducesCutsAndDeduplication(String fixtureName) throws IOException {
+        Path fixtures = Path.of("src/test/fixtures/" + fixtureName);
         try (LocalCluster cluster =
                 LocalCluster.create(directory.resolve("cluster"), LocalClusterSettings.DEFAULT.withReplicaCount(1))) {
             extractArchive(

@@ -59,6 +59,8 @@ final class ReplicatedState {
             ledger = new Ledger(catalogs, history, recorder, positions, List.of());
         } else if (previousVersion == 1 && catalogs.getLog().getVersion() > 1) {
             ledger.activateVersion2();
+        } else if (previousVersion == 2 && catalogs.getLog().getVersion() > 2) {
+            ledger.lockVersion2Units();
         }
     }
 

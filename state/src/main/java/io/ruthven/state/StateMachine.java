@@ -52,7 +52,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateMachine {
     /** The newest version of the rules and formats. It takes effect once a {@link Genesis} logs it. */
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     private final ReplicatedState state;
     private final Catalogs catalogs;

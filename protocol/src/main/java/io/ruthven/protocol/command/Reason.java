@@ -29,7 +29,8 @@ public enum Reason {
     TOO_MANY_PENDING("the source's limit of pending amendments is reached"),
     PENDING_NOT_FOUND("no pending amendment has this identity"),
     ROW_HAS_BALANCE("an opening position and another balance of its row would cover the same dates"),
-    INSTRUMENT_HAS_POSITIONS("multiplier, scales and currency cannot change once an instrument has positions"),
+    INSTRUMENT_HAS_POSITIONS(
+            "multiplier, scales and currency cannot change once an instrument has positions, or may have had any; use a new ID"),
     MARKS_INCOMPLETE("the staged marks do not match the count and checksum; load them again"),
     UNKNOWN_MARKS_VERSION("the marks version is not loaded"),
     UNSUPPORTED_VERSION("the format version is not supported"),

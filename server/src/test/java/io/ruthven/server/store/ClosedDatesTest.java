@@ -70,7 +70,7 @@ class ClosedDatesTest {
         byte[] footer = new byte[DataFile.BLOCK_BYTES];
         file.read(file.getSize() - footer.length, footer, 0, footer.length);
 
-        assertThat(Blocks.getFormatVersion(footer, 0)).isEqualTo(2);
+        assertThat(Blocks.getFormatVersion(footer, 0)).isEqualTo(3);
     }
 
     @Test

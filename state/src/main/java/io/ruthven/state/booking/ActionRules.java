@@ -116,6 +116,8 @@ final class ActionRules {
                 if (retirement.removesInstrument()) {
                     reference.retireInstrument(retirement.instrumentId(), context.getPosition());
                     context.book().removeInstrument(retirement.instrumentId());
+                } else if (context.catalogs().getLog().getVersion() >= 3) {
+                    reference.lockUnits(retirement.instrumentId());
                 }
             }
         });

@@ -9,6 +9,7 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PendingAmendment;
+import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
@@ -81,9 +82,11 @@ public final class Ledger {
 
     /**
      * Gives each repeat in a resolved batch its early result. The future completes on the sequencer, perhaps at once,
-     * after the last. It fails if a lookup did, which leaves that command to apply. Includes {@link #preloadChains}.
+     * after the last. It fails if a lookup did, which leaves that command to apply. Includes {@link #preloadChains}
+     * and {@link #rejectAmbiguousDefinitions}.
      */
     public CompletableFuture<Void> findDuplicates(PreparedBatch batch) {
+        rejectAmbiguousDefinitions(batch);
         CompletableFuture<Void> repeats = DuplicateDetector.findDuplicates(context, batch);
         return batch.hasOnlyFills() ? repeats : CompletableFuture.allOf(repeats, preloadChains(batch));
     }
@@ -138,6 +141,15 @@ public final class Ledger {
         actions.importVersion1Actions();
     }
 
+    /** Locks every instrument whose rows version 2 may have retired, because its checkpoints do not list them. */
+    public void lockVersion2Units() {
+        if (mayHaveRetiredRows()) {
+            for (Instrument instrument : catalogs.getReference().getInstruments()) {
+                catalogs.getReference().lockUnits(instrument.id());
+            }
+        }
+    }
+
     /** Decides, applies and records a booking or a group. */
     public Result applyBookings(Command command, String principal) {
         List<? extends Booking> bookings = IdentityCheck.getBookings(command);
@@ -169,8 +181,7 @@ public final class Ledger {
         if (catalogs.getReference().isRetired(instrument.id())) {
             return Result.ofRejected(Reason.INSTRUMENT_RETIRED);
         }
-        Instrument previous = catalogs.getReference().findInstrument(instrument.id());
-        if (previous != null && !previous.hasSameUnits(instrument) && isInUse(instrument.id())) {
+        if (changesUnits(instrument) && isInUse(instrument.id())) {
             return Result.ofRejected(Reason.INSTRUMENT_HAS_POSITIONS);
         }
         context.defineInstrument(instrument);
@@ -240,7 +251,38 @@ public final class Ledger {
         }
     }
 
+    /**
+     * Under version 2, a replica accepts new units for an instrument with only retired rows if and only if it has
+     * restarted since. No replica can identify all such instruments, so no change of units may enter the log.
+     */
+    private void rejectAmbiguousDefinitions(PreparedBatch batch) {
+        if (batch.hasOnlyFills() || catalogs.getLog().getVersion() != 2 || !mayHaveRetiredRows()) {
+            return;
+        }
+        for (int index = 0; index < batch.getCommandCount(); index++) {
+            if (!batch.isSingleFill(index)
+                    && !batch.hasEarlyResult(index)
+                    && batch.getCommand(index) instanceof PutInstrument put
+                    && changesUnits(put.instrument())) {
+                batch.setEarlyResult(index, Result.ofRejected(Reason.INSTRUMENT_HAS_POSITIONS));
+            }
+        }
+    }
+
+    /** A retirement removes only rows whose last trade date is closed. */
+    private boolean mayHaveRetiredRows() {
+        return catalogs.getClosedDates().firstOpenEpochDay() > 0;
+    }
+
+    private boolean changesUnits(Instrument instrument) {
+        Instrument previous = catalogs.getReference().findInstrument(instrument.id());
+        return previous != null && !previous.hasSameUnits(instrument);
+    }
+
+    /** After a retirement, {@code hasRows} depends on whether the state was restored, so the lock decides. */
     private boolean isInUse(int instrumentId) {
-        return context.book().hasRows(instrumentId) || catalogs.getPending().namesInstrument(instrumentId);
+        return catalogs.getReference().hasLockedUnits(instrumentId)
+                || context.book().hasRows(instrumentId)
+                || catalogs.getPending().namesInstrument(instrumentId);
     }
 }

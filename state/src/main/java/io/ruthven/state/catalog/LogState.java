@@ -87,14 +87,14 @@ public final class LogState {
         return genesis == null ? 1 : Math.max(1, genesis.stateMachineVersion());
     }
 
-    /** Returns the position of the genesis that raised the version to its present value, or 0 in version 1. */
+    /** Returns the position of the genesis that raised the version above 1, or 0 in version 1. */
     public long getActivationPosition() {
         return activationPosition;
     }
 
     /** Adopts the cluster ID and any higher version of {@code next}. The first hash seed stays: indexes depend on it. */
     public void setGenesis(Genesis next) {
-        if (next.stateMachineVersion() > getVersion()) {
+        if (getVersion() == 1 && next.stateMachineVersion() > 1) {
             activationPosition = position;
         }
         genesis = genesis == null

@@ -28,6 +28,9 @@ public final class ReferenceCatalog {
     private List<String> principals = List.of();
     private RetiredIds retiredIds;
 
+    /** The instruments that may have lost rows to a retirement. Empty before version 3. */
+    private RetiredIds lockedUnitIds = RetiredIds.EMPTY;
+
     /** Shared with copies. */
     private ScaleCache scaleCache;
 
@@ -47,6 +50,7 @@ public final class ReferenceCatalog {
         actions = original.actions;
         principals = original.principals;
         retiredIds = original.retiredIds;
+        lockedUnitIds = original.lockedUnitIds;
         scaleCache = original.scaleCache;
     }
 
@@ -98,6 +102,17 @@ public final class ReferenceCatalog {
         version1Actions = version1Actions.remove(instrumentId);
         actions = actions.withoutInstrument(instrumentId, position);
         retiredIds = retiredIds.withId(instrumentId);
+    }
+
+    /** Keeps the units of an instrument from changing even while it has no row. */
+    public void lockUnits(int instrumentId) {
+        if (!hasLockedUnits(instrumentId)) {
+            lockedUnitIds = lockedUnitIds.withId(instrumentId);
+        }
+    }
+
+    public boolean hasLockedUnits(int instrumentId) {
+        return lockedUnitIds.containsId(instrumentId);
     }
 
     public boolean isRetired(int instrumentId) {
@@ -163,6 +178,9 @@ public final class ReferenceCatalog {
             retiredIds.encode(writer);
             writer.writeList(principals, (principal, output) -> output.writeString(principal));
         }
+        if (version >= 3) {
+            lockedUnitIds.encode(writer);
+        }
     }
 
     static ReferenceCatalog decode(ByteReader reader, int version) {
@@ -184,6 +202,9 @@ public final class ReferenceCatalog {
             }
             catalog.retiredIds = RetiredIds.decode(reader);
             catalog.principals = List.copyOf(reader.readList(ByteReader::readString));
+        }
+        if (version >= 3) {
+            catalog.lockedUnitIds = RetiredIds.decode(reader);
         }
         return catalog;
     }

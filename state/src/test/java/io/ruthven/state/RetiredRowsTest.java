@@ -1,0 +1,88 @@
+package io.ruthven.state;
+
+import static io.ruthven.state.Commands.OPTION;
+import static io.ruthven.state.Commands.STOCK;
+import static io.ruthven.state.Commands.createBackOfficeId;
+import static io.ruthven.state.Commands.createFill;
+import static io.ruthven.state.Commands.createId;
+import static io.ruthven.state.Commands.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Retirement;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** A restart must not change the result of a definition of an instrument whose rows were all retired. */
+class RetiredRowsTest {
+    private static final PutInstrument NEW_UNITS = new PutInstrument(new Instrument(STOCK, "STOCK", BigDecimal.TEN));
+
+    @Test
+    void restoredStateRejectsNewUnits() {
+        StateFixture state = createStateWithRetiredRow(StateMachine.VERSION);
+        state.requireRejected(NEW_UNITS, Reason.INSTRUMENT_HAS_POSITIONS);
+
+        state.restartMachine(1);
+
+        state.requireRejected(NEW_UNITS, Reason.INSTRUMENT_HAS_POSITIONS);
+        state.requireApplied(
+                createFill(createId(1, "c"), STOCK, "1", "9"),
+                new PutInstrument(new Instrument(OPTION, "UNTRADED", BigDecimal.TEN)));
+        assertThat(state.getRows()).contains(createRow(STOCK, "1", "-9"));
+        state.assertCutIsRebuiltExactly();
+    }
+
+    @Test
+    void leaderUnderVersion2DoesNotLogNewUnits() {
+        assertThat(new StateFixture(2).admitCommand(NEW_UNITS)).isEmpty();
+        StateFixture state = createStateWithRetiredRow(2);
+
+        state.restartMachine(1);
+
+        assertThat(state.admitCommand(NEW_UNITS)).contains(Result.ofRejected(Reason.INSTRUMENT_HAS_POSITIONS));
+        assertThat(state.admitCommand(new PutInstrument(new Instrument(STOCK, "RENAMED", BigDecimal.ONE))))
+                .isEmpty();
+    }
+
+    @Test
+    void activationGivesRestoredAndRunningReplicasTheSameState() {
+        StateFixture running = createStateWithRetiredRow(2);
+        running.requireApplied(new Checkpoint());
+        StateFixture restored = createStateWithRetiredRow(2);
+        restored.restartMachine(1);
+
+        for (StateFixture state : List.of(running, restored)) {
+            state.requireApplied(new Genesis(new UUID(1, 2), 0, StateMachine.VERSION));
+            state.requireRejected(NEW_UNITS, Reason.INSTRUMENT_HAS_POSITIONS);
+            state.requireApplied(new Checkpoint());
+        }
+
+        assertThat(restored.checkpoints.lastEntry().getValue())
+                .isEqualTo(running.checkpoints.lastEntry().getValue());
+    }
+
+    @Test
+    void version3KeepsThePositionAtWhichVersion1Ended() {
+        StateFixture state = new StateFixture(1);
+        long position = state.requireApplied(new Genesis(new UUID(1, 2), 0, 2));
+
+        state.requireApplied(new Genesis(new UUID(1, 2), 0, 3));
+
+        assertThat(state.machine.getActivationPosition()).isEqualTo(position);
+    }
+
+    private static StateFixture createStateWithRetiredRow(int version) {
+        StateFixture state = new StateFixture(version);
+        state.requireApplied(createFill("a", "1", "5"), createFill("b", "-1", "7"));
+        state.closeDatesBefore(1);
+        state.requireApplied(new Retirement(createBackOfficeId(1, "rows"), STOCK, false, "year end"));
+        return state;
+    }
+}
