@@ -6,8 +6,10 @@ import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SourceStatistics;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +20,12 @@ import java.util.TreeSet;
 
 /** Archives the dates before a trade date and closes them. The cluster refuses to close a date with a booking that the archive lacks. */
 final class DateCloser {
-    /** Only a cluster of state machine version 1, which cannot freeze dates, needs more than two. */
+    /** Longer than a failover or a gateway's reconnection. */
+    private static final Duration IDLE_INTERVAL = Duration.ofSeconds(3);
+
+    private static final int MAX_INTERVAL_COUNT = 20;
+
+    /** A run that freezes the dates needs at most two. */
     private static final int MAX_ATTEMPT_COUNT = 20;
 
     private final JobContext context;
@@ -26,15 +33,46 @@ final class DateCloser {
     private final LocalDate tradeDate;
     private final Map<LocalDate, FillArchive> writtenArchives = new TreeMap<>();
 
+    /** The control totals of the earlier dates at the end of the last wait. */
+    private List<SourceStatistics> observedSources = List.of();
+
     DateCloser(JobContext context, Path directory, LocalDate tradeDate) {
         this.context = context;
         this.directory = directory;
         this.tradeDate = tradeDate;
     }
 
+    /**
+     * Waits until the earlier dates have received no booking for {@link #IDLE_INTERVAL}, because closing them would refuse
+     * the rest of a source's backlog permanently. Throws at the timeout unless {@code confirmed}.
+     */
+    void waitUntilIdle(boolean confirmed) {
+        for (int intervalCount = 0; ; intervalCount++) {
+            List<SourceStatistics> sources = context.readSummary().sources().stream()
+                    .filter(source -> source.tradeDate().isBefore(tradeDate))
+                    .toList();
+            List<String> activeSources = sources.stream()
+                    .filter(source -> !observedSources.contains(source))
+                    .map(source -> "source " + source.source() + " for " + source.tradeDate())
+                    .toList();
+            observedSources = sources;
+            if (activeSources.isEmpty() || (confirmed && intervalCount == MAX_INTERVAL_COUNT)) {
+                return;
+            }
+            if (intervalCount == MAX_INTERVAL_COUNT) {
+                throw new EndOfDayException("cannot close the dates before " + tradeDate + ": "
+                        + Reason.ARCHIVE_INCOMPLETE.getLabel() + ": bookings still arrive from "
+                        + String.join(", ", activeSources)
+                        + "; run eod again when they have ended, or pass --confirm to refuse the rest permanently");
+            }
+            context.sleeper().accept(IDLE_INTERVAL);
+        }
+    }
+
     /** Returns the cluster's answer to the last attempt. */
     Result closeEarlierDates(boolean confirmed) throws IOException {
         for (int attempt = 1; ; attempt++) {
+            waitUntilIdle(confirmed);
             LedgerSummary summary = context.readSummary();
             List<Path> files = new ArrayList<>();
             for (OpenDate date : OpenDate.groupSources(summary.sources(), tradeDate::isAfter)) {
@@ -48,7 +86,8 @@ final class DateCloser {
 
                 return result;
             }
-            if (attempt == 1) {
+            if (attempt == 1 && confirmed) {
+                waitUntilIdle(confirmed);
                 boolean isFrozen = context.submitCommand(new FreezeDates(tradeDate, confirmed))
                         .isSuccess();
                 context.onWarning()

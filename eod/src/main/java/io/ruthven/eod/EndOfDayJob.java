@@ -45,13 +45,14 @@ public final class EndOfDayJob {
     public Manifest run() throws IOException {
         try (DirectoryLock lock = DirectoryLock.acquire(request.outputDirectory())) {
             Extract extract = new Extract(lock.getDirectory(), tradeDate);
+            DateCloser closer = new DateCloser(context, lock.getDirectory(), tradeDate);
+            closer.waitUntilIdle(request.hasOption(Option.CONFIRM));
             CutInfo pinnedCut = pinCut();
             EndOfDay endOfDay = getEndOfDay(pinnedCut);
             Manifest manifest;
             try (Cut cut = context.downloadCut(pinnedCut.position())) {
                 manifest = extract.writeCut(context, cut, endOfDay);
             }
-            DateCloser closer = new DateCloser(context, lock.getDirectory(), tradeDate);
             Result closing = closer.closeEarlierDates(request.hasOption(Option.CONFIRM));
             requireSuccess(closing, "close the dates before " + tradeDate);
             closer.addArchives(manifest, closing.position());

@@ -13,7 +13,7 @@ public record EndOfDayRequest(LocalDate tradeDate, Path outputDirectory, String 
     public enum Option {
         /** Pins a new revision even if the date has one. */
         RESTATE,
-        /** Accepts a date without fills, and closing more than one open date. */
+        /** Accepts a date without fills, closing more than one open date, and freezing dates that still receive fills. */
         CONFIRM,
         /** Retires no expired instrument. */
         KEEP_EXPIRED,

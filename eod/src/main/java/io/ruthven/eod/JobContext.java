@@ -9,10 +9,12 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -25,6 +27,7 @@ import java.util.function.LongFunction;
  * @param workers converts and verifies pages of history in parallel
  * @param progressFactory given the unit of a long step, returns the receiver of its growing count
  * @param onWarning receives what the operator should know about a run that succeeds
+ * @param sleeper blocks for a duration, during which the job observes whether bookings still arrive
  */
 public record JobContext(
         RuthvenClient client,
@@ -32,7 +35,31 @@ public record JobContext(
         Executor workers,
         Awaiter awaiter,
         Function<String, LongConsumer> progressFactory,
-        Consumer<String> onWarning) {
+        Consumer<String> onWarning,
+        Consumer<Duration> sleeper) {
+    /** Sleeps only with {@link Awaiter#BLOCKING}, because any other {@code awaiter} runs in virtual time. */
+    public JobContext(
+            RuthvenClient client,
+            LongFunction<CompletableFuture<Cut>> cutReader,
+            Executor workers,
+            Awaiter awaiter,
+            Function<String, LongConsumer> progressFactory,
+            Consumer<String> onWarning) {
+        this(
+                client,
+                cutReader,
+                workers,
+                awaiter,
+                progressFactory,
+                onWarning,
+                awaiter.equals(Awaiter.BLOCKING) ? JobContext::sleepFor : duration -> {});
+    }
+
+    private static void sleepFor(Duration duration) {
+        new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, duration.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+    }
 
     /** Returns a context that blocks the calling thread and computes on the common pool. */
     public static JobContext of(

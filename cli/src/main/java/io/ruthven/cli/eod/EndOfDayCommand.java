@@ -41,7 +41,10 @@ public final class EndOfDayCommand extends ClientCommand {
     @Option(names = "--restate", description = "Pin a new revision of this date's cut. Earlier revisions are kept.")
     private boolean restate;
 
-    @Option(names = "--confirm", description = "Accept a date without fills, or closing more than one open date.")
+    @Option(
+            names = "--confirm",
+            description =
+                    "Accept a date without fills, or closing several open dates or one that still receives fills.")
     private boolean confirmed;
 
     @Option(names = "--keep-expired", description = "Do not retire expired instruments.")

@@ -63,6 +63,56 @@ class EndOfDayJobTest {
     }
 
     @Test
+    void refusesNoFillOfAnActiveSourceWithoutConfirmation() throws IOException {
+        startCluster(2);
+        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
+        List<Reason> reasons = new ArrayList<>();
+
+        runJob(2, "out", () -> {
+            if (reasons.size() < 2) {
+                reasons.add(client.submit(createFill(1, "late-" + reasons.size(), 4))
+                        .join()
+                        .reason());
+            }
+        });
+
+        assertThat(reasons).containsExactly(Reason.NONE, Reason.NONE);
+        assertThat(readArchive("out", 1)).containsExactly("a", "late-0", "late-1");
+    }
+
+    @Test
+    void pinsAndClosesNothingUntilEarlierDatesAreIdle() throws IOException {
+        startCluster(2);
+        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 1));
+        AtomicInteger remainingCount = new AtomicInteger(25);
+        JobContext defaults = JobContext.of(client, unit -> count -> {}, warning -> {});
+        JobContext context = new JobContext(
+                client,
+                defaults.cutReader(),
+                defaults.workers(),
+                defaults.awaiter(),
+                defaults.progressFactory(),
+                defaults.onWarning(),
+                duration -> {
+                    if (remainingCount.get() > 0) {
+                        applyCommands(client, createFill(1, "late-" + remainingCount.getAndDecrement(), 1));
+                    }
+                });
+        EndOfDayJob job =
+                new EndOfDayJob(context, new EndOfDayRequest(getDate(2), directory.resolve("out"), "", Set.of()));
+
+        assertThatThrownBy(job::run)
+                .hasMessageContaining("source 7 for 2026-03-01")
+                .hasMessageContaining("--confirm");
+        assertThat(client.getSummary().join().value().endOfDayCuts()).isEmpty();
+        job.run();
+
+        assertThat(readArchive("out", 1)).hasSize(26);
+        assertThat(readColumns(directory.resolve("out/positions.csv"), "quantity"))
+                .containsExactly("27");
+    }
+
+    @Test
     void freezesADateWhoseFillsKeepArriving() throws IOException {
         startCluster(2);
         applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
@@ -73,7 +123,8 @@ class EndOfDayJobTest {
                 "out",
                 () -> reasons.add(client.submit(createFill(1, "late-" + reasons.size(), 4))
                         .join()
-                        .reason()));
+                        .reason()),
+                Option.CONFIRM);
 
         assertThat(reasons).containsExactly(Reason.NONE, Reason.DATE_CLOSED);
         assertThat(readArchive("out", 1)).containsExactly("a", "late-0");
@@ -134,7 +185,8 @@ class EndOfDayJobTest {
         assertThat(readArchive("first", 1)).containsExactly("a", "late").isEqualTo(readArchive("second", 1));
 
         // Stops after the freeze. The next day's run archives the frozen date.
-        assertThatThrownBy(() -> runJob(3, "stopped", () -> applyCommands(client, createFill(2, "late", 1))))
+        assertThatThrownBy(() ->
+                        runJob(3, "stopped", () -> applyCommands(client, createFill(2, "late", 1)), Option.CONFIRM))
                 .isInstanceOf(AssertionError.class);
         applyCommands(client, createFill(4, "d", 4));
         assertThat(runJob(4, "next").getClosedDates()).containsExactly(getDate(2), getDate(3));
