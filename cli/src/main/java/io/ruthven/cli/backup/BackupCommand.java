@@ -102,19 +102,22 @@ public final class BackupCommand extends BaseCommand {
 
     private void checkOutputDirectory() throws IOException {
         if (Files.exists(outputDirectory)) {
-            // A backup creates its lock file first, so without one even a familiar name belongs to the user.
-            Set<String> acceptedNames =
-                    Files.exists(outputDirectory.resolve("lock")) ? OWN_ENTRIES : Set.of("lost+found");
             try (Stream<Path> entries = Files.list(outputDirectory)) {
                 Optional<String> foreignName = entries.map(
                                 entry -> entry.getFileName().toString())
-                        .filter(name -> !acceptedNames.contains(name) && !name.startsWith("."))
+                        .filter(name -> !OWN_ENTRIES.contains(name) && !name.startsWith("."))
                         .sorted()
                         .findFirst();
                 if (foreignName.isPresent()) {
                     throw new UsageException("--output-directory " + outputDirectory + " already holds "
                             + foreignName.get() + "; a backup never replaces data");
                 }
+            }
+            // A backup empties its scratch directory, and creates the lock file before that directory.
+            if (Files.exists(outputDirectory.resolve(SealedFileNames.SCRATCH))
+                    && !Files.isRegularFile(outputDirectory.resolve("lock"))) {
+                throw new UsageException("--output-directory " + outputDirectory + " already holds "
+                        + SealedFileNames.SCRATCH + ", which no backup created; a backup never replaces data");
             }
         }
     }
@@ -148,8 +151,7 @@ public final class BackupCommand extends BaseCommand {
             }
             for (int count = 0; count < MAX_DOWNLOAD_COUNT; count++) {
                 Backup backup = downloadBackup(client, learnerIds, directory, checkpoint.position());
-                if (backup.deleteCorruptFiles(
-                        previous == null ? file -> true : previous.selectFilesToVerify(outputDirectory))) {
+                if (backup.deleteCorruptFiles()) {
                     return completeBackup(backup);
                 }
             }

@@ -16,7 +16,6 @@ import io.ruthven.storage.log.LogReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -87,8 +86,7 @@ public final class RestoreCommand extends BaseCommand {
                 throw new CommandFailedException("the files in " + backupDirectory
                         + " do not match the checksum, cluster or sources in " + BackupManifest.FILE_NAME);
             }
-            Files.createDirectories(
-                    marker, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            DiskDirectory.createDirectories(marker.toAbsolutePath());
             targets.directories.forEach((id, directory) -> {
                 try (DataDirectory target = DiskDirectory.open(directory)) {
                     backup.restoreReplica(target, id, targets.voterIds, clusterId);
@@ -99,6 +97,9 @@ public final class RestoreCommand extends BaseCommand {
             LocalCluster.create(localDirectory, localSettings);
         }
         Files.delete(marker);
+        DiskDirectory.syncDirectory(root);
+        printMessage("resend every source's bookings from the start of each trade date that is open in the backup,"
+                + " and all later dates; a fill that was sent before last_fill_id can be absent too");
         printResult(new JsonObject()
                 .put("cluster_id", clusterId)
                 .put("previous_cluster_id", manifest.summary().clusterId())

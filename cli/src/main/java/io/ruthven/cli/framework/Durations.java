@@ -25,8 +25,8 @@ public final class Durations {
                     "'" + text + "' is not a duration; expected a number and a unit (us, ms, s, m, h, d), such as 5s");
         }
         if (text.endsWith("M")) {
-            throw new TypeConversionException(
-                    "'" + text + "' may mean minutes or months; write m for minutes, or a number of days such as 180d");
+            throw new TypeConversionException("the unit M in '" + text
+                    + "' could mean months or minutes; use d for days, such as 180d, or m for minutes");
         }
         TimeUnit unit = switch (matcher.group(2)) {
             case "us" -> TimeUnit.MICROSECONDS;

@@ -239,4 +239,34 @@ class BackupRestoreTest {
                         .asString())
                 .isEqualTo("4330");
     }
+
+    @Test
+    void refusesForeignScratchDirectory() throws IOException {
+        Path report = Files.writeString(
+                Files.createDirectory(directory.resolve("scratch")).resolve("report.csv"), "1");
+        CommandResult.runCommand(
+                        "backup",
+                        "--data-directory",
+                        original.resolve("cluster/replica-1"),
+                        "--output-directory",
+                        directory)
+                .assertExitStatus(2);
+        assertThat(report).hasContent("1");
+    }
+
+    @Test
+    void refusesRetentionWithAmbiguousUnit() {
+        assertThat(CommandResult.runCommand("cut", "retention", "6M")
+                        .assertExitStatus(2)
+                        .err())
+                .contains("months or minutes");
+    }
+
+    @Test
+    void printsResendRule() {
+        assertThat(CommandResult.runCommand("restore", backup, "--directory", directory, "--replicas", 1)
+                        .assertExitStatus(0)
+                        .err())
+                .contains("from the start of each trade date");
+    }
 }

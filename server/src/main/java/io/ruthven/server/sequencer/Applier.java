@@ -146,7 +146,6 @@ final class Applier {
         if (entry.type() == EntryType.COMMAND) {
             EntryPayload.beginEntry(getState(), entry);
         }
-        getState().beginSharedCuts();
         List<SubmittedBatch> ownBatches = proposals.decideEntry(entry);
         if (ownBatches.isEmpty()) {
             getPreparer().applyEntry(entry);

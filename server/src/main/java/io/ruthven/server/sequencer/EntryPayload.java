@@ -39,6 +39,7 @@ public final class EntryPayload {
         byte[] payload = entry.payload();
         state.beginEntry(entry.term(), readTimestampMicros(payload));
         state.getClients().beginEntry(payload, findSequenceRanges(payload), state.getPosition() + 1);
+        state.beginSharedCuts();
     }
 
     public static void readSections(byte[] payload, SectionHandler handler) {

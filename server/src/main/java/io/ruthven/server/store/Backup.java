@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +43,11 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
                 .toList();
     }
 
-    /** Reads the selected files back, and deletes those that are corrupt. Returns whether all were intact. */
-    public boolean deleteCorruptFiles(Predicate<SealedFileInfo> selection) {
+    /** Reads all files back, and deletes those that are corrupt. Returns whether all were intact. */
+    public boolean deleteCorruptFiles() {
         boolean areAllIntact = true;
         try {
-            for (SealedFileInfo file : listFiles().stream().filter(selection).toList()) {
+            for (SealedFileInfo file : listFiles()) {
                 try {
                     verifyFile(file);
                 } catch (CorruptFileException e) {

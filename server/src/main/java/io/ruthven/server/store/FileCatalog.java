@@ -80,7 +80,7 @@ final class FileCatalog {
     long findNewestCheckpoint() {
         long maxPosition = getMaxInstalledPosition();
         return directory.listFiles(SealedFileNames.CHECKPOINTS).stream()
-                .filter(name -> !coldFiles.needsFileList(name))
+                .filter(name -> SealedFileNames.isSealedName(name) && !coldFiles.needsFileList(name))
                 .sorted(Comparator.reverseOrder())
                 .filter(this::isUsable)
                 .mapToLong(SealedFileNames::parseNumber)

@@ -301,4 +301,14 @@ class StateStoreTest {
         assertThat(replica.applyCommands(StoreFixture.createCommands(2))).containsOnly(Status.DUPLICATE);
         assertThat(replica.applyCommands(StoreFixture.createCommands(39))).containsOnly(Status.DUPLICATE);
     }
+
+    @Test
+    void ignoresStrayFileAmongCheckpoints() {
+        StoreFixture replica = createAtIndex(40);
+        replica.directory.createFile("scratch/stray").close();
+        replica.directory.renameFile("scratch/stray", getNewestCheckpointName() + ".bak");
+        replica.restart();
+        assertThat(replica.appliedIndex).isEqualTo(40);
+        assertConverges(replica);
+    }
 }

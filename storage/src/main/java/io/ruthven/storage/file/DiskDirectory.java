@@ -220,7 +220,8 @@ public final class DiskDirectory implements DataDirectory {
         createDirectories(directory);
     }
 
-    private static void createDirectories(Path directory) throws IOException {
+    /** Durably creates the absolute path {@code directory} and its missing parents, accessible only to their owner. */
+    public static void createDirectories(Path directory) throws IOException {
         if (!Files.isDirectory(directory)) {
             createDirectories(getParent(directory));
             Files.createDirectories(directory, PRIVATE_DIRECTORY);
@@ -228,7 +229,8 @@ public final class DiskDirectory implements DataDirectory {
         }
     }
 
-    private static void syncDirectory(Path directory) throws IOException {
+    /** Makes the creation and deletion of the entries of {@code directory} durable. */
+    public static void syncDirectory(Path directory) throws IOException {
         try (FileChannel channel = FileChannel.open(directory, READ)) {
             channel.force(true);
         }

@@ -7,6 +7,7 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.sealed.Blocks;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable range of a segment's blocks in memory, which converts between blocks and batches. Not thread-safe. */
@@ -18,6 +19,7 @@ final class BlockBuffer {
 
     private final ByteWriter content = new ByteWriter();
     private final ByteWriter blocks = new ByteWriter();
+    private final BitSet unreadableBlocks = new BitSet();
     private long sequence;
     private String fileName = "";
     private int firstBlock;
@@ -49,10 +51,17 @@ final class BlockBuffer {
         this.fileName = segment.getName();
         this.firstBlock = firstBlock;
         this.endBlock = (int) Math.min(blockLimit, segment.file().getSize() / BLOCK_BYTES);
+        unreadableBlocks.clear();
         if (endBlock > firstBlock) {
             int length = Math.multiplyExact(endBlock - firstBlock, BLOCK_BYTES);
             blocks.reserve(length);
-            segment.file().readOrZero((long) firstBlock * BLOCK_BYTES, blocks.getArray(), 0, length);
+            segment.file()
+                    .readOrZero(
+                            (long) firstBlock * BLOCK_BYTES,
+                            blocks.getArray(),
+                            0,
+                            length,
+                            blockIndex -> unreadableBlocks.set((int) blockIndex));
         }
     }
 
@@ -102,6 +111,14 @@ final class BlockBuffer {
             }
         }
         return false;
+    }
+
+    /** Returns whether a read error hides all or part of a batch that may start at {@code blockIndex}. */
+    boolean isBatchUnreadable(int blockIndex) {
+        BlockHeader header = decodeHeader(blockIndex);
+        return !unreadableBlocks
+                .get(blockIndex, blockIndex + (header == null ? 1 : header.blockCount()))
+                .isEmpty();
     }
 
     private int getOffset(int blockIndex) {

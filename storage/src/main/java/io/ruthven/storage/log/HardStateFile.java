@@ -33,6 +33,7 @@ final class HardStateFile {
     private int formatVersion = 1;
     private @Nullable HardState hardState;
     private long compactedIndex;
+    private long usedSequence = BlockHeader.NO_SEGMENT;
 
     HardStateFile(DataDirectory directory) {
         if (directory.hasFile(NAME)) {
@@ -69,13 +70,26 @@ final class HardStateFile {
         }
     }
 
+    /** Returns the newest segment that is known to have held a synced batch, or {@link BlockHeader#NO_SEGMENT}. */
+    long getUsedSequence() {
+        return usedSequence;
+    }
+
+    /** Without a hard state, {@code sequence} becomes durable with the first one. */
+    synchronized void saveUsedSequence(long sequence) {
+        usedSequence = sequence;
+        if (hardState != null) {
+            saveHardState(hardState, formatVersion);
+        }
+    }
+
     /** A release that does not support {@code newFormatVersion} refuses the data directory from then on. */
     synchronized void saveHardState(HardState newHardState, int newFormatVersion) {
         formatVersion = newFormatVersion;
         long nextGeneration = generation + 1;
         ByteWriter writer = new ByteWriter().writeLong(nextGeneration);
         newHardState.encode(writer);
-        writer.writeLong(compactedIndex);
+        writer.writeLong(compactedIndex).writeLong(usedSequence);
         long firstBlock = nextGeneration % 2 * COPY_COUNT;
         for (int i = 0; i < COPY_COUNT; i++) {
             System.arraycopy(writer.getArray(), 0, buffer, i * BLOCK_BYTES, writer.getLength());
@@ -118,6 +132,7 @@ final class HardStateFile {
                 formatVersion = Blocks.getFormatVersion(buffer, offset);
                 hardState = HardState.decode(reader);
                 compactedIndex = reader.hasRemaining() ? reader.readLong() : UNKNOWN_INDEX;
+                usedSequence = reader.hasRemaining() ? reader.readLong() : BlockHeader.NO_SEGMENT;
             }
         }
     }

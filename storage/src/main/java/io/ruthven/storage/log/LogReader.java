@@ -17,8 +17,10 @@ public final class LogReader {
     private final @Nullable HardState hardState;
 
     public LogReader(DataDirectory directory) {
-        hardState = directory.hasFile(HardStateFile.NAME) ? new HardStateFile(directory).getHardState() : null;
-        corruption = new LogRecovery(directory, termIndex, extentIndex).getCorruption();
+        HardStateFile file = directory.hasFile(HardStateFile.NAME) ? new HardStateFile(directory) : null;
+        hardState = file == null ? null : file.getHardState();
+        long usedSequence = file == null ? BlockHeader.NO_SEGMENT : file.getUsedSequence();
+        corruption = new LogRecovery(directory, usedSequence, termIndex, extentIndex).getCorruption();
     }
 
     public @Nullable HardState getHardState() {

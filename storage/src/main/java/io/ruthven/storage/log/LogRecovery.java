@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the longest valid prefix of the log, without modifying a file. A batch is written only after the previous one
- * is synced, so an invalid batch is a torn tail if no later batch exists, and corruption otherwise.
+ * is synced, so an invalid batch is a torn tail if it is readable and no later batch exists, and corruption otherwise.
  */
 final class LogRecovery {
     private final List<Segment> segments = new ArrayList<>();
@@ -32,8 +32,12 @@ final class LogRecovery {
     private int tailBlockCount;
     private @Nullable String corruption;
 
-    /** Scans {@code directory} and adds the valid batches to the two empty indexes. */
-    LogRecovery(DataDirectory directory, TermIndex termIndex, ExtentIndex extentIndex) {
+    /**
+     * Scans {@code directory} and adds the valid batches to the two empty indexes.
+     *
+     * @param usedSequence a segment that is known to have held a synced batch, or {@link BlockHeader#NO_SEGMENT}
+     */
+    LogRecovery(DataDirectory directory, long usedSequence, TermIndex termIndex, ExtentIndex extentIndex) {
         this.termIndex = termIndex;
         this.extentIndex = extentIndex;
         for (String name : directory.listFiles(Segment.SUBDIRECTORY)) {
@@ -46,6 +50,9 @@ final class LogRecovery {
             corruption = "every log segment is missing";
         } else {
             replaySegments();
+        }
+        if (corruption == null && getTailSequence() < usedSequence) {
+            corruption = "log segment " + usedSequence + " is missing or has lost its entries";
         }
     }
 
@@ -72,6 +79,11 @@ final class LogRecovery {
     @Nullable
     Segment getTailSegment() {
         return liveEnd > liveStart ? segments.get(liveEnd - 1) : null;
+    }
+
+    long getTailSequence() {
+        Segment tail = getTailSegment();
+        return tail == null ? BlockHeader.NO_SEGMENT : tail.sequence();
     }
 
     /** Includes the JOINs that a later batch has replaced. */
@@ -133,6 +145,7 @@ final class LogRecovery {
             if (blockCount == 0 || blockCount != blockLimit) {
                 // An intact batch that does not continue the log is stale, or follows a stale one.
                 if (buffer.decodeBatch(blockCount) != null
+                        || buffer.isBatchUnreadable(blockCount)
                         || buffer.hasBatchAfter(blockCount)
                         || hasUsedSegmentAfter(i)) {
                     corruption = "the log is unreadable from block " + blockCount + " of " + segment.getName();

@@ -147,6 +147,10 @@ final class LogWriter {
         if (!isSegmentPresent.getAsBoolean()) {
             throw new CorruptFileException(target.getName(), DELETED_FILE_PROBLEM);
         }
+        if (blockCount == 0) {
+            // No later segment refers to this one yet, so nothing else would reveal its loss.
+            hardStateFile.saveUsedSequence(target.sequence());
+        }
         if (blockCount == 0 && previousSequence == BlockHeader.NO_SEGMENT) {
             extentIndex.removeAllSegments(allocator::releaseSegments);
         }

@@ -54,7 +54,7 @@ public final class SegmentedLog implements RaftLog {
         extentIndex = new ExtentIndex(settings);
         this.executors = executors;
         hardStateFile = new HardStateFile(directory);
-        LogRecovery recovery = new LogRecovery(directory, termIndex, extentIndex);
+        LogRecovery recovery = new LogRecovery(directory, hardStateFile.getUsedSequence(), termIndex, extentIndex);
         verifyBase(recovery, checkpoints);
         recoveredJoinIndexes = recovery.getJoinIndexes();
         hardState = hardStateFile.getHardState();
@@ -66,6 +66,9 @@ public final class SegmentedLog implements RaftLog {
                     termIndex.getLastIndex());
             hardState = hardState.withDamaged(true);
             hardStateFile.saveHardState(hardState, formatVersion);
+        }
+        if (recovery.getTailSequence() != hardStateFile.getUsedSequence()) {
+            hardStateFile.saveUsedSequence(recovery.getTailSequence());
         }
         allocator = new SegmentAllocator(directory, settings, executors.allocator(), pacer, recovery);
         writer = new LogWriter(directory, settings, executors, hardStateFile, allocator, extentIndex);

@@ -1,0 +1,5 @@
+# An offline backup split shared cuts
+
+A model tester of the operator's tools found it: `operator/offline-backup-splits-shared-cuts` and
+`operator/offline-backup-past-cut-stops-replicas`. Only the replica's apply loop called `beginSharedCuts`, so the backup's replay
+gave requests other cuts. The call is now in `EntryPayload.beginEntry`, which both use. No cost. The project has no test for it yet.
