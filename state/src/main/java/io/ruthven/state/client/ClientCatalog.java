@@ -19,7 +19,7 @@ public final class ClientCatalog {
     public static final int MIN_VERSION = 2;
 
     /** From this version on, the logged client IDs are bound to their principals. */
-    public static final int MIN_BOUND_ID_VERSION = 2;
+    public static final int MIN_BOUND_ID_VERSION = 3;
 
     /** Above this, the least recently active clients lose their results, and their retries are unknown. */
     static final int MAX_RANGE_COUNT = 1 << 16;
