@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -48,8 +49,13 @@ public record BrokerStatement(List<Line> lines) {
             String instrument,
             BigDecimal quantity,
             @Nullable BigDecimal cash) {
-        private List<String> getNames() {
-            return List.of(account, instrument);
+        /** Equal for the lines of one position: the resolved IDs, or else the names in one letter case. */
+        List<Object> getPositionKey() {
+            return List.of(selectIdentifier(accountId, account), selectIdentifier(instrumentId, instrument));
+        }
+
+        private static Object selectIdentifier(int id, String name) {
+            return id == ReferenceIndex.UNKNOWN ? name.toLowerCase(Locale.ROOT) : Integer.valueOf(id);
         }
 
         long getKey() {
@@ -79,9 +85,14 @@ public record BrokerStatement(List<Line> lines) {
             List<Line> lines = new ArrayList<>();
             List<Line> lots = new ArrayList<>();
             while (input.nextRow()) {
-                BigDecimal quantity = netQuantity.isPresent()
-                        ? readNetQuantity(netQuantity, side)
-                        : readSide(longQuantity, 1).add(readSide(shortQuantity, -1));
+                BigDecimal sideTotal = readSide(longQuantity, 1).add(readSide(shortQuantity, -1));
+                BigDecimal quantity = netQuantity.isPresent() ? readNetQuantity(netQuantity, side) : sideTotal;
+                // With one of the two columns, zero says nothing about the other side.
+                boolean statesSides = sideTotal.signum() != 0 || (!longQuantity.isEmpty() && !shortQuantity.isEmpty());
+                if (statesSides && quantity.compareTo(sideTotal) != 0) {
+                    throw netQuantity.createError("long minus short is " + sideTotal.toPlainString()
+                            + "; correct or remove the quantity column");
+                }
                 List<Line> target = !detail.isEmpty() && detail.getChoice(IS_LOT) ? lots : lines;
                 target.add(new Line(
                         accounts.findId(account),
@@ -92,8 +103,11 @@ public record BrokerStatement(List<Line> lines) {
                         cash.isEmpty() ? null : cash.getDecimal()));
             }
             // A summary row repeats the total of its lots.
-            Set<List<String>> summarized = lines.stream().map(Line::getNames).collect(Collectors.toSet());
-            lots.stream().filter(lot -> !summarized.contains(lot.getNames())).forEach(lines::add);
+            Set<List<Object>> summarized =
+                    lines.stream().map(Line::getPositionKey).collect(Collectors.toSet());
+            lots.stream()
+                    .filter(lot -> !summarized.contains(lot.getPositionKey()))
+                    .forEach(lines::add);
             return new BrokerStatement(lines);
         }
     }

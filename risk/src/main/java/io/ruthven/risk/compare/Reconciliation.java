@@ -9,6 +9,7 @@ import io.ruthven.risk.compare.BrokerStatement.Line;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -113,7 +114,11 @@ public record Reconciliation(long matchedCount, List<Break> breaks) {
         }
 
         List<Line> unmatchedLines = new ArrayList<>(brokerPositions.values());
-        statement.lines().stream().filter(line -> !names.definesBoth(line)).forEach(unmatchedLines::add);
+        unmatchedLines.addAll(statement.lines().stream()
+                .filter(line -> !names.definesBoth(line))
+                .collect(Collectors.toMap(
+                        Line::getPositionKey, line -> line, Reconciliation::addLines, LinkedHashMap::new))
+                .values());
         for (Line line : unmatchedLines) {
             if (line.quantity().signum() != 0 || !matchesCash(line, BigDecimal.ZERO)) {
                 breaks.add(names.createBreak(line, BigDecimal.ZERO, BigDecimal.ZERO));

@@ -70,6 +70,30 @@ class ComparisonTest {
     }
 
     @Test
+    void quantityMustAgreeWithLongAndShort() throws IOException {
+        for (String csv : new String[] {
+            "account,symbol,long,short,quantity\n3,IBM,0,5,5\n", "account,symbol,short,quantity\n3,IBM,5,5\n"
+        }) {
+            assertThatThrownBy(() -> reconcileCsv(csv, true)).hasMessageContaining("long minus short is -5");
+        }
+        assertThat(reconcileCsv("account,symbol,long,short,quantity\n3,IBM,7,2,5\n", true)
+                        .breaks())
+                .isEmpty();
+    }
+
+    @Test
+    void linesOfOnePositionMayDifferInSpelling() throws IOException {
+        String csv = """
+                account,symbol,quantity,level_of_detail
+                account-3,IBM,5,SUMMARY
+                ACCOUNT-3,ibm,5,LOT
+                account-3,OTHER,5,SUMMARY
+                account-3,other,-5,SUMMARY
+                """;
+        assertThat(reconcileCsv(csv, true).breaks()).isEmpty();
+    }
+
+    @Test
     void comparesCashWhereTheStatementHasIt() throws IOException {
         String csv =
                 "account,symbol,quantity,cash\n1,IBM,60,-600\n1,IBM,40,-400\n1,BTC,-0.5,\n2,IBM,0,8\n3,IBM,5,-51\n";
