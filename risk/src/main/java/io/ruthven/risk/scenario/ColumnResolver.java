@@ -26,6 +26,11 @@ final class ColumnResolver {
     /** A column that serves as a proxy has the splits of the instrument that it is named after. */
     private final Map<Integer, SplitHistory> splitsByPriceColumn = new HashMap<>();
 
+    /** The splits of the first split instrument that uses a column which is named after no instrument. */
+    private final Map<Integer, SplitHistory> splitsByVendorColumn = new HashMap<>();
+
+    private final Set<String> symbolsIgnoringCase = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+
     /** Throws {@link MissingDataException} if an override names no instrument, since a misspelt one has no effect. */
     ColumnResolver(MarketData marketData, List<Instrument> instruments, SplitHistory splits) {
         this.marketData = marketData;
@@ -35,6 +40,7 @@ final class ColumnResolver {
                 .forEach((id, entries) -> splitsByInstrumentId.put(id, new SplitHistory(true, entries)));
         splits.unlistedIds().forEach(id -> splitsByInstrumentId.put(id, SplitHistory.UNKNOWN));
         marketData.models.bySymbol().keySet().forEach(symbol -> modelSymbolsIgnoringCase.put(symbol, symbol));
+        symbolsIgnoringCase.addAll(instrumentsBySymbol.keySet());
         Set<Integer> undefinedIds =
                 new TreeSet<>(marketData.models.byInstrumentId().keySet());
         for (Instrument instrument : instruments) {
@@ -45,6 +51,11 @@ final class ColumnResolver {
                         ? getColumnName(instrument, findModel(instrument))
                         : instrument.symbol();
                 findColumn(marketData.prices, columnName).ifPresent(column -> splitsByPriceColumn.put(column, history));
+                String proxy = findModel(instrument).proxy();
+                if (!proxy.isEmpty() && !symbolsIgnoringCase.contains(proxy)) {
+                    findColumn(marketData.prices, proxy)
+                            .ifPresent(column -> splitsByVendorColumn.putIfAbsent(column, history));
+                }
             }
         }
         if (!undefinedIds.isEmpty()) {
@@ -84,10 +95,15 @@ final class ColumnResolver {
         int column = findColumn(marketData.prices, columnName)
                 .orElseThrow(() -> marketData.prices.createError("no column " + columnName));
         return new SeriesKey(
-                model.absolute() ? Method.ABSOLUTE : Method.RELATIVE,
-                column,
-                model,
-                splitsByPriceColumn.getOrDefault(column, defaultSplits));
+                model.absolute() ? Method.ABSOLUTE : Method.RELATIVE, column, model, findSplits(instrument, column));
+    }
+
+    /** A column under a vendor's name may be the instrument's own history, so its own splits take precedence there. */
+    private SplitHistory findSplits(Instrument instrument, int column) {
+        SplitHistory vendorSplits = splitsByVendorColumn.get(column);
+        return vendorSplits == null
+                ? splitsByPriceColumn.getOrDefault(column, defaultSplits)
+                : splitsByInstrumentId.getOrDefault(instrument.id(), vendorSplits);
     }
 
     private static String getColumnName(Instrument instrument, InstrumentModel model) {

@@ -71,6 +71,22 @@ class PriceHistoryTest {
     }
 
     @Test
+    void vendorColumnHasTheSplitsOfTheInstrumentThatUsesIt() throws IOException {
+        splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, EX_DATE, 2, 1)));
+        String prices = UNADJUSTED.replace("A", "A.N");
+        assertScenarios(prices, "symbol,proxy\nA,A.N\n", -2, 0);
+        assertScenarios(prices, "symbol,proxy,price_change,split_adjusted\nA,A.N,absolute,no\n", -2, 0);
+
+        book.addRow(1, book.addStock("NEW", "50"), "1", "0");
+        assertScenarios(prices, "symbol,proxy\nA,A.N\nNEW,A.N\n", -3, 0);
+        assertScenarios(
+                "date,INDEX\n2024-01-01,100\n2024-01-02,98\n2024-01-03,98\n",
+                "symbol,proxy\nA,INDEX\nNEW,INDEX\n",
+                -3,
+                0);
+    }
+
+    @Test
     void refusesToGuessAtUnknownOrSmallSplits() throws IOException {
         splits = SplitHistory.UNKNOWN;
         assertIncomplete("date,A\n2024-01-01,100\n2024-01-02,95\n2024-01-03,95\n", "no list of splits");
