@@ -113,9 +113,8 @@ final class DateCloser {
         for (LocalDate date : dates.headSet(tradeDate)) {
             FillArchive archive = writtenArchives.getOrDefault(date, openArchive(date));
             boolean isListed = manifest.getClosedDates().contains(date);
-            if (isListed && !manifest.matchesFile(archive.getFile())) {
-                throw new EndOfDayException("archive " + archive.getFile()
-                        + " is missing or does not match its checksum in the manifest; restore it");
+            if (isListed) {
+                manifest.requireIntactArchive(archive.getFile());
             }
             if (isListed || archive.tryCompleteTo(closingPosition)) {
                 closedDates.add(date);

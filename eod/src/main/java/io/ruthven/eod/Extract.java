@@ -132,6 +132,10 @@ public final class Extract {
         if (existing == null) {
             requireNoForeignFiles(cut);
         } else if (existing.getRevision() < endOfDay.revision()) {
+            // The new manifest takes the archives' checksums from the files.
+            for (LocalDate date : existing.getClosedDates()) {
+                existing.requireIntactArchive(FillArchive.resolveFile(directory, date));
+            }
             moveToSubdirectory(existing, "revision-" + existing.getRevision(), REVISION_FILE_NAMES);
         } else if (!existing.getClusterId().equals(cut.getHeader().clusterId().toString())) {
             String name = "cluster-" + existing.getClusterId();

@@ -46,7 +46,7 @@ final class FillArchive {
 
     FillArchive(JobContext context, Path directory, LocalDate tradeDate) {
         this.context = context;
-        this.file = directory.resolve("fills-" + tradeDate + ".csv.gz");
+        this.file = resolveFile(directory, tradeDate);
         this.tradeDate = tradeDate;
     }
 
@@ -58,6 +58,10 @@ final class FillArchive {
                     .map(name -> LocalDate.parse(name.group(1)))
                     .toList();
         }
+    }
+
+    static Path resolveFile(Path directory, LocalDate tradeDate) {
+        return directory.resolve("fills-" + tradeDate + ".csv.gz");
     }
 
     Path getFile() {

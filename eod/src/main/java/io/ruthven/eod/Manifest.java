@@ -116,6 +116,13 @@ public final class Manifest {
                 && json.path(FILES).path(getName(file)).asString().equals(FileChecksums.computeSha256(List.of(file)));
     }
 
+    void requireIntactArchive(Path file) throws IOException {
+        if (!matchesFile(file)) {
+            throw new EndOfDayException(
+                    "archive " + file + " is missing or does not match its checksum in the manifest; restore it");
+        }
+    }
+
     void addFile(Path file) throws IOException {
         json.withObjectProperty(FILES).put(getName(file), FileChecksums.computeSha256(List.of(file)));
     }

@@ -126,9 +126,10 @@ final class BaselineTracker {
                                     + " names a booking of a closed date"))
                     : entry;
             if (original.command() instanceof OpeningPosition opening) {
+                // An opening position is the close of the previous day, and has that day's units.
                 entry.changes()
-                        .forEach(change ->
-                                openings.add(new Opening(change, opening.id().tradeDate())));
+                        .forEach(change -> openings.add(
+                                new Opening(change, opening.id().tradeDate().minusDays(1))));
             }
         }
         return openings;

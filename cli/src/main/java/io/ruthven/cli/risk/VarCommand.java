@@ -109,9 +109,7 @@ final class VarCommand extends BaseCommand {
         if (clientOptions.hasConfigFile()) {
             try (RuthvenClient client = clientOptions.openClient()) {
                 SplitHistory fetched = SplitSidecar.fetchSplits(client, Awaiter.BLOCKING, cut);
-                if (Objects.requireNonNull(client.getHistoryToken())
-                        .clusterId()
-                        .equals(cut.getHeader().clusterId())) {
+                if (isCutOfCluster(cut, client)) {
                     return fetched;
                 }
                 printMessage("ruthven: " + cutFile + " is not a cut of the configured cluster");
@@ -120,6 +118,14 @@ final class VarCommand extends BaseCommand {
             }
         }
         return SplitHistory.UNKNOWN;
+    }
+
+    private static boolean isCutOfCluster(Cut cut, RuthvenClient client) {
+        // The client learns the cluster's ID from its first response.
+        client.getSummary().join();
+        return Objects.requireNonNull(client.getHistoryToken())
+                .clusterId()
+                .equals(cut.getHeader().clusterId());
     }
 
     private EndOfDayBaseline readBaseline(Cut cut, RiskReport report) throws IOException {
@@ -146,6 +152,9 @@ final class VarCommand extends BaseCommand {
                         "back-office bookings follow the end of day; pass --config, so that opening positions can be left out");
             }
             try (RuthvenClient client = clientOptions.openClient()) {
+                if (!isCutOfCluster(cut, client)) {
+                    return EndOfDayBaseline.ofUnavailable(cutFile + " is not a cut of the configured cluster");
+                }
                 tracker.addOpenings(client, cut, report);
             } catch (MissingDataException | CompletionException e) {
                 return EndOfDayBaseline.ofUnavailable(ErrorReporter.describeFailure(e));
