@@ -7,12 +7,14 @@ import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.csv.booking.FillParser;
 import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.csv.booking.RowRejectedException;
+import io.ruthven.csv.booking.UnknownNames;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.InvalidCommandException;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.wire.ClientSequence;
@@ -23,9 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -57,7 +57,9 @@ final class FillEndpoint {
         final String groupId;
         final List<Trade> trades = new ArrayList<>();
         int fillCount;
-        /** Set during parsing if a fill has an unknown name, in which case the unit is not submitted. */
+        /** Set during parsing if a fill has an unknown name. */
+        Reason nameReason = Reason.NONE;
+
         @Nullable
         Result result;
 
@@ -65,12 +67,13 @@ final class FillEndpoint {
             this.groupId = groupId;
         }
 
-        void addFill(FillParser parser) {
+        void addFill(FillParser parser, JsonFields fill, FieldResolver resolver) {
             fillCount++;
             try {
                 trades.add(parser.parseTrade());
             } catch (RowRejectedException e) {
-                result = Result.ofRejected(e.getReason());
+                nameReason = e.getReason();
+                trades.add(UnknownNames.createPlaceholder(fill::getField, resolver));
             }
         }
 
@@ -110,32 +113,13 @@ final class FillEndpoint {
         return new ClientSequence(hash.getMostSignificantBits(), firstNumber, firstNumber);
     }
 
-    /** A unit's number must not depend on which names are known, so a unit with an unknown name leaves a gap. */
     private static Watermark submitUnits(ApiCall call, ClientSequence sequence, List<Unit> units) {
-        Map<Integer, List<Unit>> submissionsByStartIndex = new LinkedHashMap<>();
-        int startIndex = 0;
-        for (int index = 0; index < units.size(); index++) {
-            if (units.get(index).result == null) {
-                submissionsByStartIndex
-                        .computeIfAbsent(startIndex, key -> new ArrayList<>())
-                        .add(units.get(index));
-            } else if (sequence.isPresent()) {
-                startIndex = index + 1;
-            }
-        }
-        Watermark watermark = null;
-        for (Map.Entry<Integer, List<Unit>> submission : submissionsByStartIndex.entrySet()) {
-            ByteWriter commands = new ByteWriter();
-            submission.getValue().forEach(unit -> unit.toCommand().encode(commands));
-            Response.Results response = call.submitCommands(
-                    new ClientSequence(
-                            sequence.clientId(), sequence.first() + submission.getKey(), sequence.oldestPending()),
-                    commands.toByteArray());
-            ByteReader results = new ByteReader(response.results());
-            submission.getValue().forEach(unit -> unit.result = Result.decode(results));
-            watermark = response.watermark();
-        }
-        return watermark != null ? watermark : call.verifyHistory();
+        ByteWriter commands = new ByteWriter();
+        units.forEach(unit -> unit.toCommand().encode(commands));
+        Response.Results response = call.submitCommands(sequence, commands.toByteArray());
+        ByteReader results = new ByteReader(response.results());
+        units.forEach(unit -> unit.result = UnknownNames.convertResult(Result.decode(results), unit.nameReason));
+        return response.watermark();
     }
 
     private static List<Unit> parseUnits(ApiCall call, List<JsonFields> fills) {
@@ -157,7 +141,7 @@ final class FillEndpoint {
                 units.add(new Unit(groupId));
             }
             try {
-                units.getLast().addFill(parser);
+                units.getLast().addFill(parser, fill, resolver);
             } catch (InvalidCommandException e) {
                 throw fill.createError(String.valueOf(e.getMessage()));
             }

@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -118,7 +119,8 @@ class HttpApiTest {
         cluster.loadReferenceData(List.of(new Account(20, "late", "")), List.of());
 
         for (int id = 1; id <= 3; id++) {
-            assertThat(postFills(id, path + 1, body, "reason")).containsExactly("out_of_order", "unknown_account", "");
+            assertThat(postFills(id, path + 1, body, "reason"))
+                    .containsExactly("unknown_account", "unknown_account", "");
         }
         assertThat(postFills(2, path + 3, body, "status")).containsExactly("applied", "applied", "duplicate");
         String delayed = formatBody(formatFill("delayed", 4, ""));
@@ -126,6 +128,36 @@ class HttpApiTest {
         assertThat(postFills(3, "/v1/fills?client_id=d&sequence=2", delayed, "status"))
                 .containsExactly("applied");
         gateway.postJson(1, "/v1/fills?sequence=4", body).assertError(400, "client_id and sequence");
+    }
+
+    @Test
+    void retryKeepsTheRejectionOfANameThatIsDefinedLater() throws Exception {
+        assertThat(postNamedFill("listed")).containsExactly("rejected");
+        cluster.loadReferenceData(List.of(new Account(21, "listed", "")), List.of());
+
+        assertThat(postNamedFill("listed")).containsExactly("rejected");
+    }
+
+    @Test
+    void retryOfABookedFillIsNotRejectedAfterARename() throws Exception {
+        cluster.loadReferenceData(List.of(new Account(22, "former", "")), List.of());
+        assertThat(postNamedFill("former")).containsExactly("applied");
+        cluster.loadReferenceData(List.of(new Account(22, "renamed", "")), List.of());
+
+        assertThat(postNamedFill("former")).containsExactly("unknown");
+    }
+
+    @Test
+    @Tag("known-issue")
+    void retryOfABookedFillIsNoConflictAfterItsNameIsReassigned() throws Exception {
+        cluster.loadReferenceData(List.of(new Account(23, "moved", "")), List.of());
+        assertThat(postNamedFill("moved")).containsExactly("applied");
+        cluster.loadReferenceData(List.of(new Account(23, "previous", ""), new Account(24, "moved", "")), List.of());
+        List<String> statuses = postNamedFill("moved");
+
+        assertThatThrownBy(() -> assertThat(statuses).containsAnyOf("duplicate", "unknown"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("conflict");
     }
 
     @Test
@@ -141,7 +173,7 @@ class HttpApiTest {
         assertThat(gateway.postJson(1, "/v1/fills", formatBody(unknown))
                         .getJson()
                         .findValuesAsString("status"))
-                .containsExactly("rejected");
+                .containsExactly("unknown");
         gateway.postJson(1, "/v1/fills", formatBody(sale.replace("USD", "EUR")))
                 .assertError(400, "the currency of A is USD");
         gateway.postJson(1, "/v1/fills", formatBody(sale.replace("\"sale\"", "1001.0")))
@@ -235,6 +267,12 @@ class HttpApiTest {
     private static List<String> postFills(int replicaId, String path, String body, String resultField)
             throws Exception {
         return gateway.postJson(replicaId, path, body).getJson().findValuesAsString(resultField);
+    }
+
+    private static List<String> postNamedFill(String accountName) throws Exception {
+        String fill = formatFill(accountName, 0, "")
+                .replace("\"account_id\": 0", "\"account_name\": \"" + accountName + "\"");
+        return postFills(1, "/v1/fills?sequence=0&client_id=" + accountName, formatBody(fill), "status");
     }
 
     private static int findFollower() throws IOException {
