@@ -104,7 +104,7 @@ class UpgradeScenarioTest {
         auditCluster(workload);
     }
 
-    /** F27: C reports version 3 and is rolled back before it applies the activation. */
+    /** F27: C reports version 2 and is rolled back before it applies the activation. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void rolledBackVoterStopsBeforeTheActivationAndResumesOnceUpgraded(boolean isEntryCompacted) {
@@ -131,7 +131,7 @@ class UpgradeScenarioTest {
             c.restartWithVersion(1);
             cluster.runUntil("the halt of C", () -> !c.getProcess().isRunning());
         }
-        assertThat(c.getVersionRefusal()).contains("state machine version 3");
+        assertThat(c.getVersionRefusal()).contains("state machine version 2");
         assertThat(c.getDisk().listFiles(SealedFileNames.HISTORY)).isEqualTo(historyNames);
         assertThat(c.getDisk().listFiles("installation"))
                 .as("incomplete installations")
