@@ -7,6 +7,8 @@ import io.ruthven.cli.testing.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,5 +26,25 @@ class BackupOutputTest {
                     .contains("already holds scratch");
         }
         assertThat(report).hasContent("a");
+    }
+
+    @Test
+    void restoreSyncsNameOfNewDirectory(@TempDir Path directory) throws IOException {
+        Path backup = directory.resolve("backup");
+        try (ClusterFixture cluster =
+                ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1))) {
+            cluster.runJson("backup", "--output-directory", backup);
+            Path parent = Files.createDirectory(directory.resolve("parent"));
+            Path events = directory.resolve("events.jfr");
+            try (Recording recording = new Recording()) {
+                recording.enable("jdk.FileForce").withoutThreshold();
+                recording.start();
+                cluster.runJson("restore", backup, "--id", 1, "--data-directory", parent.resolve("data"));
+                recording.dump(events);
+            }
+            assertThat(RecordingFile.readAllEvents(events))
+                    .map(event -> event.getString("path"))
+                    .contains(parent.toString());
+        }
     }
 }

@@ -116,9 +116,8 @@ final class BlockBuffer {
     /** Returns whether a read error hides all or part of a batch that may start at {@code blockIndex}. */
     boolean isBatchUnreadable(int blockIndex) {
         BlockHeader header = decodeHeader(blockIndex);
-        return !unreadableBlocks
-                .get(blockIndex, blockIndex + (header == null ? 1 : header.blockCount()))
-                .isEmpty();
+        int unreadableIndex = unreadableBlocks.nextSetBit(blockIndex);
+        return unreadableIndex >= 0 && unreadableIndex - blockIndex < (header == null ? 1 : header.blockCount());
     }
 
     private int getOffset(int blockIndex) {
