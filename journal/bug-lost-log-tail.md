@@ -16,3 +16,5 @@ A bad sector in the first unused block also counts as damage.
 
 **Open.** A newest segment that is shortened but keeps its first batch still passes for a shorter log. The resume record could
 prove that loss after a process restart; that changes a rejoin rule and was not tried.
+
+**A bug in the fix.** The first form trusted a header's block count, and `LogRecoveryFuzzTest` made it throw with a negative one.
