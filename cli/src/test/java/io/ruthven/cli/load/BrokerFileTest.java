@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -271,6 +272,29 @@ class BrokerFileTest {
             assertThat(client.listAccounts().join().value())
                     .contains(new Account(300, "e2", "Credit"), new Account(301, "e1", ""));
         }
+    }
+
+    @Test
+    void rebookingOfEarlierFillFailsOnEveryLoad() {
+        String header = "fill_id,symbol,qty,price,action,original_fill_id";
+        loadFills(header + " / d,ACME,1,1,,", null).assertExitStatus(0);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(loadFills(header + " / w,,,,cancel,d / d,ACME,1,1,,", null)
+                            .assertExitStatus(1)
+                            .err())
+                    .contains("give it a new fill_id");
+        }
+    }
+
+    @Test
+    @Tag("known-issue")
+    void partialCancelDoesNotReverseWholeFill() {
+        loadFills("fill_id,symbol,qty,price / a,ACME,100,1", null).assertExitStatus(0);
+        loadFills("fill_id,symbol,qty,price,action,original_fill_id / x,ACME,30,1,cancel,a", null);
+        String rows = readRows();
+        assertThatThrownBy(() -> assertThat(rows).isEqualTo("1 100 -100"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("1 0 0");
     }
 
     private CommandResult loadFills(String lines, String options) {
