@@ -309,6 +309,8 @@ class StateStoreTest {
         replica.directory.renameFile("scratch/stray", getNewestCheckpointName() + ".bak");
         replica.restart();
         assertThat(replica.appliedIndex).isEqualTo(40);
+        // The fixture verifies every file of that directory.
+        replica.directory.deleteFile(getNewestCheckpointName() + ".bak");
         assertConverges(replica);
     }
 }
