@@ -31,7 +31,35 @@ units change under the scale cache and under effects that other threads have pre
 **Cost.** A new state machine version, and a set of IDs in each checkpoint. On a cluster that had a closed date under
 version 2, an instrument defined before version 3 keeps its units even if it was never traded.
 
-**Not fixed.** A definition that release 0.2.0 has already logged after its newest checkpoint still replays as applied:
-neither that checkpoint nor the log records which result was acknowledged. A checkpoint before the first restart avoids
-the replay. The leader's check under version 2 reads applied state, so it misses a definition that is in flight
-together with the cluster's first closing of a date, a retirement and a checkpoint.
+## A definition that release 0.2.0 has already logged
+
+**Found by** a model tester of the operator's tools, with a plain rolling upgrade: the upgraded replica replayed the
+rejected definition as applied, and diverged at the next cut.
+
+**No rule can decide it.** After a retirement and a checkpoint, restart one follower and transfer leadership, to that
+follower in one run and to the other in a second run. The leader applies the definition in the first run and rejects it
+in the second, yet the checkpoint and the commands are the same. Always rejecting would change the results of a cluster
+that was restarted and then accepted new units.
+
+**Fix.** `Version2Units` never guesses. For an instrument of the restored checkpoint that has no rows, once a date is
+closed:
+
+1. `server.unit_change_results` decides, if it lists the instrument.
+2. If a retirement of an open date removed its rows in the definition's own term, the leader had not been restored since,
+   so the result is `rejected`.
+3. Otherwise the replica stops before the command, and names the instrument and the setting.
+
+The leader under version 2 now also refuses new units while the instrument has rows, which covers a closing, a retirement
+and a checkpoint that are logged but not applied. If even the instrument's first fill is still unapplied, the definition
+enters the log, and step 2 or 3 handles its replay.
+
+**Options rejected by reading.** Fetching the result from a peer fails when all replicas were stopped. Searching all
+history for retirements fails once it is deleted, and cannot tell whether the leader had restarted.
+
+**Tested on real processes**, from release 0.2.0: a rolling upgrade (it diverged before this fix); a cluster whose replicas
+had stopped with `DivergenceException`, which resumed with the confirmed cut's bytes; and the same after a change of
+leader, which asked for the setting and then resumed. `RetiredRowsTest` has the four `replayUnderVersion2` tests.
+
+**Cost.** An upgrade without the documented backup can stop a replica until the operator supplies the setting, also for
+an instrument that was never traded. An offline backup has no settings, so it fails at such a definition. A 0.2.0
+cluster that has served with the wrong units and checkpointed them still needs a restore.

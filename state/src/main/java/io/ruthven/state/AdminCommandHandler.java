@@ -14,6 +14,7 @@ import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutAccount;
@@ -23,11 +24,14 @@ import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
+import io.ruthven.protocol.command.UpdateAccount;
+import io.ruthven.protocol.command.UpdateInstrument;
 import io.ruthven.state.booking.Ledger;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.catalog.MarksCatalog;
+import io.ruthven.state.catalog.ReferenceCatalog;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -56,7 +60,31 @@ final class AdminCommandHandler {
         this.requiredReportCount = requiredReportCount;
     }
 
-    Result applyCommand(Command command) {
+    /** An update is decided and recorded as the whole definition that it gives, which readers of every release decode. */
+    Result applyAndRecord(Command command, String principal) {
+        Command recorded = command;
+        ReferenceCatalog reference = catalogs.getReference();
+        if (command instanceof UpdateAccount update) {
+            recorded = new PutAccount(
+                    update.mergeInto(reference.findAccount(update.account().id())));
+        } else if (command instanceof UpdateInstrument update) {
+            try {
+                recorded = new PutInstrument(update.mergeInto(
+                        reference.findInstrument(update.instrument().id())));
+            } catch (InvalidCommandException e) {
+                return recordResult(
+                        new PutInstrument(update.instrument()), Result.ofRejected(Reason.MALFORMED), principal);
+            }
+        }
+        return recordResult(recorded, applyCommand(recorded), principal);
+    }
+
+    private Result recordResult(Command command, Result result, String principal) {
+        state.getRecorder().recordCommand(command, result, principal);
+        return result;
+    }
+
+    private Result applyCommand(Command command) {
         Ledger ledger = state.getLedger();
         return switch (command.getType()) {
             case PUT_INSTRUMENT -> ledger.putInstrument(((PutInstrument) command).instrument());

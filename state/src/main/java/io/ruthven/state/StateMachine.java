@@ -39,6 +39,7 @@ import java.io.InputStream;
 import java.time.LocalDate;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -106,6 +107,11 @@ public final class StateMachine {
         this.listener = listener;
     }
 
+    /** Does {@link Ledger#setUnitChangeResults}. */
+    public void setUnitChangeResults(Map<Integer, Status> results) {
+        state.getLedger().setUnitChangeResults(results);
+    }
+
     /** Sets the term and the leader's time for the commands that follow. */
     public void beginEntry(long term, long timestampMicros) {
         log.beginEntry(term, timestampMicros);
@@ -164,7 +170,8 @@ public final class StateMachine {
      * Applies the commands of a parsed batch that have no early result. Each takes one log position and gets one result,
      * also if malformed.
      *
-     * @throws UnsupportedOperationException at a {@link Genesis} with a newer version, whose rules this replica lacks
+     * @throws UnsupportedOperationException at a {@link Genesis} with a newer version, whose rules this replica lacks,
+     *     or at a change of units under version 2 whose result cannot be determined
      */
     public void applyBatch(PreparedBatch batch, String principal) {
         resolver.resolveBatch(batch);
@@ -347,9 +354,7 @@ public final class StateMachine {
         if (command instanceof Booking || command instanceof Group) {
             return state.getLedger().applyBookings(command, principal);
         }
-        Result result = adminCommands.applyCommand(command);
-        state.getRecorder().recordCommand(command, result, principal);
-        return result;
+        return adminCommands.applyAndRecord(command, principal);
     }
 
     private void notifyListener(Command command) {

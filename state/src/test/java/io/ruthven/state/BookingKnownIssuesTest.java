@@ -11,10 +11,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
-import io.ruthven.protocol.command.Instrument;
-import io.ruthven.protocol.command.PutInstrument;
-import io.ruthven.protocol.command.Reason;
-import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Split;
 import java.math.BigDecimal;
 import org.junit.jupiter.api.Tag;
@@ -26,20 +22,6 @@ class BookingKnownIssuesTest {
     private static final Execution IN_ACCOUNT_2 = new Execution(2, STOCK, BigDecimal.ONE, BigDecimal.ONE, 0);
 
     private final StateFixture state = new StateFixture();
-
-    @Test
-    void replayUnderVersion2RejectsALoggedDefinitionAgain() {
-        StateFixture version2 = new StateFixture(2);
-        version2.requireApplied(createFill("a", "1", "5"), createFill("b", "-1", "7"));
-        version2.closeDatesBefore(1);
-        version2.requireApplied(new Retirement(createBackOfficeId(1, "rows"), STOCK, false, "year end"));
-        version2.restartMachine(1);
-        PutInstrument newUnits = new PutInstrument(new Instrument(STOCK, "STOCK", BigDecimal.TEN));
-
-        assertThatThrownBy(() -> version2.requireRejected(newUnits, Reason.INSTRUMENT_HAS_POSITIONS))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("APPLIED");
-    }
 
     @Test
     void splitIgnoresAFillThatWasCancelledUnderAClosedDate() {

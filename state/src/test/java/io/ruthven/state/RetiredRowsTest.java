@@ -7,6 +7,7 @@ import static io.ruthven.state.Commands.createFill;
 import static io.ruthven.state.Commands.createId;
 import static io.ruthven.state.Commands.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Genesis;
@@ -15,8 +16,10 @@ import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Retirement;
+import io.ruthven.protocol.command.Status;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +79,54 @@ class RetiredRowsTest {
         state.requireApplied(new Genesis(new UUID(1, 2), 0, 3));
 
         assertThat(state.machine.getActivationPosition()).isEqualTo(position);
+    }
+
+    @Test
+    void leaderUnderVersion2DoesNotLogNewUnitsThatMayFollowARetirement() {
+        StateFixture state = new StateFixture(2);
+        state.requireApplied(createFill("a", "1", "5"));
+
+        assertThat(state.admitCommand(NEW_UNITS)).contains(Result.ofRejected(Reason.INSTRUMENT_HAS_POSITIONS));
+    }
+
+    @Test
+    void replayUnderVersion2RejectsADefinitionInTheTermOfTheRetirement() {
+        StateFixture state = createStateWithRetiredRow(2);
+        state.restartMachine(1);
+
+        state.requireRejected(NEW_UNITS, Reason.INSTRUMENT_HAS_POSITIONS);
+    }
+
+    @Test
+    void replayUnderVersion2StopsAtADefinitionWhoseResultIsUnknown() {
+        assertThatThrownBy(() -> createRestoredStateInLaterTerm().applyCommand(NEW_UNITS))
+                .isInstanceOf(UnsupportedOperationException.class)
+                .hasMessageContaining("server.unit_change_results=1:applied");
+    }
+
+    @Test
+    void replayUnderVersion2GivesADefinitionItsConfiguredResult() {
+        for (Status status : List.of(Status.APPLIED, Status.REJECTED)) {
+            StateFixture state = createRestoredStateInLaterTerm();
+            state.machine.setUnitChangeResults(Map.of(STOCK, status));
+
+            assertThat(state.applyCommand(NEW_UNITS).status()).isEqualTo(status);
+        }
+    }
+
+    @Test
+    void replayUnderVersion2AppliesNewUnitsOfAnInstrumentDefinedAfterTheCheckpoint() {
+        createRestoredStateInLaterTerm()
+                .requireApplied(
+                        new PutInstrument(new Instrument(9, "NEW", BigDecimal.ONE)),
+                        new PutInstrument(new Instrument(9, "NEW", BigDecimal.TEN)));
+    }
+
+    private static StateFixture createRestoredStateInLaterTerm() {
+        StateFixture state = createStateWithRetiredRow(2);
+        state.restartMachine(1);
+        state.machine.beginEntry(2, StateFixture.START_MICROS);
+        return state;
     }
 
     private static StateFixture createStateWithRetiredRow(int version) {

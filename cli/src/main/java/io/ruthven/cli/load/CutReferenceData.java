@@ -2,15 +2,21 @@ package io.ruthven.cli.load;
 
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.UsageException;
-import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.UpdateAccount;
+import io.ruthven.protocol.command.UpdateInstrument;
 import io.ruthven.protocol.cut.Cut;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -21,6 +27,18 @@ final class CutReferenceData {
 
     /** Changes nothing if the cluster defines one of the cut's IDs differently. */
     static void defineMissingEntries(RuthvenClient client, Cut cut) {
+        List<Command> definitions = listDefinitions(client, cut);
+        if (!definitions.isEmpty()) {
+            checkResults(definitions.stream().map(client::submit).toList().stream()
+                    .map(CompletableFuture::join)
+                    .toList());
+            // Compares again, because a concurrent load may have defined an ID first.
+            listDefinitions(client, cut);
+        }
+    }
+
+    /** An update that states no field leaves an existing definition unchanged. */
+    private static List<Command> listDefinitions(RuthvenClient client, Cut cut) {
         List<Instrument> instruments = listMissingEntries(
                 cut.decodeInstruments(),
                 client.listInstruments().join().value(),
@@ -31,8 +49,13 @@ final class CutReferenceData {
                 client.listAccounts().join().value(),
                 Account::id,
                 (first, second) -> first.name().equals(second.name()));
-        checkResults(ReferenceDataLoader.loadInstruments(client, instruments).join());
-        checkResults(ReferenceDataLoader.loadAccounts(client, accounts).join());
+        boolean canUpdateFields = ReferenceDataCommands.canUpdateFields(client);
+        List<Command> definitions = new ArrayList<>();
+        instruments.forEach(instrument -> definitions.add(
+                canUpdateFields ? new UpdateInstrument(instrument, Set.of()) : new PutInstrument(instrument)));
+        accounts.forEach(account ->
+                definitions.add(canUpdateFields ? new UpdateAccount(account, Set.of()) : new PutAccount(account)));
+        return definitions;
     }
 
     private static <T> List<T> listMissingEntries(

@@ -11,17 +11,22 @@ import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.Currencies;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.UpdateAccount;
+import io.ruthven.protocol.command.UpdateInstrument;
 import io.ruthven.protocol.number.Decimals;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
@@ -29,15 +34,25 @@ import picocli.CommandLine.Command;
 final class ReferenceDataCommands {
     private ReferenceDataCommands() {}
 
+    /** In doubt returns true: a rejection is visible, and a reverted column is not. */
+    static boolean canUpdateFields(RuthvenClient client) {
+        return client.getStatus().join().findStateMachineVersion().orElse(Integer.MAX_VALUE)
+                >= CommandType.UPDATE_ACCOUNT.getMinVersion();
+    }
+
     /** Loads definitions of type {@code T}, with access to the cluster's current ones. */
     abstract static class DefinitionCommand<T> extends CsvLoadCommand {
         final Map<Integer, T> currentDefinitions = new LinkedHashMap<>();
+
+        /** If false, a row is sent as a whole definition, which can revert a concurrent update of another column. */
+        boolean canUpdateFields;
 
         abstract void fetchDefinitions(RuthvenClient client);
 
         @Override
         final ExitStatus loadFile(List<RuthvenClient> clients) throws IOException {
             fetchDefinitions(clients.get(0));
+            canUpdateFields = canUpdateFields(clients.get(0));
             return super.loadFile(clients);
         }
 
@@ -49,8 +64,19 @@ final class ReferenceDataCommands {
         /** Returns the property of {@code current} if {@code field} is absent or empty, unless {@code --value} states it. */
         final <V> V mergeField(
                 CsvField field, @Nullable T current, Function<T, V> property, Function<CsvField, V> parser) {
-            boolean isConstant = field.isPresent() && field.getIndex() < 0;
-            return current != null && field.isEmpty() && !isConstant ? property.apply(current) : parser.apply(field);
+            return current == null || isStated(field) ? parser.apply(field) : property.apply(current);
+        }
+
+        /** Returns the keys of the {@code fields} that the current row states. */
+        static <K> Set<K> selectStated(Map<K, CsvField> fields) {
+            return fields.entrySet().stream()
+                    .filter(entry -> isStated(entry.getValue()))
+                    .map(Map.Entry::getKey)
+                    .collect(Collectors.toSet());
+        }
+
+        private static boolean isStated(CsvField field) {
+            return !field.isEmpty() || (field.isPresent() && field.getIndex() < 0);
         }
     }
 
@@ -111,11 +137,24 @@ final class ReferenceDataCommands {
                             currentDefinitions.get(id.getInt(1, Integer.MAX_VALUE)),
                             Instrument::currency,
                             Instruments::parseCurrency)));
+            Map<UpdateInstrument.Field, CsvField> fields = Map.of(
+                    UpdateInstrument.Field.SYMBOL,
+                    symbol,
+                    UpdateInstrument.Field.CURRENCY,
+                    currency,
+                    UpdateInstrument.Field.MULTIPLIER,
+                    multiplier,
+                    UpdateInstrument.Field.PRICE_SCALE,
+                    priceScale,
+                    UpdateInstrument.Field.QUANTITY_SCALE,
+                    quantityScale);
             KeyedRows<Integer, Instrument> instruments = new KeyedRows<>(id);
             return () -> {
                 Instrument instrument = parser.get();
                 instruments.addRow(instrument.id(), instrument);
-                return new PutInstrument(instrument);
+                return canUpdateFields
+                        ? new UpdateInstrument(instrument, selectStated(fields))
+                        : new PutInstrument(instrument);
             };
         }
 
@@ -154,6 +193,8 @@ final class ReferenceDataCommands {
             CsvField name = input.getField(NAME);
             CsvField desk = input.getField(CsvColumn.ofText("desk", "desk_name", "trading_desk"));
             DeskNames desks = new DeskNames(currentDefinitions.values(), this::printMessage);
+            Map<UpdateAccount.Field, CsvField> fields =
+                    Map.of(UpdateAccount.Field.NAME, name, UpdateAccount.Field.DESK, desk);
             KeyedRows<Integer, Account> accounts = new KeyedRows<>(id);
             return () -> {
                 int accountId = id.getInt(1, Integer.MAX_VALUE);
@@ -163,7 +204,7 @@ final class ReferenceDataCommands {
                         mergeField(name, current, Account::name, CsvField::getIdText),
                         mergeField(desk, current, Account::desk, desks::parseDesk));
                 accounts.addRow(account.id(), account);
-                return new PutAccount(account);
+                return canUpdateFields ? new UpdateAccount(account, selectStated(fields)) : new PutAccount(account);
             };
         }
     }

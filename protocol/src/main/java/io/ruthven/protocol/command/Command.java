@@ -9,6 +9,8 @@ public sealed interface Command
                 Group,
                 PutInstrument,
                 PutAccount,
+                UpdateInstrument,
+                UpdateAccount,
                 MarksChunk,
                 CommitMarks,
                 CommitDatedMarks,

@@ -33,6 +33,8 @@ public enum CommandType {
     DELIVERING_EXPIRY(25, Category.ADMINISTRATION, 2),
     REVERSAL(26, Category.ADMINISTRATION, 2),
     RETIREMENT(27, Category.ADMINISTRATION, 2),
+    UPDATE_INSTRUMENT(28, Category.ADMINISTRATION, 3),
+    UPDATE_ACCOUNT(29, Category.ADMINISTRATION, 3),
     COMMIT_DATED_MARKS(40, Category.ADMINISTRATION, 2),
     RESTORE_MARKS(41, Category.INTERNAL, 2),
     DELETE_HISTORY(42, Category.ADMINISTRATION, 2),
@@ -103,6 +105,7 @@ public enum CommandType {
         return switch (this) {
             case FILL, CANCEL, CORRECTION, GROUP, OPENING_POSITION, ADJUSTMENT, TRANSFER, EXPIRY, SPLIT -> true;
             case CHECKED_CANCEL, CHECKED_CORRECTION, DELIVERING_EXPIRY, REVERSAL -> true;
+            case UPDATE_INSTRUMENT, UPDATE_ACCOUNT -> true;
             case RETIREMENT -> false;
             case CREATE_CUT, RELEASE_CUT, SET_RETENTION, PIN_END_OF_DAY, FREEZE_DATES, CLOSE_DATES, DISMISS_PENDING ->
                 false;
@@ -136,6 +139,8 @@ public enum CommandType {
             case SPLIT -> Split.decodeBody(reader);
             case PUT_INSTRUMENT -> PutInstrument.decodeBody(reader);
             case PUT_ACCOUNT -> PutAccount.decodeBody(reader);
+            case UPDATE_INSTRUMENT -> UpdateInstrument.decodeBody(reader);
+            case UPDATE_ACCOUNT -> UpdateAccount.decodeBody(reader);
             case MARKS_CHUNK -> MarksChunk.decodeBody(reader);
             case COMMIT_MARKS -> CommitMarks.decodeBody(reader);
             case COMMIT_DATED_MARKS -> CommitDatedMarks.decodeBody(reader);

@@ -8,7 +8,10 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Limits of command fields. Each check throws {@link InvalidCommandException} with the field's name and value. */
 final class Fields {
@@ -110,6 +113,19 @@ final class Fields {
 
     static LocalDate readDate(ByteReader reader) {
         return LocalDate.ofEpochDay(reader.readUnsignedShort());
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    static void writeFlags(ByteWriter writer, Set<? extends Enum<?>> flags) {
+        writer.writeVarLong(flags.stream().mapToInt(flag -> 1 << flag.ordinal()).sum());
+    }
+
+    static <E extends Enum<E>> Set<E> readFlags(ByteReader reader, E[] values) {
+        int bits = reader.readVarInt((1 << values.length) - 1);
+        return IntStream.range(0, values.length)
+                .filter(index -> (bits >> index & 1) != 0)
+                .mapToObj(index -> values[index])
+                .collect(Collectors.toSet());
     }
 
     static BigDecimal normalizeDecimal(String field, BigDecimal value) {

@@ -134,6 +134,7 @@ public record ReplicaSettings(
         int scrubSeconds = values.takeInt(
                 "scrub_interval_s", (int) NANOSECONDS.toSeconds(defaults.scrubIntervalNs()), 1, 1_000_000);
         return defaults.withScrubIntervalNs(SECONDS.toNanos(scrubSeconds))
+                .withUnitChangeResults(values.takeResultsById("unit_change_results"))
                 .withScrubPercent(values.takeInt("scrub_percent", defaults.scrubPercent(), 1, 100))
                 .withTransferPercent(values.takeInt("transfer_percent", defaults.transferPercent(), 1, 100));
     }

@@ -1,8 +1,10 @@
 package io.ruthven.server.settings;
 
 import io.ruthven.client.config.ConfigException;
+import io.ruthven.protocol.command.Status;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
@@ -57,6 +59,24 @@ final class SettingValues {
                     "setting server." + name + " has the invalid value '" + text + "': expected an absolute path");
         }
         return text == null ? null : Path.of(text);
+    }
+
+    /** Parses a list such as {@code 5:rejected,7:applied}. */
+    Map<Integer, Status> takeResultsById(String name) {
+        knownNames.add(name);
+        String text = remaining.remove(name);
+        Map<Integer, Status> results = new HashMap<>();
+        for (String item : text == null ? new String[0] : text.split(",", -1)) {
+            String[] parts = item.strip().split(":", -1);
+            if (!item.strip().matches("\\d{1,10}:(applied|rejected)")
+                    || Long.parseLong(parts[0]) > Integer.MAX_VALUE
+                    || results.put(Integer.valueOf(parts[0]), Status.valueOf(parts[1].toUpperCase(Locale.ROOT)))
+                            != null) {
+                throw new ConfigException("setting server." + name + " has the invalid item '" + item
+                        + "': expected ID:applied or ID:rejected, once for each ID");
+            }
+        }
+        return Map.copyOf(results);
     }
 
     /** Returns bytes. */

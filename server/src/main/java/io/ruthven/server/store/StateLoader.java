@@ -67,6 +67,7 @@ final class StateLoader {
         PositionStore positions = new PositionStore(environment.positionSettings(), environment.shardWorkers());
         StateMachine stateMachine =
                 checkpointFiles.readState(header.position(), history, positions, onHistoryConfigured);
+        stateMachine.setUnitChangeResults(environment.settings().unitChangeResults());
         new CatalogFiles(environment, historyEnvironment.onCorruptFile()).attachFiles(stateMachine);
         history.setStoredSegments(
                 new ColdFileSet(header, stateMachine.getCheckpoints().getFileList()));

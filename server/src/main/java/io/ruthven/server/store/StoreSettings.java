@@ -1,9 +1,11 @@
 package io.ruthven.server.store;
 
 import io.ruthven.consensus.HardState;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.sealed.Archive;
 import io.ruthven.storage.sealed.VerifiedDirectory;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param retryIntervalNs the pause after a transfer that did not obtain every file
  * @param scrubIntervalNs the pause before each slice of the scrub
  * @param archive where cold files move; null keeps them on every replica
+ * @param unitChangeResults by instrument ID, what release 0.2.0 answered to a logged change of units
  */
 public record StoreSettings(
         int writePercent,
@@ -24,13 +27,14 @@ public record StoreSettings(
         int chunkBytes,
         long retryIntervalNs,
         long scrubIntervalNs,
-        @Nullable DataDirectory archive) {
+        @Nullable DataDirectory archive,
+        Map<Integer, Status> unitChangeResults) {
     public static final StoreSettings DEFAULT = new StoreSettings(
-            20, 60, 1, 128 << 10, TimeUnit.MILLISECONDS.toNanos(200), TimeUnit.MINUTES.toNanos(2), null);
+            20, 60, 1, 128 << 10, TimeUnit.MILLISECONDS.toNanos(200), TimeUnit.MINUTES.toNanos(2), null, Map.of());
 
     /** Causes downloads of several chunks and frequent scrubs; for tests and simulation. */
     public static final StoreSettings TINY = new StoreSettings(
-            100, 100, 100, 4096, TimeUnit.MILLISECONDS.toNanos(50), TimeUnit.SECONDS.toNanos(1), null);
+            100, 100, 100, 4096, TimeUnit.MILLISECONDS.toNanos(50), TimeUnit.SECONDS.toNanos(1), null, Map.of());
 
     /** Returns how much the scrub reads before it saves its cursor. */
     long getScrubSaveBytes() {
@@ -39,22 +43,62 @@ public record StoreSettings(
 
     public StoreSettings withScrubIntervalNs(long intervalNs) {
         return new StoreSettings(
-                writePercent, transferPercent, scrubPercent, chunkBytes, retryIntervalNs, intervalNs, archive);
+                writePercent,
+                transferPercent,
+                scrubPercent,
+                chunkBytes,
+                retryIntervalNs,
+                intervalNs,
+                archive,
+                unitChangeResults);
     }
 
     public StoreSettings withScrubPercent(int percent) {
         return new StoreSettings(
-                writePercent, transferPercent, percent, chunkBytes, retryIntervalNs, scrubIntervalNs, archive);
+                writePercent,
+                transferPercent,
+                percent,
+                chunkBytes,
+                retryIntervalNs,
+                scrubIntervalNs,
+                archive,
+                unitChangeResults);
     }
 
     public StoreSettings withTransferPercent(int percent) {
         return new StoreSettings(
-                writePercent, percent, scrubPercent, chunkBytes, retryIntervalNs, scrubIntervalNs, archive);
+                writePercent,
+                percent,
+                scrubPercent,
+                chunkBytes,
+                retryIntervalNs,
+                scrubIntervalNs,
+                archive,
+                unitChangeResults);
     }
 
     public StoreSettings withArchive(DataDirectory directory) {
         return new StoreSettings(
-                writePercent, transferPercent, scrubPercent, chunkBytes, retryIntervalNs, scrubIntervalNs, directory);
+                writePercent,
+                transferPercent,
+                scrubPercent,
+                chunkBytes,
+                retryIntervalNs,
+                scrubIntervalNs,
+                directory,
+                unitChangeResults);
+    }
+
+    public StoreSettings withUnitChangeResults(Map<Integer, Status> results) {
+        return new StoreSettings(
+                writePercent,
+                transferPercent,
+                scrubPercent,
+                chunkBytes,
+                retryIntervalNs,
+                scrubIntervalNs,
+                archive,
+                results);
     }
 
     /** Returns the view of {@code disk} through which a store reads. */

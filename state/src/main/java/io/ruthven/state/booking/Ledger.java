@@ -29,6 +29,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -42,6 +43,7 @@ public final class Ledger {
     private final FillFastPath fastPath;
     private final ChainPreloader preloader;
     private final ActionRules actions;
+    private final Version2Units version2Units;
 
     /** Builds the primitive tables from {@code catalogs} and {@code positions}, in time linear in their size. */
     public Ledger(
@@ -76,6 +78,7 @@ public final class Ledger {
                 new SourceCounters(statistics, hashSeed),
                 pendingFilter);
         this.actions = new ActionRules(context);
+        this.version2Units = new Version2Units(context);
         this.fastPath = new FillFastPath(context);
         this.preloader = new ChainPreloader(recorder);
     }
@@ -143,11 +146,16 @@ public final class Ledger {
 
     /** Locks every instrument whose rows version 2 may have retired, because its checkpoints do not list them. */
     public void lockVersion2Units() {
-        if (mayHaveRetiredRows()) {
+        if (version2Units.mayHaveRetiredRows()) {
             for (Instrument instrument : catalogs.getReference().getInstruments()) {
                 catalogs.getReference().lockUnits(instrument.id());
             }
         }
+    }
+
+    /** States by instrument ID what release 0.2.0 answered to a logged change of units, for a restored state. */
+    public void setUnitChangeResults(Map<Integer, Status> results) {
+        version2Units.setConfiguredResults(results);
     }
 
     /** Decides, applies and records a booking or a group. */
@@ -181,7 +189,7 @@ public final class Ledger {
         if (catalogs.getReference().isRetired(instrument.id())) {
             return Result.ofRejected(Reason.INSTRUMENT_RETIRED);
         }
-        if (changesUnits(instrument) && isInUse(instrument.id())) {
+        if (changesUnits(instrument) && (isInUse(instrument.id()) || version2Units.wasRejected(instrument))) {
             return Result.ofRejected(Reason.INSTRUMENT_HAS_POSITIONS);
         }
         context.defineInstrument(instrument);
@@ -253,25 +261,23 @@ public final class Ledger {
 
     /**
      * Under version 2, a replica accepts new units for an instrument with only retired rows if and only if it has
-     * restarted since. No replica can identify all such instruments, so no change of units may enter the log.
+     * restarted since. No replica can identify all such instruments, so no change of units may enter the log. That
+     * includes an instrument that still has rows, because their retirement may already be logged.
      */
     private void rejectAmbiguousDefinitions(PreparedBatch batch) {
-        if (batch.hasOnlyFills() || catalogs.getLog().getVersion() != 2 || !mayHaveRetiredRows()) {
+        if (batch.hasOnlyFills() || !version2Units.isActive()) {
             return;
         }
         for (int index = 0; index < batch.getCommandCount(); index++) {
             if (!batch.isSingleFill(index)
                     && !batch.hasEarlyResult(index)
                     && batch.getCommand(index) instanceof PutInstrument put
-                    && changesUnits(put.instrument())) {
+                    && changesUnits(put.instrument())
+                    && (version2Units.mayHaveRetiredRows()
+                            || isInUse(put.instrument().id()))) {
                 batch.setEarlyResult(index, Result.ofRejected(Reason.INSTRUMENT_HAS_POSITIONS));
             }
         }
-    }
-
-    /** A retirement removes only rows whose last trade date is closed. */
-    private boolean mayHaveRetiredRows() {
-        return catalogs.getClosedDates().firstOpenEpochDay() > 0;
     }
 
     private boolean changesUnits(Instrument instrument) {

@@ -11,6 +11,7 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Reversal;
+import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
@@ -23,6 +24,7 @@ import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.HistorySegment;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +43,7 @@ final class OpenHistory {
     private final FillHistory history;
     private final Catalogs catalogs;
     private final NavigableMap<Integer, Long> firstPositions;
+    private final List<SourceStatistics> sources;
     private final long lastPosition;
 
     /** Runs on the sequencer. {@code catalogs} is a copy. */
@@ -48,6 +51,7 @@ final class OpenHistory {
         this.history = context.history();
         this.catalogs = catalogs;
         this.firstPositions = context.counters().getFirstPositions();
+        this.sources = context.counters().getStatistics();
         this.lastPosition = lastPosition;
     }
 
@@ -85,6 +89,26 @@ final class OpenHistory {
     /** Reads the applied bookings of an inclusive range. Of the fills, it decodes only those of {@code instrumentId}. */
     private void readEntries(long first, long last, int instrumentId, BiConsumer<Booking, List<RowChange>> consumer) {
         rejectIf(last - first >= MAX_SCANNED_POSITION_COUNT, Reason.SPLIT_TOO_LATE);
+        scanEntries(first, last, instrumentId, entry -> consumer.accept((Booking) entry.command(), entry.changes()));
+    }
+
+    /** Passes the back-office entries of open dates, up to {@code maxPosition}, to {@code consumer}. */
+    void readBackOfficeEntries(long maxPosition, Consumer<HistoryEntry> consumer) {
+        long end = 0;
+        for (SourceStatistics source : sources.stream()
+                .filter(source -> source.source() == FillId.BACK_OFFICE_SOURCE)
+                .sorted(Comparator.comparingLong(SourceStatistics::firstPosition))
+                .toList()) {
+            scanEntries(
+                    Math.max(end + 1, source.firstPosition()),
+                    Math.min(maxPosition, source.lastPosition()),
+                    0,
+                    consumer);
+            end = Math.max(end, source.lastPosition());
+        }
+    }
+
+    private void scanEntries(long first, long last, int instrumentId, Consumer<HistoryEntry> consumer) {
         ByteReader value = new ByteReader(new byte[0]);
         for (HistoryCursor cursor : openCursors(first, last)) {
             for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
@@ -92,10 +116,8 @@ final class OpenHistory {
                 boolean isNeeded =
                         !catalogs.getClosedDates().isClosed(record.getTradeDate()) && !isOtherFill(value, instrumentId);
                 HistoryEntry entry = isNeeded ? HistoryRecorder.decodeEntry(record) : null;
-                if (entry != null
-                        && entry.result().status() == Status.APPLIED
-                        && entry.command() instanceof Booking booking) {
-                    consumer.accept(booking, entry.changes());
+                if (entry != null && entry.result().status() == Status.APPLIED && entry.command() instanceof Booking) {
+                    consumer.accept(entry);
                 }
             }
         }

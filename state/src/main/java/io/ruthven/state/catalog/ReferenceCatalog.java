@@ -92,6 +92,10 @@ public final class ReferenceCatalog {
         return accounts.containsKey(accountId);
     }
 
+    public @Nullable Account findAccount(int accountId) {
+        return accounts.get(accountId);
+    }
+
     public void putAccount(Account account) {
         accounts = accounts.put(account.id(), account);
     }

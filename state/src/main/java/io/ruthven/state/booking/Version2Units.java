@@ -1,0 +1,88 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Retirement;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.state.catalog.LogState;
+import io.ruthven.state.catalog.ReferenceCatalog;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides a change of units under state machine version 2, whose checkpoints do not list the instruments that lost all
+ * rows to a retirement. Release 0.2.0 rejects such a change unless the replica has been restored since, so a restored
+ * state must find out what the leader answered, and must never guess.
+ */
+final class Version2Units {
+    private final BookingContext context;
+
+    /** The instruments of the restored checkpoint, or none if it cannot follow a retirement. */
+    private final ReferenceCatalog restoredReference;
+
+    private Map<Integer, Status> configuredResults = Map.of();
+
+    /** By instrument, the last retirement of an open date. Read on first use. */
+    private @Nullable Map<Integer, Long> retirementPositions;
+
+    /** {@code context} is the empty or the restored state. */
+    Version2Units(BookingContext context) {
+        this.context = context;
+        restoredReference = isActive() && mayHaveRetiredRows()
+                ? context.catalogs().getReference().copy()
+                : new ReferenceCatalog();
+    }
+
+    void setConfiguredResults(Map<Integer, Status> results) {
+        configuredResults = results;
+    }
+
+    boolean isActive() {
+        return context.catalogs().getLog().getVersion() == 2;
+    }
+
+    /** A retirement removes only rows whose last trade date is closed. */
+    boolean mayHaveRetiredRows() {
+        return context.catalogs().getClosedDates().firstOpenEpochDay() > 0;
+    }
+
+    /**
+     * Returns whether the leader rejected the new units of {@code instrument}, which has had no row since the restore.
+     *
+     * @throws UnsupportedOperationException if neither the history nor the configuration tells
+     */
+    boolean wasRejected(Instrument instrument) {
+        if (!isActive() || !restoredReference.hasInstrument(instrument.id())) {
+            return false;
+        }
+        Status configured = configuredResults.get(instrument.id());
+        if (configured != null) {
+            return configured == Status.REJECTED;
+        }
+        // A process leads one term, so the leader of a retirement's term has not been restored since.
+        LogState log = context.catalogs().getLog();
+        Long retirementPosition = getRetirementPositions().get(instrument.id());
+        if (retirementPosition != null && log.getTermAt(retirementPosition) == log.getTermAt(log.getPosition())) {
+            return true;
+        }
+        throw new UnsupportedOperationException("release 0.2.0 did not record whether it applied " + instrument
+                + " at position " + log.getPosition()
+                + "; if the cluster reported these units afterwards, set server.unit_change_results="
+                + instrument.id() + ":applied, and otherwise " + instrument.id()
+                + ":rejected (docs/operations.md, Upgrade)");
+    }
+
+    private Map<Integer, Long> getRetirementPositions() {
+        if (retirementPositions == null) {
+            Map<Integer, Long> positions = new HashMap<>();
+            new OpenHistory(context, context.catalogs().copyWithoutClients(), context.getPosition() - 1)
+                    .readBackOfficeEntries(Long.MAX_VALUE, entry -> {
+                        if (entry.command() instanceof Retirement retirement) {
+                            positions.put(retirement.instrumentId(), entry.position());
+                        }
+                    });
+            retirementPositions = positions;
+        }
+        return retirementPositions;
+    }
+}
