@@ -36,6 +36,8 @@ class NioPlatformTest {
     private final EventLoop clientLoop = platform.startEventLoop("client", 20_000);
     private final BlockingQueue<byte[]> replies = new LinkedBlockingQueue<>();
     private final BlockingQueue<String> closeReasons = new LinkedBlockingQueue<>();
+    /** Separate, because a client can see the end of the stream before the server's handler is told. */
+    private final BlockingQueue<String> clientCloseReasons = new LinkedBlockingQueue<>();
 
     @AfterEach
     void closePlatform() {
@@ -105,7 +107,7 @@ class NioPlatformTest {
             address = listen(other.startEventLoop("other", 0), this::createEchoHandler);
         }
         sendFrames(address, List.of(new byte[1]), false);
-        assertThat(closeReasons.take()).containsIgnoringCase("refused");
+        assertThat(clientCloseReasons.take()).containsIgnoringCase("refused");
     }
 
     @Test
@@ -177,7 +179,7 @@ class NioPlatformTest {
 
     private void sendFrames(InetSocketAddress address, List<byte[]> frames, boolean closeWhenSent) {
         clientLoop.execute(() -> {
-            Connection connection = clientLoop.connect(address, createHandler(replies::add));
+            Connection connection = clientLoop.connect(address, createHandler(replies::add, clientCloseReasons));
             frames.forEach(frame -> connection.send(frame, 0, frame.length));
             if (closeWhenSent) {
                 closeWhenSent(connection);
@@ -198,6 +200,10 @@ class NioPlatformTest {
     }
 
     private ConnectionHandler createHandler(Consumer<byte[]> frameConsumer) {
+        return createHandler(frameConsumer, closeReasons);
+    }
+
+    private static ConnectionHandler createHandler(Consumer<byte[]> frameConsumer, BlockingQueue<String> reasons) {
         return new ConnectionHandler() {
             @Override
             public void onFrame(byte[] buffer, int offset, int length) {
@@ -206,7 +212,7 @@ class NioPlatformTest {
 
             @Override
             public void onClosed(String reason) {
-                closeReasons.add(reason);
+                reasons.add(reason);
             }
         };
     }
