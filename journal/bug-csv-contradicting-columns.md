@@ -28,3 +28,17 @@ Twelve rows of `BrokerFileTest.refusesWhatItCouldMisread`. Each failed before th
 ## Cost
 
 A free-text note that mentions a cancel needs `--ignore-column`. Notes with spaces and digits are split into words on every row.
+
+## A list of cancel words was not enough
+
+A model tester of this fix booked cancels marked `TradeCancelled`, `cancel_status=Y`, `150=H` and `ExecTransType=1`, and order
+quantities beside `LastQty(32)`, `Filled Amount` and `CumQty`. It also had `Not Cancelled`, `Correction Corp` and `deleted_at=NaT` refused.
+
+`StatusColumns` reverses the burden: under a header that states a status, a value must be known to mean that the row is in effect, so
+`Storniert` and `X` are refused without being listed. Applying that to every column of few values was rejected, because order types,
+venues and liquidity flags look the same. `ExecutedAmountCheck` uses an inequality for totals: an executed total is never below one fill.
+
+Four leads of the first tester were reproduced and are refused now: sales both with and without a minus sign, `Put/Call=C` without a
+strike, `DR` beside unsigned cash, and the ID `1.23457E11`. A column that mixes ISO and day-first dates is read correctly as written, and stays accepted.
+
+The new rows of `BrokerFileTest` failed before the fix. The cost is `--ignore-column` for a status in an unknown vocabulary.

@@ -31,3 +31,19 @@ Five tests in `CsvInputTest`, from `readsLastRowWithQuotedCarriageReturn` to `re
 ## Cost
 
 A multi-line note with as many separators as a row is refused. A file with short rows and no final line end takes one more pass.
+
+## The first fix was incomplete
+
+A model tester of this fix merged two rows with ditto marks when the first omitted a trailing field: the field then has fewer
+separators than the merged row is wide. It also found a new false refusal, the title `As of,20260302` above a file of marks.
+
+Counting separators cannot work, because the count depends on where the two marks stand. `DataRowMatcher` now asks of each
+physical line what `TitleRows` asked of a title: would it be a data row? A record with two such lines is refused. A number that
+is a compact date is no evidence of data.
+
+`DamagedFileTest` damages 5,000 generated files and requires a refusal or every row. It refuted four successive versions:
+a trimmed tab was a separator (seed 155); a second pair of stray marks hid a separator (1185); and a row above the header had stray
+marks (1318), or a line break and a quoted tab (3957). The other tests are `refusesMergedRowsOfDifferentWidths` and
+`skipsTitleWithCompactDate`. Only records with a quoted line break, and titles, pay for the check.
+
+Not detectable: `-1,000` in a row that also omits its last field is a well-formed row with other values.

@@ -2,6 +2,7 @@ package io.ruthven.csv;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -12,6 +13,8 @@ import java.util.function.UnaryOperator;
 
 /** Answers questions about whole columns with a separate pass over the file. All segments share one. Thread-safe. */
 final class ColumnScanner {
+    private static final int MAX_COUNTED_WORDS = 3;
+
     private record Question(int columnIndex, Predicate<String> predicate) {}
 
     private final SourceFile file;
@@ -20,6 +23,7 @@ final class ColumnScanner {
     private final Map<Question, Boolean> matches = new ConcurrentHashMap<>();
     private final Map<Integer, Boolean> trailingSeparatorsByFieldCount = new ConcurrentHashMap<>();
     private final Map<List<Integer>, Boolean> equalityByColumnPair = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> wordCountsByColumn = new ConcurrentHashMap<>();
     private volatile long truncatedLineNumber = -1;
 
     ColumnScanner(SourceFile file, Header header) {
@@ -70,6 +74,23 @@ final class ColumnScanner {
                 }
             }
             return false;
+        });
+    }
+
+    int countDistinctWords(int columnIndex) {
+        return wordCountsByColumn.computeIfAbsent(columnIndex, key -> {
+            Set<String> words = new HashSet<>();
+            try (RowReader scan = openRows()) {
+                while (words.size() < MAX_COUNTED_WORDS && scan.nextRow()) {
+                    String value = scan.getRow().getString(columnIndex);
+                    if (!value.isEmpty() && value.codePoints().allMatch(Character::isLetter)) {
+                        words.add(value.toLowerCase(Locale.ROOT));
+                    } else if (!RowStructure.startsWithTotalLabel(scan.getRow())) {
+                        return 0;
+                    }
+                }
+            }
+            return words.size();
         });
     }
 

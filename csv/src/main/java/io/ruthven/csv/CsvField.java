@@ -32,7 +32,7 @@ public final class CsvField implements InputField {
             .toFormatter(Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
 
-    private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d{1,3}");
+    private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("\\d([.,]\\d+[Ee]\\+?|[Ee]\\+)\\d{1,3}");
     private static final Predicate<String> IS_FLOAT_INTEGER =
             Pattern.compile("\\d+[.,]00?").asMatchPredicate();
     private static final Predicate<String> IS_FLOAT_INTEGER_OR_TOTAL = IS_FLOAT_INTEGER.or(RowStructure::isTotalLabel);
@@ -141,6 +141,11 @@ public final class CsvField implements InputField {
         return input.getScanner().computeShare(source.index(), predicate);
     }
 
+    /** Returns the number of distinct values in the whole column if each row has a single word, up to three; else 0. */
+    public int countDistinctWords() {
+        return input.getScanner().countDistinctWords(source.index());
+    }
+
     /** Returns whether a non-empty value of the whole column matches, apart from totals. It scans once per {@code predicate} instance, up to the first match. */
     public boolean hasColumnValue(Predicate<String> predicate) {
         return source.constant() != null
@@ -155,7 +160,7 @@ public final class CsvField implements InputField {
             throw createError(
                     "the quotation marks would become part of this ID; remove the space or = before them, or pass --exact-ids if the ID is spelled that way");
         }
-        if (text.indexOf('+') >= 0
+        if ((text.indexOf('+') >= 0 || text.indexOf('.') == 1 || text.indexOf(',') == 1)
                 && !hasExactIds()
                 && SCIENTIFIC_NOTATION.matcher(text).matches()) {
             throw createError("a spreadsheet has rounded this ID; format the column as text and export it again");

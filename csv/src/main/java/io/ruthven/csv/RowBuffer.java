@@ -2,7 +2,9 @@ package io.ruthven.csv;
 
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The trimmed fields of the current row in one reused array, so that reading a row allocates nothing. */
@@ -13,6 +15,7 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
     static final int MAX_ROW_LENGTH = 1 << 26;
 
     private final long precedingLineCount;
+    private final Map<Integer, String> untrimmedValues = new HashMap<>();
     private char[] characters = new char[1024];
     private int[] offsets = new int[32];
     private int fieldCount;
@@ -36,6 +39,7 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
     protected void handleBegin(long startingLineNumber) {
         fieldCount = 0;
         nonEmptyFieldCount = 0;
+        untrimmedValues.clear();
         hasPaddedField = false;
         hasQuotedField = false;
     }
@@ -49,6 +53,9 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
         }
         while (start < end && isPadding(buffer[end - 1])) {
             end--;
+        }
+        if (quoted && end - start < length) {
+            untrimmedValues.put(fieldCount, new String(buffer, offset, length));
         }
         int rowLength = offsets[fieldCount] + end - start;
         oversized |= rowLength > MAX_ROW_LENGTH || fieldCount == MAX_FIELD_COUNT;
@@ -91,6 +98,13 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
 
     List<String> toStrings() {
         return IntStream.range(0, getWidth()).mapToObj(this::getString).toList();
+    }
+
+    /** Keeps the padding of quoted values, in which a tab may be a field separator between stray quotation marks. */
+    List<String> toUntrimmedStrings() {
+        return IntStream.range(0, getWidth())
+                .mapToObj(index -> untrimmedValues.getOrDefault(index, getString(index)))
+                .toList();
     }
 
     boolean hasPaddedField() {

@@ -15,6 +15,7 @@ final class RowStructure {
     private final RowReader rows;
     private final RowBuffer row;
     private final ColumnScanner scanner;
+    private final DataRowMatcher dataRowMatcher;
     private final int[] numericIndexes;
     private final int[] keyIndexes;
     private final int dateIndex;
@@ -26,6 +27,7 @@ final class RowStructure {
         this.row = rows.getRow();
         this.scanner = scanner;
         this.numericIndexes = numericIndexes;
+        dataRowMatcher = new DataRowMatcher(header, columns);
         List<CsvColumn> required = columns.stream().filter(CsvColumn::required).toList();
         keyIndexes = required.stream()
                 .filter(column -> column.type() == CsvColumn.Type.TEXT)
@@ -127,7 +129,9 @@ final class RowStructure {
                 multiline |= characters[i] == '\n' || characters[i] == '\r';
                 separatorCount += characters[i] == header.separator() ? 1 : 0;
             }
-            if (multiline && separatorCount >= rowSeparatorCount) {
+            if (multiline
+                    && (separatorCount >= rowSeparatorCount
+                            || dataRowMatcher.countDataLines(row.toUntrimmedStrings()) > 1)) {
                 throw rows.createError("the quotation mark in field "
                         + CsvField.quoteValue(header.names().get(index)) + " is not closed, so the value "
                         + CsvField.quoteValue(row.getString(index))

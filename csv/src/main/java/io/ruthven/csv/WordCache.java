@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class WordCache {
     private static final int SLOT_COUNT = 256;
     private static final int MAX_WORD_LENGTH = 24;
-    private static final Pattern LETTERS = Pattern.compile("\\p{L}+");
+
+    /** A capital after a small letter starts a word, as in TradeCancelled. */
+    private static final Pattern LETTERS = Pattern.compile("\\p{L}(?:(?!(?<=\\p{Ll})\\p{Lu})\\p{L})*+");
 
     static final class Word {
         final String text;

@@ -128,6 +128,27 @@ class CsvInputTest {
     }
 
     @Test
+    void refusesMergedRowsOfDifferentWidths() {
+        assertRefused(
+                "trade_date,price,note,name\n2024-01-30,1,\"\n2024-01-31,2,\",x\n", "line 2", "includes the next row");
+    }
+
+    @Test
+    void readsMultilineValueBeforeRequiredColumns() throws IOException {
+        assertThat(readRows("note,trade_date,price\n\"two\nlines\",2024-01-31,2\n"))
+                .containsExactly("2024-01-31 2 -");
+    }
+
+    @Test
+    void skipsTitleWithCompactDate() throws IOException {
+        Path file = Files.writeString(directory.resolve("input.csv"), "As of,20260302\nsymbol,price\nACME,2\n");
+        try (CsvInput input = CsvInput.open(file, CsvOptions.DEFAULT, List.of(CsvColumn.ofText("symbol"), PRICE))) {
+            assertThat(input.nextRow()).isTrue();
+            assertThat(input.getLineNumber()).isEqualTo(3);
+        }
+    }
+
+    @Test
     void refusesTruncatedLastRow() throws IOException {
         String contents = "trade_date,price,name\n2024-01-31,125.5,a\n2024-01-31,12";
         assertRefused(contents, "line 3", "truncated");

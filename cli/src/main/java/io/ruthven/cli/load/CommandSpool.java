@@ -2,8 +2,10 @@ package io.ruthven.cli.load;
 
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.ErrorReporter;
+import io.ruthven.csv.booking.RowRejectedException;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Reason;
 import java.io.Closeable;
 import java.io.IOException;
@@ -22,6 +24,9 @@ final class CommandSpool implements Closeable {
         void onCommand(long lineNumber, int rowCount, byte[] buffer, int offset, int length);
 
         void onRejection(long lineNumber, int rowCount, Reason reason, String description);
+
+        /** Precedes the placeholder command of the same line. */
+        default void onUnknownName(long lineNumber, Reason reason, String description) {}
     }
 
     private final RandomAccessFile file;
@@ -38,12 +43,13 @@ final class CommandSpool implements Closeable {
     }
 
     void appendCommand(InputCommand command) {
-        block.writeVarLong(command.lineNumber()).writeVarLong(command.rowCount());
         if (command instanceof InputCommand.Rejected rejected) {
-            block.writeByte(rejected.cause().getReason().getCode())
-                    .writeString(String.valueOf(rejected.cause().getMessage()));
+            writeError(command.lineNumber(), command.rowCount(), rejected.cause());
+        } else if (command instanceof InputCommand.Unresolved unresolved) {
+            writeError(command.lineNumber(), 0, unresolved.cause());
+            writeCommand(command, unresolved.placeholder());
         } else {
-            ((InputCommand.Valid) command).command().encode(block.writeByte(Reason.NONE.getCode()));
+            writeCommand(command, ((InputCommand.Valid) command).command());
         }
         if (block.getLength() >= BLOCK_BYTES) {
             writeBlock();
@@ -66,6 +72,20 @@ final class CommandSpool implements Closeable {
         file.close();
     }
 
+    private void writeCommand(InputCommand input, Command command) {
+        command.encode(block.writeVarLong(input.lineNumber())
+                .writeVarLong(input.rowCount())
+                .writeByte(Reason.NONE.getCode()));
+    }
+
+    /** A {@code rowCount} of 0 marks an unknown name, whose placeholder follows. */
+    private void writeError(long lineNumber, int rowCount, RowRejectedException cause) {
+        block.writeVarLong(lineNumber)
+                .writeVarLong(rowCount)
+                .writeByte(cause.getReason().getCode())
+                .writeString(String.valueOf(cause.getMessage()));
+    }
+
     private static void replayBlock(ByteReader reader, Visitor visitor) {
         while (reader.getRemaining() > 0) {
             long lineNumber = reader.readVarLong();
@@ -75,6 +95,8 @@ final class CommandSpool implements Closeable {
                 int start = reader.getOffset();
                 reader.skip(reader.readVarInt(reader.getRemaining()));
                 visitor.onCommand(lineNumber, rowCount, reader.getArray(), start, reader.getOffset() - start);
+            } else if (rowCount == 0) {
+                visitor.onUnknownName(lineNumber, reason, reader.readString());
             } else {
                 visitor.onRejection(lineNumber, rowCount, reason, reader.readString());
             }

@@ -46,6 +46,11 @@ final class CommandSubmitter implements CommandSpool.Visitor, ResultListener {
         window.completeSlot(window.reserveSlot(lineNumber, rowCount), Result.ofRejected(reason));
     }
 
+    @Override
+    public void onUnknownName(long lineNumber, Reason reason, String description) {
+        report.addUnknownName(lineNumber, reason, description);
+    }
+
     void waitForResults() {
         window.deliverAllResults();
     }

@@ -9,6 +9,7 @@ import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.Reason;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Reads the commands of a CSV file, combining consecutive rows with one group ID. */
@@ -52,7 +53,9 @@ final class CsvCommandReader {
         try {
             return new InputCommand.Valid(lineNumber, 1, parser.parseRow());
         } catch (RowRejectedException e) {
-            return new InputCommand.Rejected(lineNumber, 1, e);
+            return parser.createPlaceholder()
+                    .<InputCommand>map(placeholder -> new InputCommand.Unresolved(lineNumber, 1, placeholder, e))
+                    .orElseGet(() -> new InputCommand.Rejected(lineNumber, 1, e));
         } catch (InvalidCommandException e) {
             CsvException error = input.createError(String.valueOf(e.getMessage()));
             if (e.getReason() == Reason.MALFORMED) {
@@ -65,12 +68,21 @@ final class CsvCommandReader {
     private InputCommand combineMembers(List<InputCommand> members) {
         long lineNumber = members.get(0).lineNumber();
         List<Command> commands = new ArrayList<>();
+        RowRejectedException nameError = null;
         for (InputCommand member : members) {
             if (member instanceof InputCommand.Rejected rejected) {
                 return new InputCommand.Rejected(lineNumber, members.size(), rejected.cause());
             }
-            commands.add(((InputCommand.Valid) member).command());
+            if (member instanceof InputCommand.Unresolved unresolved) {
+                nameError = Objects.requireNonNullElse(nameError, unresolved.cause());
+                commands.add(unresolved.placeholder());
+            } else {
+                commands.add(((InputCommand.Valid) member).command());
+            }
         }
-        return new InputCommand.Valid(lineNumber, members.size(), parser.createGroup(commands));
+        Command group = parser.createGroup(commands);
+        return nameError == null
+                ? new InputCommand.Valid(lineNumber, members.size(), group)
+                : new InputCommand.Unresolved(lineNumber, members.size(), group, nameError);
     }
 }

@@ -173,6 +173,7 @@ abstract class CsvLoadCommand extends BaseCommand {
         // Last, because the other checks can say more exactly what a column holds.
         input.findRequestedField(Columns.QUANTITY)
                 .ifPresent(quantity -> SideCheck.checkSides(input, quantity, parser.getQuantities()));
+        input.findRequestedField(BackOfficeCommands.CASH).ifPresent(cash -> SideCheck.checkCashSigns(input, cash));
         return parser;
     }
 

@@ -11,5 +11,9 @@ sealed interface InputCommand {
 
     record Valid(long lineNumber, int rowCount, Command command) implements InputCommand {}
 
+    /** Rows with an unknown name. The result of {@code placeholder} shows whether their identity is already booked. */
+    record Unresolved(long lineNumber, int rowCount, Command placeholder, RowRejectedException cause)
+            implements InputCommand {}
+
     record Rejected(long lineNumber, int rowCount, RowRejectedException cause) implements InputCommand {}
 }

@@ -5,14 +5,17 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.Progress;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.csv.booking.UnknownNames;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,8 @@ final class LoadReport implements ResultWindow.Listener {
     private static final int MAX_DESCRIBED_FAILURES = 20;
     private static final int PROGRESS_INTERVAL_ROWS = 64;
 
+    private record UnknownName(long lineNumber, Reason reason, String description) {}
+
     private final String locationPrefix;
     private final Consumer<String> messagePrinter;
     private final Progress progress;
@@ -29,6 +34,7 @@ final class LoadReport implements ResultWindow.Listener {
     private final long[] rowCountsByStatus = new long[Status.values().length];
     private final Set<Long> describedLineNumbers = new HashSet<>();
     private final RejectionExplainer explainer = new RejectionExplainer();
+    private final Queue<UnknownName> unknownNames = new ArrayDeque<>();
     private long rowNumber;
     private final RebookingCheck rebookingCheck = new RebookingCheck();
     private long pendingCount;
@@ -52,7 +58,8 @@ final class LoadReport implements ResultWindow.Listener {
     }
 
     @Override
-    public void onResult(long lineNumber, int rowCount, Result result) {
+    public void onResult(long lineNumber, int rowCount, Result commandResult) {
+        Result result = convertPlaceholderResult(lineNumber, commandResult);
         rowCountsByStatus[result.status().getCode()] += rowCount;
 
         rebookingCheck.recordResult(lineNumber, result);
@@ -87,6 +94,11 @@ final class LoadReport implements ResultWindow.Listener {
         if (claimDescription(lineNumber)) {
             printFailure(description, Result.ofRejected(reason));
         }
+    }
+
+    /** Announces that the result of {@code lineNumber} will be that of a placeholder. */
+    void addUnknownName(long lineNumber, Reason reason, String description) {
+        unknownNames.add(new UnknownName(lineNumber, reason, description));
     }
 
     /** Counts as failed the fills that {@code input} repeats after their cancel. Call it after the last result. */
@@ -131,6 +143,22 @@ final class LoadReport implements ResultWindow.Listener {
             messagePrinter.accept(getFailedRowCount() + " of " + rowNumber
                     + " rows failed; --results FILE lists every row, and loading the file again is safe");
         }
+    }
+
+    private Result convertPlaceholderResult(long lineNumber, Result result) {
+        UnknownName name = unknownNames.peek();
+        if (name == null || name.lineNumber() != lineNumber) {
+            return result;
+        }
+        unknownNames.remove();
+        Result converted = UnknownNames.convertResult(result, name.reason());
+        if (converted.reason() == name.reason() && claimDescription(lineNumber)) {
+            String note = converted.position() == 0
+                    ? ""
+                    : "; a fill with its ID is booked at position " + converted.position();
+            printFailure(name.description() + note, converted);
+        }
+        return converted;
     }
 
     private boolean claimDescription(long lineNumber) {

@@ -78,8 +78,9 @@ final class RebookingCheck implements CommandSpool.Visitor {
                             || appliedLines.get(toBitIndex(cancelLine))
                             || duplicatePositions.getPosition(cancelLine)
                                     > duplicatePositions.getPosition(lineNumber))) {
-                errors.add(lineNumber + ": the fill is not booked, because line " + cancelLine
-                        + " cancels its fill_id; give it a new fill_id");
+                errors.add(
+                        lineNumber + ": the fill is not booked, because line " + cancelLine
+                                + " cancels its fill_id; give it a new fill_id, or, if this row is the cancelled fill itself, sort the file oldest first");
             }
         }
     }

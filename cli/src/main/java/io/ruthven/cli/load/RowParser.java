@@ -5,11 +5,17 @@ import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Group;
 import java.util.List;
+import java.util.Optional;
 
 /** Builds the command of a CSV input's current row. */
 @FunctionalInterface
 interface RowParser {
     Command parseRow();
+
+    /** Returns the command that stands for the current row if it has an unknown name, so that the log decides it. */
+    default Optional<Command> createPlaceholder() {
+        return Optional.empty();
+    }
 
     /** Returns the current row's group ID, or an empty string if the row stands alone. */
     default String getGroupId() {

@@ -80,6 +80,12 @@ class BrokerFileTest {
             fill_id,instrument_id,symbol,qty,price / a,2,S,1,1 | | 2 1 -1
             fill_id,symbol,qty,_price,Price / a,ACME,-2,10.5,10.50 | | 1 -2 21
             fill_id,symbol,side,qty,price,TIF,Cancelled,Contra Side / a,ACME,buy,4,1,Good Till Cancel,N,Sell | | 1 4 -4
+            fill_id,symbol,side,qty,price,Status,deleted_at / a,ACME,buy,4,1,Not Cancelled,NaT | | 1 4 -4
+            fill_id,symbol,side,qty,price,Security Name / a,ACME,buy,4,1,Correction Corp | | 1 4 -4
+            fill_id,symbol,side,qty,price,OrdStatus,Trade Status / a,ACME,buy,4,1,1,PARTIALLY_FILLED | | 1 4 -4
+            fill_id,symbol,side,qty,price,ExecType,ExecTransType,CumQty / a,ACME,buy,4,1,F,0,9 | | 1 4 -4
+            fill_id,symbol,side,qty,price,Filled Amount / a,ACME,buy,4,0.5,2.00 | | 1 4 -2
+            fill_id,symbol,qty,price,Note / a,ACME,1,1,checked / b,ACME,1,1, | | 1 2 -2
             fill_id,symbol,side,LastQty,LastPx,Avg Fill Price / a,ACME,buy,4,1,1.5 | | 1 4 -4
             """)
     void booksWhatTheFileMeans(String lines, String options, String expectedRows) {
@@ -138,6 +144,19 @@ class BrokerFileTest {
             fill_id,symbol,qty,price,Currency,Unit / a,SAP,-4,1,EUR,USD | | --column currency='Unit'
             fill_id,symbol,side,qty,price,Executed Qty / a,ACME,buy,4,1,3 | | --column quantity='Executed Qty'
             fill_id,symbol,side,qty,price,Avg Fill Price / a,ACME,buy,4,1,2 | | --column price='Avg Fill Price'
+            fill_id,symbol,side,qty,price,Remark / a,ACME,buy,4,1,TradeCancelled | | --column action='Remark'
+            fill_id,symbol,side,qty,price,cancel_status / a,ACME,buy,4,1,Y | | --ignore-column 'cancel_status'
+            fill_id,symbol,side,qty,price,150 / a,ACME,buy,4,1,H | | --ignore-column '150'
+            fill_id,symbol,side,qty,price,ExecTransType(20) / a,ACME,buy,4,1,1 | | --ignore-column 'ExecTransType(20)'
+            fill_id,symbol,side,qty,price,Status / a,ACME,buy,4,1,Storniert | | --ignore-column 'Status'
+            fill_id,symbol,side,qty,price,Trade State / a,ACME,buy,4,1,X | | --ignore-column 'Trade State'
+            fill_id,symbol,side,qty,price,LastQty(32) / a,ACME,buy,4,1,3 | | --column quantity='LastQty(32)'
+            fill_id,symbol,side,qty,price,Filled Amount / a,ACME,buy,4,10,3 | | --column quantity='Filled Amount'
+            fill_id,symbol,side,qty,price,CumQty / a,ACME,buy,4,1,3 | | --column quantity='CumQty'
+            fill_id,symbol,qty,price,Note / a,ACME,4,1,Osto / b,ACME,4,1,Myynti | | --column side='Note'
+            fill_id,symbol,side,qty,price / a,ACME,sell,-4,1 / b,ACME,sell,4,1 | | other sales
+            fill_id,symbol,side,qty,price,Put/Call / a,ACME,buy,4,1,C | | underlying
+            fill_id,symbol,qty,price / 1.23457E11,ACME,1,1 | | rounded this ID
             fill_id,symbol,qty,price / ="0012",ACME,4,1 | | quotation marks would become part
             """)
     void refusesWhatItCouldMisread(String lines, String options, String expectedMessage) {
@@ -173,6 +192,32 @@ class BrokerFileTest {
 
         loadLines("adjustments", lines, "--ignore-column", header).assertExitStatus(0);
         assertThat(readRows()).isEqualTo("1 4 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Suunta | 4,1,Pitka / 2026-03-02,d%1$d,%1$d,SAP,r,4,1,Lyhyt | give the quantities their signs
+            Entry | -4,1,DR | give the cash amounts their signs
+            """)
+    void refusesSignsInAnUnreadColumn(String header, String values, String expectedMessage) {
+        String lines = "trade_date,booking_id,account_id,symbol,reason,quantity,cash," + header
+                + (" / 2026-03-02,c%1$d,%1$d,ACME,r," + values).formatted(accountId);
+        assertThat(loadLines("adjustments", lines).assertExitStatus(2).err()).contains(expectedMessage);
+        assertThat(readRows()).isEmpty();
+    }
+
+    @Test
+    void doesNotRejectABookedFillAfterItsSymbolChanges() {
+        loadLines("instruments", "instrument_id,symbol,multiplier / 29,BEFORE,1")
+                .assertExitStatus(0);
+        String lines = "fill_id,symbol,qty,price,group_id / a,BEFORE,1,1, / b,ACME,-1,1,g / c,BEFORE,1,1,g";
+        loadFills(lines, null).assertExitStatus(0);
+        loadLines("instruments", "instrument_id,symbol / 29,AFTER").assertExitStatus(0);
+
+        CommandResult result = loadFills(lines + " / d,BEFORE,1,1,", null).assertExitStatus(1);
+        assertThat(result.out()).contains("\"rejected\":1", "\"unknown\":3");
+        assertThat(result.err()).contains("line 2, field symbol, value 'BEFORE'");
+        assertThat(readRows()).contains("29 2 -2");
     }
 
     @Test

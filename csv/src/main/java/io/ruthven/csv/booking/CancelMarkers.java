@@ -23,24 +23,31 @@ final class CancelMarkers {
                                     .split(" ")))
             .collect(Collectors.toSet());
 
-    /** They precede "cancel" in a time in force: "Good Till Cancel", "Immediate or Cancel". */
-    private static final Set<String> TIME_IN_FORCE_WORDS = Set.of("till", "til", "until", "or");
-    /** The codes of FIX and of Interactive Brokers, which mean something else under other headers. */
-    private static final Map<String, Set<String>> CODES_BY_HEADER =
-            Map.of("exectype", Set.of("g", "h"), "code", Set.of("ca", "co"), "notescodes", Set.of("ca", "co"));
+    /** They negate a keyword, or precede "cancel" in a time in force: "Good Till Cancel", "Immediate or Cancel". */
+    private static final Set<String> EXEMPTING_WORDS = Set.of("not", "non", "no", "till", "til", "until", "or");
 
-    private static final Pattern FALSE_FLAG = Pattern.compile("(?i)n|no|f|false|none|null|nan|n/?a|-+|0+([.,]0+)?");
+    /** The codes of Interactive Brokers, which mean something else under other headers. */
+    private static final Map<String, Set<String>> CODES_BY_HEADER =
+            Map.of("code", Set.of("ca", "co"), "notescodes", Set.of("ca", "co"));
+
+    private static final Pattern NAME_HEADER =
+            Pattern.compile("(security|instrument|company|issuer)name|issuer|company");
+    private static final Pattern FALSE_FLAG = Pattern.compile("(?i)n|no|f|false|none|null|nan|nat|n/?a|-+|0+([.,]0+)?");
 
     private final Set<String> keywords;
     private final BitSet flagHeaders;
+    private final BitSet nameHeaders;
+    private final StatusColumns statusColumns;
     private final List<Set<String>> codesByColumn;
 
     private CancelMarkers(CsvInput input, Set<String> keywords) {
         this.keywords = keywords;
+        nameHeaders = ColumnChecks.findHeaders(input, NAME_HEADER.asMatchPredicate());
+        statusColumns = new StatusColumns(input);
         flagHeaders = ColumnChecks.findHeaders(
                 input,
                 Pattern.compile("(is|was|trade|fill)?(" + String.join("|", keywords)
-                                + ")(flag|ind|indicator|yn|trade|at|on|date|time)?")
+                                + ")(flag|ind|indicator|yn|trade|status|state|at|on|by|date|time)?")
                         .asMatchPredicate());
         codesByColumn = input.getColumnNames().stream()
                 .map(name -> CODES_BY_HEADER.getOrDefault(CsvColumn.normalizeName(name), Set.of()))
@@ -57,17 +64,23 @@ final class CancelMarkers {
 
     /** Requires a {@code field} that is not empty. */
     boolean isMarked(CsvField field) {
+        List<String> words = field.getWords();
+        if (nameHeaders.get(field.getIndex()) || isNegatedKeyword(words)) {
+            return false;
+        }
         if (flagHeaders.get(field.getIndex())) {
             return !FALSE_FLAG.matcher(field.getText()).matches();
         }
-        List<String> words = field.getWords();
         for (int i = 0; i < words.size(); i++) {
             if (codesByColumn.get(field.getIndex()).contains(words.get(i))
-                    || (keywords.contains(words.get(i))
-                            && (i == 0 || !TIME_IN_FORCE_WORDS.contains(words.get(i - 1))))) {
+                    || (keywords.contains(words.get(i)) && (i == 0 || !EXEMPTING_WORDS.contains(words.get(i - 1))))) {
                 return true;
             }
         }
-        return keywords.contains(field.getKeyword());
+        return keywords.contains(field.getKeyword()) || statusColumns.hasUnknownStatus(field);
+    }
+
+    private boolean isNegatedKeyword(List<String> words) {
+        return words.size() == 2 && words.get(0).equals("not") && keywords.contains(words.get(1));
     }
 }

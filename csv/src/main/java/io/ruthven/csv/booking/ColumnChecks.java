@@ -26,15 +26,12 @@ public final class ColumnChecks {
     static final double MAJORITY = 0.5;
     private static final Predicate<String> IS_CURRENCY = Currencies::isKnownCode;
     private static final Pattern OTHER_AMOUNT_HEADER = Pattern.compile("comm|fee|tax|settle|base|account|report");
-    private static final Pattern EXECUTED_QUANTITY_HEADER = Pattern.compile(
-            "^(filled|executed)$|(?<!un)(fill|exec|last).*(qty|quantity|shares|size)$|^(qty|quantity|shares|size)(filled|executed)$");
-    private static final Pattern EXECUTED_PRICE_HEADER =
-            Pattern.compile("(fill|exec).*(price|px)$|^lastpx$|^price(filled|executed)$");
     private static final Pattern POWER_OF_TEN = Pattern.compile("10*([.,]0+)?");
     private static final Predicate<String> IS_NO_POWER_OF_TEN =
             POWER_OF_TEN.asMatchPredicate().negate();
     private static final Set<String> CONTRACT_HEADERS =
             Set.of("strike", "strikeprice", "contractmonth", "maturitymonthyear");
+    private static final Set<String> OPTION_TYPE_HEADERS = Set.of("putcall", "callput", "optiontype", "right");
     private static final Pattern NONZERO_DIGIT = Pattern.compile("[1-9]");
 
     private ColumnChecks() {}
@@ -49,10 +46,12 @@ public final class ColumnChecks {
         createUnitsCheck(input::getField, instrumentField, instruments).ifPresent(input::addRowCheck);
         checkCurrencies(input, () -> instrument.get().map(Instrument::currency));
         BitSet contractHeaders = findHeaders(input, CONTRACT_HEADERS::contains);
+        BitSet optionTypeHeaders = findHeaders(input, OPTION_TYPE_HEADERS::contains);
         input.addIgnoredFieldCheck(field -> {
             String keyword = field.getKeyword();
             boolean namesContract = keyword.equals("put")
                     || keyword.equals("call")
+                    || (optionTypeHeaders.get(field.getIndex()) && (keyword.equals("p") || keyword.equals("c")))
                     || (contractHeaders.get(field.getIndex())
                             && NONZERO_DIGIT.matcher(field.getText()).find());
             if (namesContract
@@ -86,7 +85,10 @@ public final class ColumnChecks {
         CancelMarkers markers = CancelMarkers.ofFills(input);
         input.addIgnoredFieldCheck(field -> {
             if (action.isEmpty() && markers.isMarked(field)) {
-                throw createRefusal(field, "cancels or corrections, which would be booked as new fills", "action");
+                throw createRefusal(
+                        field,
+                        "cancels, corrections or unexecuted orders, which would be booked as new fills",
+                        "action");
             }
         });
     }
@@ -99,30 +101,6 @@ public final class ColumnChecks {
                 throw field.createError(
                         "this column is not read but seems to mark the row as cancelled; remove the row, or pass --ignore-column "
                                 + field.getQuotedHeader());
-            }
-        });
-    }
-
-    /** Refuses a row whose quantity or price is the order's, while an ignored column has another for the execution. */
-    public static void checkExecutedAmounts(CsvInput input) {
-        checkExecutedAmount(input, Columns.QUANTITY, EXECUTED_QUANTITY_HEADER);
-        checkExecutedAmount(input, Columns.PRICE, EXECUTED_PRICE_HEADER);
-    }
-
-    private static void checkExecutedAmount(CsvInput input, CsvColumn column, Pattern executedHeader) {
-        CsvField amount = input.getField(column);
-        BitSet headers = findHeaders(input, executedHeader.asPredicate());
-        // Beside the execution's own amount, such a column holds the order's total or average.
-        if (headers.isEmpty() || (amount.getIndex() >= 0 && headers.get(amount.getIndex()))) {
-            return;
-        }
-        input.addIgnoredFieldCheck(field -> {
-            if (headers.get(field.getIndex())
-                    && !amount.isEmpty()
-                    && (field.isNumber() || field.hasCurrencySign())
-                    && field.getDecimal().abs().compareTo(amount.getDecimal().abs()) != 0) {
-                String name = column.names().get(0);
-                throw createRefusal(field, "the executed " + name + ", which differs from " + amount.getText(), name);
             }
         });
     }
@@ -184,7 +162,7 @@ public final class ColumnChecks {
         return indexes;
     }
 
-    private static CsvException createRefusal(CsvField field, String contents, String columnName) {
+    static CsvException createRefusal(CsvField field, String contents, String columnName) {
         return field.createError(
                 "this column is not read but seems to hold " + contents + "; pass --column " + columnName + "="
                         + field.getQuotedHeader() + " to use it, or --ignore-column " + field.getQuotedHeader());

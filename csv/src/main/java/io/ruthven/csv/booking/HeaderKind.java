@@ -11,8 +11,10 @@ enum HeaderKind {
     SIDE,
     /** A counter, a charge, a price or a time, which explains even values of one digit. */
     NUMBER,
-    /** An identifier, a name or free text. */
+    /** An identifier or a name. */
     LABEL,
+    /** Free text. */
+    TEXT,
     /** Any other, including amounts of money, whose sign or presence can state a side. */
     UNKNOWN;
 
@@ -25,8 +27,9 @@ enum HeaderKind {
     private static final Set<String> LABEL_WORDS =
             splitWords("id no num number ref reference orderid execid tradeid isin cusip sedol figi "
                     + "name symbol ticker security underlying sector country currency ccy venue exchange market mic broker counterparty "
-                    + "trader user desk book portfolio strategy algo account liquidity capacity status "
-                    + "note comment memo remark text description reason info extra unused");
+                    + "trader user desk book portfolio strategy algo account liquidity capacity status");
+    private static final Set<String> TEXT_WORDS =
+            splitWords("note comment memo remark text description reason info extra unused");
 
     /** The last word of a header is its subject: "Order ID" is an identifier, and "ID Type" is not. */
     static HeaderKind classifyHeader(String header) {
@@ -45,6 +48,9 @@ enum HeaderKind {
         String subject = words.get(words.size() - 1);
         if (containsWord(NUMBER_WORDS, subject)) {
             return NUMBER;
+        }
+        if (containsWord(TEXT_WORDS, subject)) {
+            return TEXT;
         }
         return containsWord(LABEL_WORDS, subject) ? LABEL : UNKNOWN;
     }

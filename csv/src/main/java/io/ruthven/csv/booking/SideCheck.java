@@ -28,6 +28,8 @@ public final class SideCheck {
     private static final Set<String> OTHER_PURCHASE_KEYWORDS =
             Set.of("by", "p", "k", "a", "c", "kauf", "achat", "compra", "receive");
     private static final Set<String> CLOSING_KEYWORDS = Set.of("close", "closing", "exit");
+    private static final Set<String> LEDGER_KEYWORDS = Set.of("dr", "cr", "debit", "credit");
+    private static final Predicate<String> IS_LEDGER_TERM = SideCheck::isLedgerTerm;
     private static final Pattern NON_LETTERS = Pattern.compile("\\P{L}+");
     private static final String FLAG = "[-+]?0?\\d([.,]0+)?|[-+]|(?i:true|false)";
     private static final Predicate<String> IS_NO_FLAG =
@@ -79,6 +81,39 @@ public final class SideCheck {
         input.addIgnoredFieldCheck(new SideCheck(input, quantity, quantities)::checkField);
     }
 
+    /** Refuses a file that writes sales both with and without a minus sign, because one kind may reverse a sale. */
+    public static void checkSaleSigns(CsvInput input) {
+        CsvField quantity = input.getField(Columns.QUANTITY);
+        CsvField side = input.getField(SignedQuantity.SIDE);
+        if (side.getIndex() < 0 || quantity.getIndex() < 0) {
+            return;
+        }
+        input.addRowCheck(() -> {
+            if (side.isEmpty() || quantity.isEmpty() || side.getChoice(SignedQuantity.SIGNS) > 0) {
+                return;
+            }
+            if (quantity.hasColumnValue(IS_NEGATIVE) && quantity.getDecimal().signum() > 0) {
+                throw quantity.createError(
+                        "this sale has no minus sign, but other sales or rows have one; write all sales alike, and a cancel with an action");
+            }
+        });
+    }
+
+    /** Refuses unsigned {@code cash} amounts beside an ignored column of debits and credits. */
+    public static void checkCashSigns(CsvInput input, CsvField cash) {
+        input.addIgnoredFieldCheck(field -> {
+            if (LEDGER_KEYWORDS.contains(field.getKeyword())
+                    && !cash.isEmpty()
+                    && cash.getDecimal().signum() != 0
+                    && !cash.hasColumnValue(IS_NEGATIVE)
+                    && field.computeShare(IS_LEDGER_TERM) > MAJORITY) {
+                throw field.createError(
+                        "this column is not read but seems to hold debits and credits; give the cash amounts their signs, or pass --ignore-column "
+                                + field.getQuotedHeader());
+            }
+        });
+    }
+
     private void checkField(CsvField field) {
         if (quantity.isEmpty()) {
             return;
@@ -120,10 +155,19 @@ public final class SideCheck {
             case SIDE -> field.hasColumnValue(IS_NO_PURCHASE);
             case NUMBER -> false;
             case LABEL -> !field.hasColumnValue(IS_NO_FLAG);
+            case TEXT ->
+                !field.hasColumnValue(IS_NO_FLAG)
+                        || (hasSideDistribution(field) && field.hasColumnValue(IS_NO_PURCHASE));
             case UNKNOWN ->
-                (quantities == Quantities.TRADES || !field.hasColumnValue(IS_NO_CODE))
+                (quantities == Quantities.TRADES || !field.hasColumnValue(IS_NO_CODE) || hasSideDistribution(field))
                         && field.hasColumnValue(IS_NO_PURCHASE);
         };
+    }
+
+    /** In any language, a side column has one of two words in every row. Only trades are often all sales. */
+    private boolean hasSideDistribution(CsvField field) {
+        int wordCount = field.countDistinctWords();
+        return wordCount == 2 || (wordCount == 1 && quantities == Quantities.TRADES);
     }
 
     private CsvException createRefusal(CsvField field, String problem, String lastRemedy) {
@@ -153,6 +197,10 @@ public final class SideCheck {
 
     private static boolean isSaleKeyword(String keyword) {
         return SignedQuantity.SIGNS_BY_KEYWORD.getOrDefault(keyword, 0) < 0 || OTHER_SALE_KEYWORDS.contains(keyword);
+    }
+
+    private static boolean isLedgerTerm(String value) {
+        return LEDGER_KEYWORDS.contains(CsvColumn.normalizeName(value));
     }
 
     private static boolean isPurchase(String value) {
