@@ -63,7 +63,7 @@ final class DropCopyApplication extends ApplicationAdapter {
     @Override
     public void onLogon(SessionID sessionId) {
         isResumed = store.getPhase() != SessionState.Phase.UNUSED;
-        store.markOpen();
+        store.markOpen(connection);
     }
 
     @Override
@@ -102,7 +102,7 @@ final class DropCopyApplication extends ApplicationAdapter {
         int first = store.getNextTargetMsgSeqNum();
         int last = reset.getInt(NewSeqNo.FIELD) - 1;
         boolean isGapFill = reset.isSetField(GapFillFlag.FIELD) && reset.getBoolean(GapFillFlag.FIELD);
-        if (first <= last && !current.hasReceived(first, last) && !(isGapFill && trustsGapFills)) {
+        if (current.numbers.findFirstMissing(first) <= last && !(isGapFill && trustsGapFills)) {
             store.recordGap(first, last, "the venue skipped them with a " + (isGapFill ? "gap fill" : "SequenceReset"));
         }
     }

@@ -55,9 +55,10 @@ public final class FixGateway {
                         store,
                         () -> file.advanceState(state -> state.withHistory(cluster.getHistoryToken())))) {
             SequenceStore sequence = new SequenceStore(
+                    settings,
                     file,
                     pipeline,
-                    store.gaps,
+                    store,
                     cluster,
                     new DefaultSessionSchedule(settings.sessionSettings, settings.sessionId));
             new TransportSecurity(settings).checkStores();
@@ -82,6 +83,7 @@ public final class FixGateway {
     }
 
     private void runSession(SequenceStore sequence, ReportPipeline pipeline) throws ConfigError, InterruptedException {
+        ResendMonitor monitor = new ResendMonitor(settings, sequence);
         ReportFilter filter = new ReportFilter(pipeline::addReport, settings.logonTimeoutSeconds);
         DropCopyApplication application = new DropCopyApplication(filter, sequence, settings.trustsGapFills);
         SessionConnector connector = settings.isAcceptor
@@ -107,12 +109,12 @@ public final class FixGateway {
             connector.start();
             var unused = refresher.scheduleWithFixedDelay(
                     this::refreshFromCluster, REFRESH_INTERVAL_SECONDS, REFRESH_INTERVAL_SECONDS, TimeUnit.SECONDS);
-            commitUntil(() -> stopRequest.isDone() || pipeline.hasFailed(), sequence, pipeline);
+            commitUntil(() -> stopRequest.isDone() || pipeline.hasFailed(), sequence, pipeline, monitor);
             // Reports arrive until the venue answers the Logout.
             application.markStopping();
             CompletableFuture<Void> logout =
                     CompletableFuture.runAsync(connector::stop, task -> new Thread(task, "fix-logout").start());
-            commitUntil(logout::isDone, sequence, pipeline);
+            commitUntil(logout::isDone, sequence, pipeline, monitor);
         } finally {
             pipeline.stopBlocking();
             connector.stop(true);
@@ -121,12 +123,19 @@ public final class FixGateway {
         sequence.commitAll();
     }
 
-    private static void commitUntil(BooleanSupplier isDone, SequenceStore sequence, ReportPipeline pipeline)
+    private static void commitUntil(
+            BooleanSupplier isDone, SequenceStore sequence, ReportPipeline pipeline, ResendMonitor monitor)
             throws InterruptedException {
+        long scheduleCheckNs = System.nanoTime();
         while (!isDone.getAsBoolean()) {
             Thread.sleep(COMMIT_INTERVAL_MS);
             if (pipeline.isBatchDue()) {
                 sequence.commit();
+                monitor.checkProgress();
+            }
+            if (System.nanoTime() - scheduleCheckNs >= 0) {
+                sequence.resetSkippedSession();
+                scheduleCheckNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(REFRESH_INTERVAL_SECONDS);
             }
         }
     }
@@ -134,8 +143,8 @@ public final class FixGateway {
     /** Follows changes of the cluster's history and reference data, and forgets amendments whose original has arrived. */
     private void refreshFromCluster() {
         try {
-            HistoryToken history = cluster.getHistoryToken();
-            if (history != null && !cluster.containsHistory(history)) {
+            HistoryToken history = store.findLostHistory(cluster.getHistoryToken(), cluster);
+            if (history != null) {
                 stopRequest.completeExceptionally(new RequestFailedException(
                         ErrorCode.HISTORY_CONFLICT,
                         "the cluster lacks history " + history

@@ -82,9 +82,7 @@ final class GatewayMetrics implements AutoCloseable {
                 createGauge(
                         "ruthven_fix_logged_on", "1 while the session is logged on", isLoggedOn.getAsBoolean() ? 1 : 0),
                 createGauge(
-                        "ruthven_fix_unbooked_reports",
-                        "Stored reports that were not booked",
-                        store.unbooked.countReports()),
+                        "ruthven_fix_unbooked_reports", "Stored reports that were not booked", store.countUnbooked()),
                 createGauge(
                         "ruthven_fix_pending_amendments",
                         "Amendments without an original",

@@ -30,6 +30,11 @@ public final class GatewaySettings {
     private static final int MAX_PORT = 65_535;
     private static final int DEFAULT_LOGON_TIMEOUT_SECONDS = 10;
 
+    private static final int DEFAULT_RESEND_TIMEOUT_SECONDS = 5;
+
+    /** CME rejects a ResendRequest for more messages. */
+    private static final int DEFAULT_RESEND_CHUNK_SIZE = 2500;
+
     /** The values with which QuickFIX/J does not request missed reports, or accepts another counterparty's. */
     private static final Map<String, Boolean> UNSAFE_VALUES = Map.of(
             Session.SETTING_RESET_ON_LOGON,
@@ -49,6 +54,8 @@ public final class GatewaySettings {
     final SessionID sessionId;
     final boolean isAcceptor;
     final int logonTimeoutSeconds;
+    final int resendTimeoutSeconds;
+    final int resendChunkSize;
     final int source;
     final List<Integer> fillIdTags;
     final int accountTag;
@@ -65,6 +72,7 @@ public final class GatewaySettings {
     final boolean checksCurrency;
     final boolean validatesChecksum;
     final boolean trustsGapFills;
+    final boolean trustsLogout;
     final boolean checksHostName;
     final Optional<InetSocketAddress> metricsAddress;
     final Path storeDirectory;
@@ -87,6 +95,12 @@ public final class GatewaySettings {
         storeDirectory = readRequired(FileStoreFactory.SETTING_FILE_STORE_PATH, file::resolveSibling);
         logonTimeoutSeconds = readOptional(Session.SETTING_LOGON_TIMEOUT, text -> parseInteger(text, Integer.MAX_VALUE))
                 .orElse(DEFAULT_LOGON_TIMEOUT_SECONDS);
+        resendTimeoutSeconds = readOptional("RuthvenResendTimeout", text -> parseInteger(text, Integer.MAX_VALUE))
+                .orElse(DEFAULT_RESEND_TIMEOUT_SECONDS);
+        resendChunkSize = readOptional(
+                        Session.SETTING_RESEND_REQUEST_CHUNK_SIZE,
+                        text -> text.equals("0") ? Integer.MAX_VALUE : parseInteger(text, Integer.MAX_VALUE))
+                .orElse(DEFAULT_RESEND_CHUNK_SIZE);
         source = readRequired("RuthvenSource", text -> parseInteger(text, FillId.MAX_SOURCE));
         fillIdTags = readOptional("RuthvenFillIdTags", GatewaySettings::parseFillIdTags)
                 .orElse(List.of(Tags.EXEC_ID, Tags.SIDE));
@@ -116,6 +130,7 @@ public final class GatewaySettings {
         checksCurrency = readFlag("RuthvenCheckCurrency", true);
         validatesChecksum = readFlag(Session.SETTING_VALIDATE_CHECKSUM, true);
         trustsGapFills = readFlag("RuthvenTrustGapFills", false);
+        trustsLogout = readFlag("RuthvenTrustLogout", false);
         checksHostName = readFlag("RuthvenCheckHostName", true);
         String metricsHost =
                 readOptional("RuthvenMetricsHost", Function.identity()).orElse(TransportSecurity.LOOPBACK_HOST);
@@ -168,6 +183,9 @@ public final class GatewaySettings {
         sessionSettings.setBool(sessionId, Session.SETTING_PERSIST_MESSAGES, false);
         // A burst of reports waits in the socket, and their age must not end the session.
         setDefault(Session.SETTING_CHECK_LATENCY, "N");
+        setDefault(Session.SETTING_RESEND_REQUEST_CHUNK_SIZE, Integer.toString(DEFAULT_RESEND_CHUNK_SIZE));
+        // A rejected message does not complete its chunk, so the next one would not be requested.
+        setDefault(Session.SETTING_REQUIRES_ORIG_SENDING_TIME, "N");
         for (String key : TransportSecurity.STORE_KEYS) {
             readOptional(key, file::resolveSibling)
                     .ifPresent(store -> sessionSettings.setString(sessionId, key, store.toString()));

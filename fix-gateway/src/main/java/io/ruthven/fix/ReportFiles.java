@@ -6,21 +6,28 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.UnaryOperator;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
  * A directory of immutable, synced files, one per batch of reports, which several processes may use at once. A file is
- * named {@code TIME-UUID.COUNT.reports}. Each line has a checksum, then the URL-encoded reason and message.
+ * named {@code TIME-UUID.COUNT.reports}, where TIME increases even if the clock does not. Each line has a checksum, then
+ * the URL-encoded reason and message.
  */
 final class ReportFiles {
     private static final String SUFFIX = ".reports";
@@ -28,10 +35,18 @@ final class ReportFiles {
     /** Release 0.1.0 mapped messages to reasons. Only their own CheckSum (10) protects those messages. */
     private static final String PROPERTIES_SUFFIX = ".properties";
 
+    private static final Pattern TIME_PREFIX = Pattern.compile("\\d{1,18}");
+
+    /** A file lock excludes only other processes. */
+    private static final Object PROCESS_LOCK = new Object();
+
     private final Path directory;
+    private final AtomicLong lastFileTime;
 
     ReportFiles(Path directory) throws IOException {
         this.directory = OutputFile.createDirectories(directory);
+        lastFileTime = new AtomicLong(
+                listFiles().stream().mapToLong(ReportFiles::parseTime).max().orElse(0));
     }
 
     void addReports(List<StoredReport> reports) {
@@ -41,8 +56,11 @@ final class ReportFiles {
     }
 
     Path createFile(List<StoredReport> reports) {
-        Path file =
-                directory.resolve(System.currentTimeMillis() + "-" + UUID.randomUUID() + "." + reports.size() + SUFFIX);
+        return createFile(reports, lastFileTime.updateAndGet(time -> Math.max(time + 1, System.currentTimeMillis())));
+    }
+
+    private Path createFile(List<StoredReport> reports, long time) {
+        Path file = directory.resolve(time + "-" + UUID.randomUUID() + "." + reports.size() + SUFFIX);
         try {
             OutputFile.writeFile(file, output -> {
                 for (StoredReport report : reports) {
@@ -67,7 +85,15 @@ final class ReportFiles {
     }
 
     List<StoredReport> readReports() {
-        return listFiles().stream().flatMap(file -> readFile(file).stream()).toList();
+        while (true) {
+            List<Path> files = listFiles();
+            List<StoredReport> reports =
+                    files.stream().flatMap(file -> readFile(file).stream()).toList();
+            // The replacement of a file that another process has deleted meanwhile may not have been listed.
+            if (files.stream().noneMatch(file -> Files.notExists(file, LinkOption.NOFOLLOW_LINKS))) {
+                return reports;
+            }
+        }
     }
 
     long countReports() {
@@ -76,15 +102,33 @@ final class ReportFiles {
                 .sum();
     }
 
-    /** Replaces the reports of each file with those that {@code change} returns for them. */
-    void replaceReports(UnaryOperator<List<StoredReport>> change) {
-        for (Path file : listFiles()) {
-            List<StoredReport> reports = readFile(file);
-            List<StoredReport> remaining = change.apply(reports);
-            if (!remaining.equals(reports)) {
-                addReports(remaining);
-                deleteFile(file);
+    /**
+     * Replaces the reports of each file with those that {@code change} returns for them, and keeps their order. Excludes
+     * other callers, which would restore the reports that this one removes.
+     */
+    void replaceReports(Function<List<StoredReport>, List<StoredReport>> change) {
+        if (listFiles().isEmpty()) {
+            return;
+        }
+        synchronized (PROCESS_LOCK) {
+            try (FileChannel lockFile =
+                    FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                lockFile.lock();
+                listFiles().forEach(file -> replaceFile(file, change));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
+        }
+    }
+
+    private void replaceFile(Path file, Function<List<StoredReport>, List<StoredReport>> change) {
+        List<StoredReport> reports = readFile(file);
+        List<StoredReport> remaining = change.apply(reports);
+        if (!remaining.equals(reports)) {
+            if (!remaining.isEmpty()) {
+                createFile(remaining, parseTime(file));
+            }
+            deleteFile(file);
         }
     }
 
@@ -113,10 +157,11 @@ final class ReportFiles {
         return reports;
     }
 
-    /** Does not sync, because a file that returns after a power loss only causes duplicates. */
-    static void deleteFile(Path file) {
+    /** Syncs the directory, because a dismissed report that returned after a power loss could be booked by a replay. */
+    void deleteFile(Path file) {
         try {
             Files.deleteIfExists(file);
+            OutputFile.syncPath(directory);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -142,6 +187,11 @@ final class ReportFiles {
 
     private static boolean isPropertiesFile(Path file) {
         return file.toString().endsWith(PROPERTIES_SUFFIX);
+    }
+
+    private static long parseTime(Path file) {
+        Matcher prefix = TIME_PREFIX.matcher(String.valueOf(file.getFileName()));
+        return prefix.lookingAt() ? Long.parseLong(prefix.group()) : 0;
     }
 
     private static int parseCount(Path file) {

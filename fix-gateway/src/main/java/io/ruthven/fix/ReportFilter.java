@@ -38,13 +38,15 @@ final class ReportFilter extends IoFilterAdapter {
         String message = (String) decoded;
         SessionHeader header = SessionHeader.parse(message);
         if (header.messageType().equals(MsgType.LOGON)) {
-            connections.computeIfAbsent(session, key -> new Connection()).addLogon(message, header.sequenceNumber());
+            connections
+                    .computeIfAbsent(session, key -> new Connection(session, next))
+                    .addLogon(message);
         }
         Connection connection = connections.get(session);
         if (connection != null) {
             // A SequenceReset replaces the message with its number, which has therefore not arrived.
-            if (!header.messageType().equals(MsgType.SEQUENCE_RESET)) {
-                connection.countMessage(header.sequenceNumber());
+            if (header.sequenceNumber() > 0 && !header.messageType().equals(MsgType.SEQUENCE_RESET)) {
+                connection.numbers.addRange(header.sequenceNumber(), header.sequenceNumber());
             }
             boolean isReport = !MessageUtils.isAdminMessage(header.messageType());
             if (isReport) {
@@ -105,25 +107,29 @@ final class ReportFilter extends IoFilterAdapter {
 
         private boolean isAccepted;
 
-        // The consecutive sequence numbers received since the Logon. Only the connection's I/O thread writes them.
-        private volatile int firstNumber;
-        private volatile int endNumber;
+        private final IoSession session;
+        private final NextFilter sessionLayer;
 
-        /** Returns whether this connection received every sequence number from {@code first} to {@code last}. */
-        boolean hasReceived(int first, int last) {
-            return first >= firstNumber && last < endNumber;
+        /** The sequence numbers that have arrived since the Logon, or that the gateway has abandoned. */
+        final NumberRanges numbers = new NumberRanges();
+
+        private Connection(IoSession session, NextFilter sessionLayer) {
+            this.session = session;
+            this.sessionLayer = sessionLayer;
         }
 
-        private void addLogon(String message, int sequenceNumber) {
+        boolean isOpen() {
+            return !session.isClosing();
+        }
+
+        /** Passes {@code message} to the session layer as if the venue had sent it. */
+        void injectMessage(String message) {
+            sessionLayer.messageReceived(session, message);
+        }
+
+        private void addLogon(String message) {
             unprocessedLogons.add(message);
-            firstNumber = sequenceNumber;
-            endNumber = sequenceNumber;
-        }
-
-        private void countMessage(int sequenceNumber) {
-            if (sequenceNumber == endNumber) {
-                endNumber = sequenceNumber + 1;
-            }
+            numbers.clear();
         }
 
         private synchronized void addReport(ReceivedReport report) {

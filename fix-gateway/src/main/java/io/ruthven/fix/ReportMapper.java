@@ -98,6 +98,8 @@ final class ReportMapper {
                 && body.getDecimal(Tags.CHECK_SUM).intValue() != MessageUtils.checksum(message)) {
             throw body.createError(Tags.CHECK_SUM, "is not the message's checksum");
         }
+        checkCompId(body, Tags.SENDER_COMP_ID, settings.sessionId.getTargetCompID());
+        checkCompId(body, Tags.TARGET_COMP_ID, settings.sessionId.getSenderCompID());
         if (body.getText(Tags.MSG_TYPE).equals(XML_MESSAGE)) {
             body = unwrapMessage(body);
         }
@@ -112,6 +114,13 @@ final class ReportMapper {
             return mapExecutionReport(body);
         } catch (InvalidCommandException e) {
             throw new UnbookableReportException(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** The session layer rejects a misrouted message only after the gateway has taken it. */
+    private static void checkCompId(FieldList message, int tag, String expected) {
+        if (message.hasTag(tag) && !message.getText(tag).equals(expected)) {
+            throw message.createError(tag, "is not this session's CompID " + expected);
         }
     }
 

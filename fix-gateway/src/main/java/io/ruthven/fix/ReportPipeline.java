@@ -9,8 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Makes received reports durable, in batches: in the cluster or, while that is slow or unavailable, in the backlog. The
@@ -18,7 +16,6 @@ import org.slf4j.LoggerFactory;
  * class books the batches in order.
  */
 final class ReportPipeline implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(ReportPipeline.class);
     private static final int MAX_BATCH_SIZE = 16_384;
     private static final long BOOKING_TIMEOUT_MS = 1000;
     private static final long STOP_CHECK_INTERVAL_MS = 100;
@@ -98,6 +95,11 @@ final class ReportPipeline implements AutoCloseable {
         }
     }
 
+    /** Returns the number of reports that {@link #persistBatch} has held back. The same thread must call both. */
+    int countEarlyReports() {
+        return reorderBuffer.countReports();
+    }
+
     boolean hasFailed() {
         return lastTask.isCompletedExceptionally();
     }
@@ -133,24 +135,10 @@ final class ReportPipeline implements AutoCloseable {
 
     private void deleteBacklog(Path file) {
         persistHistory.run();
-        ReportFiles.deleteFile(file);
+        store.backlog.deleteFile(file);
     }
 
     private void bookReports(List<String> messages) {
-        ReportBooker.Remainder remainder = booker.bookReports(messages);
-        storeReports(store.unbooked, remainder.unbooked(), "unbooked reports");
-        storeReports(store.pending, remainder.pending(), "pending amendments");
-    }
-
-    private static void storeReports(ReportFiles files, List<StoredReport> reports, String kind) {
-        if (!reports.isEmpty()) {
-            files.addReports(reports);
-            LOG.warn(
-                    "stored {} {}, such as {}: {}",
-                    reports.size(),
-                    kind,
-                    reports.get(0).getId(),
-                    reports.get(0).reason());
-        }
+        store.addRemainder(booker.bookReports(messages));
     }
 }

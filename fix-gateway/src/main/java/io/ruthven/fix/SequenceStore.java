@@ -11,6 +11,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quickfix.MessageStore;
@@ -20,15 +21,19 @@ import quickfix.SystemTime;
 /**
  * The session's sequence numbers. The inbound number advances in memory and reaches the file only in {@link #commit},
  * so after a crash the session requests every report that was not durable. Whenever the number moves past messages that
- * never arrived, a gap is recorded first. Outbound messages are all session-level, and are not stored.
+ * never arrived, or a report is booked ahead of them, a gap is recorded first. Outbound messages are all session-level,
+ * and are not stored.
  */
 final class SequenceStore implements MessageStore {
     private static final Logger LOG = LoggerFactory.getLogger(SequenceStore.class);
     private static final long SCHEDULE_STEP_MS = TimeUnit.MINUTES.toMillis(1);
 
+    private static final int MAX_EARLY_REPORT_COUNT = 65_536;
+
+    private final GatewaySettings settings;
     private final SessionStateFile file;
     private final ReportPipeline pipeline;
-    private final ReportFiles gapFiles;
+    private final GatewayStore store;
     private final Cluster cluster;
     private final SessionSchedule schedule;
     private final AtomicInteger nextInbound;
@@ -37,15 +42,23 @@ final class SequenceStore implements MessageStore {
     private volatile boolean hasLogon;
     private boolean hasFailed;
 
+    /** The latest connection that has logged on in this sequence, even if it has closed. */
+    private volatile ReportFilter.@Nullable Connection connection;
+
+    /** Each missing number below this one is in a gap, so later reports do not wait for it. */
+    private int overdueEndNumber;
+
     SequenceStore(
+            GatewaySettings settings,
             SessionStateFile file,
             ReportPipeline pipeline,
-            ReportFiles gapFiles,
+            GatewayStore store,
             Cluster cluster,
             SessionSchedule schedule) {
+        this.settings = settings;
         this.file = file;
         this.pipeline = pipeline;
-        this.gapFiles = gapFiles;
+        this.store = store;
         this.cluster = cluster;
         this.schedule = schedule;
         SessionState state = file.getState();
@@ -56,8 +69,8 @@ final class SequenceStore implements MessageStore {
 
     /** Requests the whole sequence again if the cluster has lost results. Must precede the first {@link #commit}. */
     synchronized void verifyHistory() {
-        HistoryToken history = file.getState().history();
-        if (history != null && !cluster.containsHistory(history)) {
+        HistoryToken history = store.findLostHistory(file.getState().history(), cluster);
+        if (history != null) {
             addGap(
                     "messages before the sequence of " + file.getState().creationTime(),
                     "the cluster was restored or rolled back and lacks history " + history
@@ -65,6 +78,7 @@ final class SequenceStore implements MessageStore {
             persistGaps();
             file.replaceState(state -> state.withInbound(phase == Phase.UNUSED ? phase : Phase.OPEN, 1)
                     .withHistory(cluster.getHistoryToken()));
+            store.deleteReplayHistory();
             loadInbound();
         }
     }
@@ -72,11 +86,59 @@ final class SequenceStore implements MessageStore {
     /** Persists the current inbound sequence number once the reports and gaps below it are durable. */
     synchronized void commit() {
         commitReports(false);
+        if (pipeline.countEarlyReports() > MAX_EARLY_REPORT_COUNT) {
+            releaseEarlyReports("they had not arrived after " + MAX_EARLY_REPORT_COUNT + " later reports");
+        }
     }
 
-    /** Also makes the reports behind an open gap durable, because the session will not reach them. */
+    /** Also makes the reports behind missing numbers durable, because the venue may discard them before the next run. */
     synchronized void commitAll() {
+        commitReports(false);
+        if (pipeline.countEarlyReports() > 0) {
+            releaseEarlyReports("they had not arrived when the gateway stopped");
+        }
+    }
+
+    /** Returns the inbound number if a later message has arrived, or else 0. */
+    synchronized int findAwaitedNumber() {
+        ReportFilter.Connection current = connection;
+        int number = nextInbound.get();
+        return pipeline.countEarlyReports() > 0 || (current != null && current.numbers.findHighest() > number)
+                ? number
+                : 0;
+    }
+
+    /** Records the missing numbers as a gap, and books the reports that wait for them. */
+    synchronized void releaseEarlyReports(String cause) {
+        ReportFilter.Connection current = connection;
+        if (current != null) {
+            int first = current.numbers.findFirstMissing(Math.max(nextInbound.get(), overdueEndNumber));
+            int last = current.numbers.findLastMissing();
+            if (first <= last) {
+                recordGap(first, last, cause + "; they are still requested, but later reports are booked first");
+                overdueEndNumber = last + 1;
+            }
+        }
         commitReports(true);
+    }
+
+    /** Records a gap for numbers that the session will skip. Returns false if it no longer waits for {@code first}. */
+    synchronized boolean tryAbandonRange(ReportFilter.Connection requester, int first, int last) {
+        if (!requester.equals(connection) || nextInbound.get() != first) {
+            return false;
+        }
+        if (requester.numbers.findFirstMissing(first) <= last) {
+            recordGap(first, last, "the venue did not resend all of them, and they are no longer requested");
+        }
+        requester.numbers.addRange(first, last);
+        return true;
+    }
+
+    /** QuickFIX/J resets a sequence that was never used only when the next session starts, after the day's close. */
+    synchronized void resetSkippedSession() {
+        if (phase == Phase.UNUSED && !schedule.isSessionTime() && hasSkippedSession()) {
+            reset();
+        }
     }
 
     private void commitReports(boolean includesEarlyReports) {
@@ -87,18 +149,31 @@ final class SequenceStore implements MessageStore {
         Phase currentPhase = phase;
         int sequenceNumber = nextInbound.get();
         hasFailed = true;
-        pipeline.persistBatch(includesEarlyReports ? Integer.MAX_VALUE : sequenceNumber);
         persistGaps();
+        pipeline.persistBatch(includesEarlyReports ? Integer.MAX_VALUE : findEndNumber(sequenceNumber));
         file.advanceState(
                 state -> state.withInbound(currentPhase, sequenceNumber).withHistory(cluster.getHistoryToken()));
         hasFailed = false;
+    }
+
+    /** Returns the first number that is neither received nor in a gap, and that later reports therefore wait for. */
+    private int findEndNumber(int sequenceNumber) {
+        ReportFilter.Connection current = connection;
+        return current == null || overdueEndNumber <= sequenceNumber
+                ? sequenceNumber
+                : current.numbers.findFirstMissing(overdueEndNumber);
+    }
+
+    ReportFilter.@Nullable Connection getConnection() {
+        return connection;
     }
 
     Phase getPhase() {
         return phase;
     }
 
-    synchronized void markOpen() {
+    synchronized void markOpen(ReportFilter.@Nullable Connection loggedOn) {
+        connection = loggedOn;
         phase = Phase.OPEN;
         file.replaceState(state -> state.withInbound(Phase.OPEN, state.nextInbound()));
     }
@@ -119,7 +194,7 @@ final class SequenceStore implements MessageStore {
     /** Follows a reset that the venue did not announce: the next connection requests its new sequence from 1. */
     synchronized void rewindInbound(String cause) {
         addGap(describeRange("from " + nextInbound.get()), cause);
-        commitAll();
+        commitReports(true);
         file.replaceState(state -> SessionState.createInitial(state.history()).withOutbound(state.nextOutbound()));
         loadInbound();
     }
@@ -132,8 +207,12 @@ final class SequenceStore implements MessageStore {
             addGap(range, "the sequence numbers were reset without a final Logout from the venue");
         } else if (hasSkippedSession()) {
             addGap(range, "a scheduled session passed without a Logon");
+        } else if (SessionState.mayHaveUnseenReports(phase, settings)) {
+            addGap(
+                    range,
+                    "the reset discards any report that the venue created after its Logout; see RuthvenTrustLogout");
         }
-        commitAll();
+        commitReports(true);
         file.replaceState(state -> SessionState.createInitial(state.history()));
         loadInbound();
     }
@@ -208,6 +287,8 @@ final class SequenceStore implements MessageStore {
     }
 
     private void loadInbound() {
+        connection = null;
+        overdueEndNumber = 0;
         phase = file.getState().phase();
         nextInbound.set(file.getState().nextInbound());
     }
@@ -224,6 +305,6 @@ final class SequenceStore implements MessageStore {
     private void persistGaps() {
         List<StoredReport> gaps = new ArrayList<>();
         newGaps.drainTo(gaps);
-        gapFiles.addReports(gaps);
+        store.gaps.addReports(gaps);
     }
 }

@@ -59,6 +59,11 @@ record SessionState(
         return new SessionState(creationTime, phase, nextInbound, nextOutbound, token);
     }
 
+    /** Returns whether the venue may have reports in this sequence that the gateway has not received. */
+    static boolean mayHaveUnseenReports(Phase phase, GatewaySettings settings) {
+        return phase == Phase.OPEN || (phase == Phase.COMPLETE && !settings.trustsLogout);
+    }
+
     String describeRange(String numbers) {
         return "messages " + numbers + " of the sequence of " + creationTime;
     }

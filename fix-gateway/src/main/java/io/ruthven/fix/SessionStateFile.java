@@ -1,5 +1,6 @@
 package io.ruthven.fix;
 
+import io.ruthven.client.HistoryToken;
 import io.ruthven.client.file.OutputFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import quickfix.FileStore;
 import quickfix.FileStoreFactory;
 
@@ -32,9 +34,6 @@ final class SessionStateFile implements Closeable {
 
     private SessionStateFile(Path path, FileChannel channel) throws IOException {
         this.channel = channel;
-        if (channel.tryLock() == null) {
-            throw new IOException(path + " is locked by another gateway process");
-        }
         SessionState newest = null;
         for (int slot = 0; slot < 2; slot++) {
             byte[] bytes = new byte[SLOT_BYTES];
@@ -53,8 +52,32 @@ final class SessionStateFile implements Closeable {
         state = newest;
     }
 
-    /** Opens the session's file. A missing one is created, from QuickFIX/J's file store if that exists. */
+    /** Returns whether the session has run with this store, in any release. */
+    static boolean exists(GatewaySettings settings) {
+        return Files.exists(settings.getSessionPath("state")) || Files.exists(settings.getSessionPath("targetseqnums"));
+    }
+
+    /** Reads the history without the lock. The caller's process must not hold it, because closing the file releases it. */
+    static @Nullable HistoryToken readHistory(GatewaySettings settings) throws IOException {
+        Path path = settings.getSessionPath("state");
+        if (!Files.exists(path)) {
+            return null;
+        }
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            return new SessionStateFile(path, channel).state.history();
+        }
+    }
+
     static SessionStateFile open(GatewaySettings settings) throws IOException {
+        SessionStateFile file = tryOpen(settings);
+        if (file == null) {
+            throw new IOException(settings.getSessionPath("state") + " is locked by another gateway process");
+        }
+        return file;
+    }
+
+    /** Returns null if the file is locked. A missing one is created, from QuickFIX/J's file store if that exists. */
+    static @Nullable SessionStateFile tryOpen(GatewaySettings settings) throws IOException {
         Path path = settings.getSessionPath("state");
         if (!Files.exists(path)) {
             SessionState initial = Files.exists(settings.getSessionPath("targetseqnums"))
@@ -70,6 +93,10 @@ final class SessionStateFile implements Closeable {
         }
         FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
         try {
+            if (channel.tryLock() == null) {
+                channel.close();
+                return null;
+            }
             return new SessionStateFile(path, channel);
         } catch (IOException | RuntimeException e) {
             channel.close();

@@ -19,6 +19,7 @@ final class Tags {
     static final int SENDER_COMP_ID = 49;
     static final int SIDE = 54;
     static final int SYMBOL = 55;
+    static final int TARGET_COMP_ID = 56;
     static final int TRANSACT_TIME = 60;
     static final int TRADE_DATE = 75;
     static final int EXEC_TYPE = 150;

@@ -61,7 +61,7 @@ class FixSessionTest {
     void unbookedReportsAreKeptAndReplayed() throws Exception {
         try (ScriptedVenue venue = new ScriptedVenue(directory, manualCluster).acceptLogon(1)) {
             venue.sendMessage("8", 2, "17=E1|150=F|453=2|448=A|448=B|" + PURCHASE.replace("IBM", "NEW"));
-            // The session layer rejects PossDupFlag without OrigSendingTime.
+            // FIX requires OrigSendingTime with PossDupFlag.
             venue.sendMessage("8", 3, "43=Y|17=E2|150=F|" + PURCHASE);
             venue.sendFill(4, "E3");
             manualCluster.takeSubmission().result().complete(Result.ofRejected(Reason.UNKNOWN_ACCOUNT));
@@ -117,9 +117,10 @@ class FixSessionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"5,0", "0,1"})
-    void resetIsAGapUnlessTheVenueLoggedOut(String lastMessageType, int expectedGapCount) throws Exception {
-        try (ScriptedVenue venue = startSession(1)) {
+    @CsvSource({"5,RuthvenTrustLogout=Y,0", "5,'',1", "0,RuthvenTrustLogout=Y,1"})
+    void resetIsAGapUnlessATrustedVenueLoggedOut(String lastMessageType, String setting, int expectedGapCount)
+            throws Exception {
+        try (ScriptedVenue venue = new ScriptedVenue(directory, cluster, setting).acceptLogon(1)) {
             venue.sendMessage(lastMessageType, 2, "");
             if (lastMessageType.equals("5")) {
                 venue.awaitDisconnect();

@@ -90,16 +90,18 @@ class GatewayStoreTest {
         Properties reports = new Properties();
         reports.setProperty(createReport("17=E1|150=F|" + PURCHASE).message(), "reason");
         reports.setProperty(createReport("17=E2|150=F|" + PURCHASE).message().replace("32=100", "32=900"), "reason");
+        Files.createDirectories(settings.storeDirectory.resolve("unbooked-7"));
         try (OutputStream output = Files.newOutputStream(settings.storeDirectory.resolve("unbooked-7/1.properties"))) {
             reports.store(output, "");
         }
-        assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(1, 0, 0, 1));
+        assertThat(new GatewayStore(settings).replayReports(cluster)).isEqualTo(new ReportCounts(1, 0, 0, 1));
         assertThat(store.listUnbooked()).singleElement().asString().contains("32=900", "checksum");
     }
 
     @ParameterizedTest
     @CsvSource({"5,2,1", "5,5,2", "2,6,2"})
-    void fillWithRawSideInItsIdStaysADuplicateAndCanBeCancelled(String fillSide, String cancelSide, int version) {
+    void fillWithRawSideInItsIdStaysADuplicateAndCanBeCancelled(String fillSide, String cancelSide, int version)
+            throws Exception {
         FillId id = createId("E1:" + fillSide);
         cluster.version = version;
         cluster.bookings.put(id, Fill.of(id, 1, 10, new BigDecimal(-100), new BigDecimal("10.5")));

@@ -192,11 +192,11 @@ class ReportMapperTest {
     @Test
     void scalesGlobexPricesByTheMappedFactor() throws Exception {
         String fill = "49=CME|17=E1|150=F|" + PURCHASE.replace("10.50", "1050");
+        String[] lines = {"TargetCompID=CME", "RuthvenSymbolMap=symbols.csv"};
         Files.writeString(directory.resolve("symbols.csv"), "symbol,instrument_id,price_factor\nIBM,10,0.01\nKO,11,\n");
 
-        assertThat(mapReport(fill, "RuthvenSymbolMap=symbols.csv")).isEqualTo(new Fill(createId("E1:1"), EXECUTION));
-        assertThatThrownBy(() -> mapReport(fill.replace("IBM", "KO"), "RuthvenSymbolMap=symbols.csv"))
-                .hasMessageContaining("price_factor");
+        assertThat(mapReport(fill, lines)).isEqualTo(new Fill(createId("E1:1"), EXECUTION));
+        assertThatThrownBy(() -> mapReport(fill.replace("IBM", "KO"), lines)).hasMessageContaining("price_factor");
     }
 
     @Test

@@ -21,9 +21,9 @@ final class ScriptedVenue implements AutoCloseable {
     private Socket socket;
     private Scanner input;
 
-    ScriptedVenue(Path directory, Cluster cluster) throws IOException {
-        gateway =
-                RunningGateway.start(GatewayFixture.loadInitiatorSettings(directory, listener.getLocalPort()), cluster);
+    ScriptedVenue(Path directory, Cluster cluster, String... settingLines) throws IOException {
+        gateway = RunningGateway.start(
+                GatewayFixture.loadInitiatorSettings(directory, listener.getLocalPort(), settingLines), cluster);
     }
 
     void acceptConnection() throws IOException {
@@ -64,7 +64,7 @@ final class ScriptedVenue implements AutoCloseable {
     }
 
     String readField(int tag) {
-        assertThat(input.findWithinHorizon("\\x01" + tag + "=([^\\x01]*)\\x01", 0))
+        assertThat(input.findWithinHorizon("\\x01" + tag + "=([^\\x01]*)(?=\\x01)", 0))
                 .isNotNull();
         return input.match().group(1);
     }

@@ -22,6 +22,7 @@ class SessionScheduleTest {
         GatewaySettings settings = GatewayFixture.loadSettings(
                 directory,
                 "NonStopSession=N",
+                "RuthvenTrustLogout=Y",
                 "StartTime=%tT".formatted(now.minusHours(2)),
                 "EndTime=%tT".formatted(now.plusHours(2)));
         GatewayStore store = new GatewayStore(settings);
@@ -32,9 +33,10 @@ class SessionScheduleTest {
             file.replaceState(
                     state -> new SessionState(Instant.now().minus(Duration.ofHours(ageHours)), phase, 9, 9, null));
             new SequenceStore(
+                            settings,
                             file,
                             pipeline,
-                            store.gaps,
+                            store,
                             cluster,
                             new DefaultSessionSchedule(settings.sessionSettings, settings.sessionId))
                     .reset();

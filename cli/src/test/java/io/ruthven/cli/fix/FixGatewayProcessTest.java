@@ -294,7 +294,7 @@ class FixGatewayProcessTest {
         return Files.writeString(
                 directory.resolve("session.cfg"),
                 Venue.formatSettings(version, gatewayRole, port, "FIRM", "VENUE")
-                        + "FileStorePath=store\nRuthvenSource=7\n");
+                        + "FileStorePath=store\nRuthvenSource=7\nRuthvenTrustLogout=Y\n");
     }
 
     /** Pauses the leader first, so that the gateway dies holding reports that the cluster has not committed. */

@@ -1,0 +1,31 @@
+# The FIX store was not tied to its session
+
+Found by a model tester of the FIX gateway. Cases: `connectors/corrected-source-hides-unbooked`,
+`connectors/replay-uses-other-sessions-settings`, `connectors/report-for-other-firm-booked`.
+
+## Symptom
+
+A corrected `RuthvenSource` hid five unbooked fills. `--replay` booked another session's report without its price factor. A
+report with another firm's TargetCompID was booked although the session rejected it.
+
+## Cause
+
+Unbooked reports, pending amendments and gaps were in directories named by source, the sequence numbers and the backlog by
+session. The mapper never compared the CompIDs.
+
+## Fix
+
+All directories are named by session (`StoreLayout`), and the mapper refuses other CompIDs. Opening a store moves old entries:
+a report by its CompIDs, from any source's directory; a gap to the first session of its source, or to the store's only one.
+Old reports with other CompIDs stay listed under their source, because their session may no longer exist.
+
+Naming by session alone would have moved the fault to a change of CompIDs, so a new session is refused while another has
+entries in the store. Refusing every shared `FileStorePath` would have broken a usual QuickFIX setup.
+
+## Tests
+
+`StoreOwnershipTest`.
+
+## Cost
+
+Earlier releases do not list the moved entries.
