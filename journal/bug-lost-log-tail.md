@@ -14,7 +14,11 @@ segment's first sync and before its acknowledgement. Test: `LogTailLossTest`.
 **Cost.** One more sync per 32 MiB of log (not measured), and 8 bytes at the end of the hard state, which earlier releases ignore.
 A bad sector in the first unused block also counts as damage.
 
-**Open.** A newest segment that is shortened but keeps its first batch still passes for a shorter log. The resume record could
-prove that loss after a process restart; that changes a rejoin rule and was not tried.
+**The remainder.** A newest segment that was shortened but kept its first batch still passed for a shorter log. The hard state now
+also has that file's size (8 more bytes), and a spare that was not zero-filled is extended to its full size before its first batch.
+A corrupt or zeroed last batch is indistinguishable from a torn write on the disk alone. The resume record proves that loss, so it now
+stays as evidence until the voter has rejoined, and the voter refuses `force-quorum`
+(`ResumptionTest.diskThatLacksAnAcknowledgedEntryIsNotForcedUntilItHasRejoined`). I did not set the damaged flag instead: a single
+voter, or a majority, on deliberately restored snapshots could then never start.
 
 **A bug in the fix.** The first form trusted a header's block count, and `LogRecoveryFuzzTest` made it throw with a negative one.

@@ -346,7 +346,7 @@ inline tryRestartWithLoss(keptLength, newState) {
 proctype runVoter(byte id) {
 end:
     do
-    :: d_step { self.role != LEADER && self.term < MAX_TERM -> self.term++; self.votedFor = id; changeRole(CANDIDATE) }
+    :: d_step { self.term < MAX_TERM -> self.term++; self.votedFor = id; changeRole(CANDIDATE) }
     :: d_step { self.role == CANDIDATE -> tryWinElection() }
     :: d_step { canAppend -> appendEntry(0) }
     :: d_step { canAppend && needsJoin(id) -> appendEntry(CURRENT_JOIN(id)) }

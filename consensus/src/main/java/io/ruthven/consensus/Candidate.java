@@ -37,7 +37,11 @@ final class Candidate implements Role {
     }
 
     void startElection(String cause) {
-        context.persistent.advanceTerm(selectNextTerm());
+        startElection(cause, context.isForcedTerm() || (preVotes != null && !preVotes.hasActiveMajority()));
+    }
+
+    void startElection(String cause, boolean mayBeRolledBack) {
+        context.persistent.advanceTerm(selectNextTerm(mayBeRolledBack));
         context.persistent.tryVote(context.self);
         preVotes = null;
         votes = startAttempt(false);
@@ -118,9 +122,8 @@ final class Candidate implements Role {
      * Clients identify a history by a position and its term. A quorum that no committed JOIN vouches for may consist of
      * old disks, which have forgotten later terms. It skips a random number of terms, so that it reuses none of them.
      */
-    private long selectNextTerm() {
+    private long selectNextTerm(boolean mayBeRolledBack) {
         long term = context.persistent.getTerm();
-        boolean mayBeRolledBack = context.isForcedTerm() || (preVotes != null && !preVotes.hasActiveMajority());
         return term + 1 + (term > 0 && mayBeRolledBack ? context.random.nextLong(MAX_SKIPPED_TERMS) : 0);
     }
 

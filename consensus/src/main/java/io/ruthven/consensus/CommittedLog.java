@@ -182,9 +182,10 @@ final class CommittedLog {
                     + checkpoint.term() + ", but the committed entry has term " + log.getTermAt(checkpoint.index()));
         }
         ownJoinIndex = getCommittedJoinIndex();
+        // The recorded entry must suit both logs: the old one holds it, and it is below the base of the new one.
+        resumeRecord.recordTruncation(Math.min(checkpoint.index() - 1, log.getLastIndex()));
         log.reset(checkpoint.index(), checkpoint.term());
         lastJoins.onTruncatedAfter(checkpoint.index());
-        resumeRecord.recordEntry(checkpoint.index());
     }
 
     void resumeAfter(CheckpointMetadata checkpoint) {

@@ -48,6 +48,8 @@ final class Leader implements Role {
     private long confirmedRound;
     private long confirmedNs;
 
+    private boolean hasPeerRestarted;
+    private boolean mayBeRolledBack;
     private int transferSlot = NO_SLOT;
     private long transferStartNs;
     private long transferStartRound;
@@ -151,7 +153,9 @@ final class Leader implements Role {
                 replicators[slot].sendPending(round, getLastIndexToSend());
             }
         }
-        if (context.electionTimeout.isQuorumLost(nowNs - confirmedNs, nowNs)) {
+        if (mayBeRolledBack || context.wasForcedInCurrentTerm()) {
+            new Candidate(context, false).startElection("the quorum may have forgotten later terms", true);
+        } else if (context.electionTimeout.isQuorumLost(nowNs - confirmedNs, nowNs)) {
             context.becomeFollower("no quorum responded for " + (nowNs - confirmedNs) / 1_000_000 + " ms");
         } else if (context.isDiskStalled()) {
             resignForStalledDisk();
@@ -221,6 +225,7 @@ final class Leader implements Role {
     public void onPeerConnected(int slot, boolean restarted) {
         roundRequested = true;
         if (restarted) {
+            hasPeerRestarted = true;
             replicators[slot] = new Replicator(context, slot);
             durableIndexes.resetVoter(slot);
             acknowledgedRounds.resetVoter(slot);
@@ -239,7 +244,7 @@ final class Leader implements Role {
     private void recordDurableIndex(int slot, VoterState state, long durableIndex) {
         durableIndexes.recordValue(slot, state, durableIndex);
         if (durableIndex > context.committed.getCommitIndex()) {
-            long quorumIndex = durableIndexes.getQuorumValue();
+            long quorumIndex = selectQuorumValue(durableIndexes);
             // Counting replicas commits only entries of this term; earlier entries commit with them.
             if (quorumIndex >= termStartIndex) {
                 context.committed.advanceCommitIndex(quorumIndex);
@@ -261,16 +266,30 @@ final class Leader implements Role {
 
     private void recordRound(int slot, VoterState state, long acknowledgedRound) {
         acknowledgedRounds.recordValue(slot, state, acknowledgedRound);
-        if (acknowledgedRound <= confirmedRound || acknowledgedRounds.getQuorumValue() <= confirmedRound) {
+        long quorumRound = acknowledgedRound > confirmedRound ? selectQuorumValue(acknowledgedRounds) : 0;
+        if (quorumRound <= confirmedRound) {
             return;
         }
-        confirmedRound = acknowledgedRounds.getQuorumValue();
+        confirmedRound = quorumRound;
         context.recordOwnInterval(context.getRunningTimeNs() - confirmedNs);
         confirmedNs = context.getRunningTimeNs();
         while (!pendingReads.isEmpty() && pendingReads.element().round() <= confirmedRound) {
             PendingRead read = pendingReads.remove();
             context.send(read.slot(), read.response());
         }
+    }
+
+    /**
+     * Processes that started after this election may have forgotten a later term. The quorum of all voters therefore
+     * counts them only after a new election, which skips that term.
+     */
+    private long selectQuorumValue(QuorumTracker tracker) {
+        if (!hasPeerRestarted) {
+            return tracker.getQuorumValue();
+        }
+        long activeValue = tracker.getActiveMajorityValue();
+        mayBeRolledBack |= tracker.getQuorumValue() > activeValue;
+        return activeValue;
     }
 
     private void appendJoin(Incarnation join) {

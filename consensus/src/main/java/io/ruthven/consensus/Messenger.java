@@ -25,7 +25,9 @@ final class Messenger {
         UUID incarnation;
 
         boolean connected;
-
+        /** The cluster that the last message on this connection named. */
+        @Nullable
+        UUID clusterId;
         /** What the peer's last message showed about it, for operators. */
         String condition = "silent";
 
@@ -61,6 +63,7 @@ final class Messenger {
         boolean restarted = !peerIncarnation.equals(peer.incarnation);
         peer.incarnation = peerIncarnation;
         peer.connected = true;
+        peer.clusterId = null;
         peer.condition = "silent";
         return restarted;
     }
@@ -76,6 +79,10 @@ final class Messenger {
 
     boolean isConnected(int slot) {
         return peers[slot].connected;
+    }
+
+    boolean hasHeardOfCluster() {
+        return Arrays.stream(peers).anyMatch(peer -> peer.clusterId != null);
     }
 
     boolean isConnectedToAllPeers() {
@@ -136,8 +143,11 @@ final class Messenger {
             peer.condition = "configured with other voters";
             return null;
         }
+        peer.clusterId = envelope.clusterId();
         if (!envelope.clusterId().equals(persistent.getClusterId()) && !tryAdoptClusterId(envelope)) {
-            peer.condition = "a member of another cluster, " + envelope.clusterId();
+            peer.condition = persistent.getClusterId() == null
+                    ? envelope.senderState() + " in cluster " + envelope.clusterId()
+                    : "a member of another cluster, " + envelope.clusterId();
             return null;
         }
         peer.condition = envelope.senderState().name();
@@ -158,10 +168,13 @@ final class Messenger {
 
     /**
      * An empty disk takes its peers' cluster ID and stays damaged. So does one that was bootstrapped by mistake: it is
-     * still in term 0, while its peers have held an election.
-     */
+     * still in term 0, while its peers have held an election. A single peer may have the disk of another cluster, so the ID must come from a leader or from a majority. */
     private boolean tryAdoptClusterId(Envelope envelope) {
-        boolean adopt = persistent.getClusterId() == null || (persistent.getTerm() == 0 && envelope.term() > 0);
+        long memberCount = Arrays.stream(peers)
+                .filter(peer -> envelope.clusterId().equals(peer.clusterId))
+                .count();
+        boolean adopt = (persistent.getClusterId() == null || (persistent.getTerm() == 0 && envelope.term() > 0))
+                && (envelope.message() instanceof Message.AppendRequest || memberCount >= voters.getMajority());
         if (adopt) {
             persistent.setClusterId(envelope.clusterId());
             persistent.setDamaged(true);

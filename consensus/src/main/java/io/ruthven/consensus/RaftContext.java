@@ -185,9 +185,13 @@ final class RaftContext {
         return forcedTerm >= 0;
     }
 
+    boolean wasForcedInCurrentTerm() {
+        return persistent.getTerm() == forcedTerm;
+    }
+
     /** Returns whether an operator has forced a quorum since the last election that this voter knows of. */
     boolean isForcedTerm() {
-        return persistent.getTerm() == forcedTerm || (wasForced() && committed.getCommittedJoinIndex() == 0);
+        return wasForcedInCurrentTerm() || (wasForced() && committed.getCommittedJoinIndex() == 0);
     }
 
     void becomeActive(String cause) {

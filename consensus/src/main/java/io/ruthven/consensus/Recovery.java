@@ -71,11 +71,16 @@ final class Recovery {
         if (context.getVoterState() == VoterState.DAMAGED) {
             throw new IllegalStateException(describeSelf() + " is damaged and cannot be part of a forced quorum");
         }
+        if (context.resumeRecord.hasProvedLoss()) {
+            throw new IllegalStateException(
+                    describeSelf()
+                            + " cannot be part of a forced quorum: its disk lacks entries or a vote that it has acknowledged; start the missing replicas, which may have them");
+        }
         // The voters outside the forced quorum would not learn of the move, and could elect a leader with that machine.
         if (persistent.hasForeignResumeRecord()) {
             throw new IllegalStateException(
                     describeSelf()
-                            + " cannot be part of a forced quorum: its data directory comes from another machine or path,"
+                            + " cannot be part of a forced quorum: its data directory comes from another machine or path, or cannot be shown not to,"
                             + " where the replica could still resume; start each missing replica instead, if necessary with an empty data directory");
         }
         context.recordForcedQuorum();
@@ -90,7 +95,7 @@ final class Recovery {
 
     /** Returns what prevents this voter from serving, or an empty string. */
     String describeWait() {
-        if (persistent.getClusterId() == null) {
+        if (persistent.getClusterId() == null && !context.messenger.hasHeardOfCluster()) {
             return "a cluster ID: bootstrap a new cluster, or start the other replicas of an existing one";
         }
         if (context.getRole().getLeaderSlot() == VoterSet.NO_SLOT) {
@@ -134,6 +139,9 @@ final class Recovery {
         if (context.getCountedState() == VoterState.ACTIVE) {
             if (!resumptionReported) {
                 resumptionReported = true;
+                // The record is here and its JOIN is the last, whatever this machine's identity was when the disk named
+                // it.
+                persistent.adoptResumeLocation();
                 context.host.onStatusChanged(
                         "ACTIVE: resumed, because the disk has all that the previous process acknowledged");
             }
@@ -150,6 +158,7 @@ final class Recovery {
         } else if (!isActive() && context.log.getDurableIndex() >= joinIndex) {
             context.becomeActive(
                     "this incarnation's JOIN at or below index " + joinIndex + " is committed and durable");
+            context.resumeRecord.erase();
         }
         if (isActive() && persistent.isDamaged()) {
             persistent.setDamaged(false);

@@ -18,6 +18,10 @@ public final class ResumeRecord {
     private static final int SLOT_BYTES = 128;
     private static final int LOCATION_OFFSET = 16;
     private static final int NO_RECORD = 0;
+
+    /** Added to the selector of a record whose promises a disk has broken. */
+    private static final int BROKEN = 2;
+
     private static final UUID NO_ID = new UUID(0, 0);
 
     private final ByteBuffer memory;
@@ -32,11 +36,12 @@ public final class ResumeRecord {
     private long entryIndex;
     private long entryTerm;
 
-    /** Keeps the previous process's record if {@code log} has everything in it, and otherwise erases it. */
+    /** Keeps the previous process's record if {@code log} has everything in it. Otherwise at most the evidence of the loss remains. */
     ResumeRecord(ByteBuffer memory, RaftLog log) {
         this.memory = memory;
         this.log = log;
-        int slot = memory.get(0);
+        int selector = memory.get(0);
+        int slot = selector > BROKEN ? selector - BROKEN : selector;
         if (slot == 1 || slot == 2) {
             memory.position(slot * SLOT_BYTES);
             joinId = readUuid();
@@ -46,9 +51,18 @@ public final class ResumeRecord {
             entryIndex = memory.getLong();
             entryTerm = memory.getLong();
         }
-        if (!hasRecordedVote(log.getHardState()) || !hasRecordedEntry()) {
+        HardState state = log.getHardState();
+        if (joinId == null || state == null || !clusterId.equals(state.clusterId())) {
             erase();
+        } else if (selector > BROKEN || !hasRecordedVote(state) || !hasRecordedEntry()) {
+            joinId = null;
+            selectSlot(slot + BROKEN);
         }
+    }
+
+    /** Returns whether a process has found that the disk lacks a recorded vote or entry. It holds until {@link #erase}. */
+    boolean hasProvedLoss() {
+        return memory.get(0) > BROKEN;
     }
 
     /** Labels {@code memory} with an ID that no other such memory has, and that is the same after a reboot. */
@@ -89,10 +103,10 @@ public final class ResumeRecord {
         }
     }
 
-    /** Must precede each acknowledgement of {@code durableIndex}, a leader's own included. */
+    /** Must precede each acknowledgement of {@code durableIndex}, a leader's own included. The base is committed already, and the reset that sets it may not be durable. */
     void recordDurableIndex(long durableIndex) {
-        if (durableIndex > entryIndex) {
-            recordEntry(Math.max(durableIndex, log.getBaseIndex()));
+        if (durableIndex > Math.max(entryIndex, log.getBaseIndex())) {
+            recordEntry(durableIndex);
         }
     }
 
@@ -104,7 +118,7 @@ public final class ResumeRecord {
     }
 
     /** Makes the entry at {@code index} the one that the disk must hold. */
-    void recordEntry(long index) {
+    private void recordEntry(long index) {
         entryIndex = index;
         entryTerm = log.getTermAt(index);
         writeRecord();
@@ -115,8 +129,8 @@ public final class ResumeRecord {
         selectSlot(NO_RECORD);
     }
 
-    private boolean hasRecordedVote(@Nullable HardState state) {
-        if (state == null || state.damaged() || !clusterId.equals(state.clusterId())) {
+    private boolean hasRecordedVote(HardState state) {
+        if (state.damaged()) {
             return false;
         }
         return state.term() > term

@@ -9,6 +9,7 @@ import io.ruthven.consensus.MemoryLog.Image;
 import io.ruthven.consensus.TestCluster.Packet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,5 +180,54 @@ class RecoveryTest extends ThreeVoterFixture {
         return Stream.of(members)
                 .map(member -> new Incarnation(member.id, member.node.getIncarnation()))
                 .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rollbackUnderAPausedLeaderReusesNoTerm(boolean isForced) {
+        Image secondDisk = b.log.disk.createCopy();
+        Image thirdDisk = c.log.disk.createCopy();
+        a.paused = true;
+        cluster.isolateVoter(a);
+
+        long lostTerm = cluster.runUntilLeaderChanges(a).node.getTerm();
+        cluster.killVoter(b);
+        cluster.killVoter(c);
+        cluster.inFlight.clear();
+        TestVoter second = cluster.restartVoter(b, secondDisk);
+        if (isForced) {
+            List<Incarnation> members = List.of(
+                    new Incarnation(a.id, a.node.getIncarnation()),
+                    new Incarnation(b.id, second.node.getIncarnation()));
+            a.node.forceQuorum(members);
+            second.node.forceQuorum(members);
+        } else {
+            cluster.restartVoter(c, thirdDisk);
+        }
+        a.paused = false;
+        cluster.healNetwork();
+
+        cluster.runUntilConverged();
+
+        assertThat(cluster.findLeader().node.getTerm()).isGreaterThan(lostTerm);
+    }
+
+    @Test
+    void emptyDiskDoesNotAdoptTheClusterOfOneForeignVoter() {
+        TestCluster five = TestCluster.startCluster(5);
+        TestVoter leader = five.findLeader();
+        TestVoter foreign = five.getPeer(leader, 1);
+        Image foreignDisk = foreign.log.disk.createCopy();
+        foreignDisk.hardState = foreignDisk.hardState.withClusterId(new UUID(9, 9));
+        five.restartVoter(foreign, foreignDisk);
+        TestVoter empty = five.restartVoter(five.getPeer(leader, 2), new Image());
+        five.dropFilter = packet -> packet.recipientId() == empty.id && packet.senderId() != foreign.id;
+        five.inFlight.clear();
+        five.runForMillis(1000);
+
+        five.healNetwork();
+        five.runUntil(empty.node::isServing);
+
+        assertThat(empty.node.getClusterId()).isEqualTo(TestCluster.CLUSTER_ID);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.consensus.MemoryLog.Image;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +103,50 @@ class ResumptionTest extends ThreeVoterFixture {
         cluster.runForMillis(100);
         cluster.killVoter(replacement);
         forceQuorumWithA(cluster.rebootMachine(moved));
+        cluster.commitEntries(1);
+    }
+
+    @Test
+    void resumedVoterAdoptsTheChangedIdentityOfItsMachine() {
+        cluster.runForMillis(100);
+        ResumeRecord.setLocation(b.resumeMemory, new UUID(7, 7));
+        TestVoter resumed = cluster.restartVoter(b);
+        cluster.runUntilConverged();
+        cluster.killVoter(c);
+
+        forceQuorumWithA(cluster.rebootMachine(resumed));
+
+        cluster.commitEntries(1);
+    }
+
+    @Test
+    void voterResumesIfItIsKilledBeforeTheResetOfItsLogIsDurable() {
+        cluster.killVoter(b);
+        cluster.commitEntries(5);
+        a.takeCheckpoint();
+        cluster.killVoter(c);
+        TestVoter returned = cluster.restartVoter(b);
+        returned.diskBlocked = true;
+        cluster.runUntil(() -> returned.log.getBaseIndex() > 0);
+        cluster.runForMillis(50);
+
+        assertThat(cluster.restartVoter(returned).getState()).isEqualTo(VoterState.ACTIVE);
+        cluster.commitEntries(1);
+    }
+
+    @Test
+    void diskThatLacksAnAcknowledgedEntryIsNotForcedUntilItHasRejoined() {
+        Image shortenedDisk = b.log.disk.createCopy();
+        cluster.commitEntries(1);
+        cluster.runUntilConverged();
+        cluster.killVoter(c);
+
+        TestVoter shortened = cluster.restartVoter(cluster.restartVoter(b, shortenedDisk));
+        assertThatThrownBy(() -> forceQuorumWithA(shortened)).hasMessageContaining("its disk lacks entries");
+
+        cluster.restartVoter(c);
+        cluster.runUntilConverged();
+        forceQuorumWithA(shortened);
         cluster.commitEntries(1);
     }
 

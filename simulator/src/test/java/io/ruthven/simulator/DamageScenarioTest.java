@@ -55,14 +55,20 @@ class DamageScenarioTest extends ThreeReplicaFixture {
         writeEveryKindOfFile(scenario, 0);
         MemoryDirectory disk = a.getDisk();
         String name = findFile(disk, namePrefix);
+        String foreignName = findFile(FOREIGN_DISK, namePrefix);
+        // The first block of an index file has only its dimensions, which two clusters may share.
+        int blockIndex = damage == Damage.STALE
+                        && Arrays.equals(readFirstBlock(disk, name), readFirstBlock(FOREIGN_DISK, foreignName))
+                ? 1
+                : 0;
         byte[] contents = switch (damage) {
             case MISDIRECTED ->
                 readFirstBlock(disk, disk.listFiles(SealedFileNames.HISTORY).get(0));
-            case STALE -> readFirstBlock(FOREIGN_DISK, findFile(FOREIGN_DISK, namePrefix));
+            case STALE -> readBlock(FOREIGN_DISK, foreignName, blockIndex);
             case UNREADABLE -> null;
         };
-        assertThat(readFirstBlock(disk, name)).isNotEqualTo(contents);
-        a.replaceBlock(name, 0, contents);
+        assertThat(readBlock(disk, name, blockIndex)).isNotEqualTo(contents);
+        a.replaceBlock(name, blockIndex, contents);
         scenario.auditCluster();
 
         cluster.runFor(Duration.ofSeconds(3));
@@ -121,8 +127,12 @@ class DamageScenarioTest extends ThreeReplicaFixture {
     }
 
     private static byte[] readFirstBlock(MemoryDirectory disk, String name) {
+        return readBlock(disk, name, 0);
+    }
+
+    private static byte[] readBlock(MemoryDirectory disk, String name, int blockIndex) {
         byte[] block = new byte[DataFile.BLOCK_BYTES];
-        disk.openFile(name).readOrZero(0, block, 0, block.length);
+        disk.openFile(name).readOrZero((long) blockIndex * block.length, block, 0, block.length);
         return block;
     }
 }

@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.slf4j.Logger;
@@ -25,8 +24,6 @@ import org.slf4j.LoggerFactory;
 public final class ResumeMemory {
     private static final Logger LOG = LoggerFactory.getLogger(ResumeMemory.class);
     private static final Path DIRECTORY = Path.of("/dev/shm");
-    private static final List<Path> MACHINE_IDENTITY_FILES =
-            List.of(Path.of("/etc/machine-id"), Path.of("/proc/sys/kernel/hostname"));
 
     private ResumeMemory() {}
 
@@ -53,13 +50,7 @@ public final class ResumeMemory {
     }
 
     private static UUID identifyLocation(Path recordPath) throws IOException {
-        StringBuilder identity = new StringBuilder(recordPath.toString());
-        for (Path file : MACHINE_IDENTITY_FILES) {
-            if (Files.isReadable(file)) {
-                identity.append(Files.readAllLines(file));
-            }
-        }
-        return UUID.nameUUIDFromBytes(identity.toString().getBytes(UTF_8));
+        return UUID.nameUUIDFromBytes((recordPath + MachineIdentity.readIdentity(Path.of("/"))).getBytes(UTF_8));
     }
 
     /** Deletes the records of data directories that no longer exist. */

@@ -8,6 +8,7 @@ import io.ruthven.storage.file.CorruptFileException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reports this replica's checksums through the log, and stops the replica if another value is confirmed. */
@@ -18,9 +19,12 @@ final class ChecksumAudit {
     private final ReplicatedLog raft;
     private final Applier applier;
     private final EventLoop loop;
+    private final LongConsumer checkpointListener;
     private final Set<ChecksumReport> unconfirmed = new LinkedHashSet<>();
 
-    ChecksumAudit(ReplicatedLog raft, Applier applier, EventLoop loop) {
+    /** {@code checkpointListener} receives the position of each checkpoint of this replica that the log confirms. */
+    ChecksumAudit(ReplicatedLog raft, Applier applier, EventLoop loop, LongConsumer checkpointListener) {
+        this.checkpointListener = checkpointListener;
         this.raft = raft;
         this.applier = applier;
         this.loop = loop;
@@ -67,6 +71,9 @@ final class ChecksumAudit {
         }
         if (confirmed == null || confirmed.equals(own.checksum())) {
             unconfirmed.remove(own);
+            if (confirmed != null && own.subject() == ChecksumReport.Subject.CHECKPOINT) {
+                checkpointListener.accept(own.position());
+            }
         } else if (!confirmed.isEmpty()) {
             throw new DivergenceException(own, confirmed);
         }

@@ -145,7 +145,7 @@ public final class Sequencer {
         admission = new Admission(raft, applier, barriers, proposals, this::checkResources);
         internalCommands =
                 new InternalCommandProposer(raft, environment.log, applier, proposals, settings.sequencer(), platform);
-        audit = new ChecksumAudit(raft, applier, environment.loop);
+        audit = new ChecksumAudit(raft, applier, environment.loop, store::confirmCheckpoint);
         Executor queryWorkers = platform.startWorkerPool("query", 2);
         marksRestorer = new MarksRestorer(raft, applier, store, environment.loop);
         cuts = new CutService(

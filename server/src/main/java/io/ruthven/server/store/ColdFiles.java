@@ -96,10 +96,25 @@ final class ColdFiles {
     void addFiles(List<String> names) {
         missingNames.addAll(names);
         queuedNames.addAll(names);
-        executor.execute(() -> {
-            deleteFromArchive();
-            startWork();
-        });
+        executor.execute(this::startWork);
+    }
+
+    /**
+     * Deletes the archived files that {@code confirmed} has released. They are the only copies, so a checkpoint that
+     * may have diverged must not decide that. Every replica does this, because one that lags may have stored a file
+     * again after another deleted it.
+     */
+    void deleteReleasedFiles(ColdFileSet confirmed) {
+        Archive archive = directory.getArchive();
+        if (archive != null && confirmed.getHeader().getDeletionPosition() > 0) {
+            executor.execute(() -> {
+                try {
+                    archive.deleteFiles(confirmed::isDeleted);
+                } catch (CorruptFileException | UncheckedIOException e) {
+                    LOG.warn("Deleted history stays in the archive until the next checkpoint: {}", e.getMessage());
+                }
+            });
+        }
     }
 
     /** Queues every file that is missing or belongs in the archive, after a load. */
@@ -129,7 +144,6 @@ final class ColdFiles {
                 }
             });
             pendingCheckCount.decrementAndGet();
-            deleteFromArchive();
         } catch (CorruptFileException e) {
             environment.scheduleTask(environment.settings().retryIntervalNs(), executor, this::runCheck);
         }
@@ -139,19 +153,6 @@ final class ColdFiles {
     private boolean isMissing(SealedFileInfo file) {
         Archive archive = directory.getArchive();
         return !directory.hasFile(file.name()) && (archive == null || !archive.hasFile(file));
-    }
-
-    /** Every replica does this, because one that lags may have stored a file again after another deleted it. */
-    private void deleteFromArchive() {
-        Archive archive = directory.getArchive();
-        ColdFileSet current = files.get();
-        if (archive != null && current.getHeader().getDeletionPosition() > 0) {
-            try {
-                archive.deleteFiles(current::isDeleted);
-            } catch (CorruptFileException | UncheckedIOException e) {
-                LOG.warn("Deleted history stays in the archive until the next checkpoint: {}", e.getMessage());
-            }
-        }
     }
 
     private void startWork() {

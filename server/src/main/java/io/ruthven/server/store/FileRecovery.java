@@ -67,6 +67,7 @@ final class FileRecovery {
     private Step step = Step.IDLE;
     private long awaitedPosition;
     private int awaitedRetryCount;
+    private int replacementRetryCount;
     private volatile @Nullable Load load;
     private volatile long minLoadIndex;
     private volatile boolean isCheckpointLost;
@@ -140,6 +141,15 @@ final class FileRecovery {
                 catalog.deleteUnlistedFiles();
             } else {
                 catalog.deleteIfUnlisted(cooledNames);
+            }
+        });
+    }
+
+    void confirmCheckpoint(long position) {
+        updateState(() -> {
+            ColdFileSet files = catalog.getColdFiles();
+            if (files.getHeader().position() == position) {
+                coldFiles.deleteReleasedFiles(files);
             }
         });
     }
@@ -256,6 +266,12 @@ final class FileRecovery {
      * If it does not reach their checkpoint, a load installs that.
      */
     private void retryRepair(Offers offers) {
+        // The state in memory may be the only intact copy, and an idle cluster writes no checkpoint.
+        if (catalog.listCorruptFiles()
+                        .contains(catalog.getListing().checkpoint().getFileName())
+                && ++replacementRetryCount % RETRIES_PER_CHECKPOINT_REQUEST == 0) {
+            environment.sequencer().execute(host::requestCheckpoint);
+        }
         if (catalog.getListing().checkpoint().position() >= awaitedPosition) {
             awaitedPosition = offers.findNewestCheckpoint(1).position();
             awaitedRetryCount = 0;

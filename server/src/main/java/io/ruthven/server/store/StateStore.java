@@ -166,6 +166,11 @@ public final class StateStore {
         }));
     }
 
+    /** Reports that the log has confirmed this replica's checksum of the checkpoint at {@code position}. */
+    public void confirmCheckpoint(long position) {
+        recovery.confirmCheckpoint(position);
+    }
+
     /** Returns the number of snapshots that {@link #writeCheckpoint} still holds for the current state. */
     public int getUnwrittenCheckpointCount() {
         return unwrittenCheckpointCount;

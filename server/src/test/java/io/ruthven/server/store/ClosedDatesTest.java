@@ -171,6 +171,25 @@ class ClosedDatesTest {
         assertSameCuts(peer);
     }
 
+    @Test
+    void unconfirmedCheckpointDeletesNothingFromTheArchive() {
+        MemoryDirectory archive = new MemoryDirectory(1);
+        peer.settings = StoreSettings.TINY.withArchive(archive);
+        peer.restart();
+        peer.applyThrough(1);
+        List<Long> pins = runDates(peer, 0, 10);
+        List<String> namesBefore = archive.listAllFiles();
+
+        peer.confirmsCheckpoints = false;
+        applyCommand(peer, new DeleteHistory(pins.get(2)));
+        peer.restart();
+        assertThat(archive.listAllFiles()).containsAll(namesBefore);
+
+        peer.store.confirmCheckpoint(peer.checkpointChecksums.lastKey());
+        peer.runTasks();
+        assertThat(namesBefore).anyMatch(name -> !archive.hasFile(name));
+    }
+
     /** Runs one date per second of log time, and returns the positions of their end-of-day cuts. */
     private static List<Long> runDates(StoreFixture replica, int firstDay, int endDay) {
         List<Long> pins = new ArrayList<>();

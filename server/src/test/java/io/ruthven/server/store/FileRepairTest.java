@@ -155,6 +155,16 @@ class FileRepairTest {
     }
 
     @Test
+    void requestsCheckpointIfNoPeerHasTheCorruptNewestOne() {
+        peer.directory.flipBit(CheckpointFiles.formatName(peer.checkpointChecksums.lastKey()), 100);
+        for (int count = 0; count < 60; count++) {
+            peer.fireTimers();
+        }
+
+        assertThat(peer.checkpointRequestCount).isPositive();
+    }
+
+    @Test
     void installsOlderCheckpointIfTheOnlyCopyOfTheNewestIsCorrupt() {
         StoreFixture replica = createAtIndex(0, peer, createAtIndex(30));
         peer.directory.flipBit(CheckpointFiles.formatName(peer.checkpointChecksums.lastKey()), 100);

@@ -74,6 +74,7 @@ final class StoreFixture implements StoreHost, StateListener {
     long elapsedMicros;
     int version = StateMachine.VERSION;
     boolean leader;
+    boolean confirmsCheckpoints = true;
 
     int damageCount;
     int checkpointRequestCount;
@@ -268,10 +269,12 @@ final class StoreFixture implements StoreHost, StateListener {
 
     @Override
     public void onCheckpoint(StateSnapshot snapshot) {
-        store.writeCheckpoint(
-                snapshot,
-                new CheckpointMetadata(appliedIndex, 1, List.of()),
-                checksum -> checkpointChecksums.put(snapshot.getPosition(), checksum));
+        store.writeCheckpoint(snapshot, new CheckpointMetadata(appliedIndex, 1, List.of()), checksum -> {
+            checkpointChecksums.put(snapshot.getPosition(), checksum);
+            if (confirmsCheckpoints) {
+                store.confirmCheckpoint(snapshot.getPosition());
+            }
+        });
     }
 
     @Override

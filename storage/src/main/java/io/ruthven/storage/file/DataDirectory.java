@@ -34,6 +34,9 @@ public interface DataDirectory extends AutoCloseable {
     /** Renames atomically and durably, replacing any file named {@code targetName}. */
     void renameFile(String sourceName, String targetName);
 
+    /** Makes {@code name} durable, although another process or a failed {@link #renameFile} has published it. */
+    default void syncName(String name) {}
+
     /** Deletes the file durably, if it exists. */
     void deleteFile(String name);
 

@@ -147,6 +147,18 @@ public final class DiskDirectory implements DataDirectory {
     }
 
     @Override
+    public void syncName(String name) {
+        Path path = root.resolve(name);
+        try {
+            for (Path child = path; !child.equals(root); child = getParent(child)) {
+                syncDirectory(getParent(child));
+            }
+        } catch (IOException e) {
+            throw describeFailure("sync the name of", path, e);
+        }
+    }
+
+    @Override
     public void deleteFile(String name) {
         Path path = root.resolve(name);
         try {

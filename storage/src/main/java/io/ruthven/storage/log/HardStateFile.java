@@ -33,7 +33,7 @@ final class HardStateFile {
     private int formatVersion = 1;
     private @Nullable HardState hardState;
     private long compactedIndex;
-    private long usedSequence = BlockHeader.NO_SEGMENT;
+    private UsedSegment usedSegment = UsedSegment.NONE;
 
     HardStateFile(DataDirectory directory) {
         if (directory.hasFile(NAME)) {
@@ -70,14 +70,13 @@ final class HardStateFile {
         }
     }
 
-    /** Returns the newest segment that is known to have held a synced batch, or {@link BlockHeader#NO_SEGMENT}. */
-    long getUsedSequence() {
-        return usedSequence;
+    UsedSegment getUsedSegment() {
+        return usedSegment;
     }
 
-    /** Without a hard state, {@code sequence} becomes durable with the first one. */
-    synchronized void saveUsedSequence(long sequence) {
-        usedSequence = sequence;
+    /** Without a hard state, {@code segment} becomes durable with the first one. */
+    synchronized void saveUsedSegment(UsedSegment segment) {
+        usedSegment = segment;
         if (hardState != null) {
             saveHardState(hardState, formatVersion);
         }
@@ -89,7 +88,7 @@ final class HardStateFile {
         long nextGeneration = generation + 1;
         ByteWriter writer = new ByteWriter().writeLong(nextGeneration);
         newHardState.encode(writer);
-        writer.writeLong(compactedIndex).writeLong(usedSequence);
+        writer.writeLong(compactedIndex).writeLong(usedSegment.sequence()).writeLong(usedSegment.size());
         long firstBlock = nextGeneration % 2 * COPY_COUNT;
         for (int i = 0; i < COPY_COUNT; i++) {
             System.arraycopy(writer.getArray(), 0, buffer, i * BLOCK_BYTES, writer.getLength());
@@ -132,7 +131,9 @@ final class HardStateFile {
                 formatVersion = Blocks.getFormatVersion(buffer, offset);
                 hardState = HardState.decode(reader);
                 compactedIndex = reader.hasRemaining() ? reader.readLong() : UNKNOWN_INDEX;
-                usedSequence = reader.hasRemaining() ? reader.readLong() : BlockHeader.NO_SEGMENT;
+                usedSegment = reader.hasRemaining()
+                        ? new UsedSegment(reader.readLong(), reader.readLong())
+                        : UsedSegment.NONE;
             }
         }
     }

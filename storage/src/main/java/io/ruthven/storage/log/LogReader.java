@@ -19,8 +19,8 @@ public final class LogReader {
     public LogReader(DataDirectory directory) {
         HardStateFile file = directory.hasFile(HardStateFile.NAME) ? new HardStateFile(directory) : null;
         hardState = file == null ? null : file.getHardState();
-        long usedSequence = file == null ? BlockHeader.NO_SEGMENT : file.getUsedSequence();
-        corruption = new LogRecovery(directory, usedSequence, termIndex, extentIndex).getCorruption();
+        UsedSegment used = file == null ? UsedSegment.NONE : file.getUsedSegment();
+        corruption = new LogRecovery(directory, used, termIndex, extentIndex).getCorruption();
     }
 
     public @Nullable HardState getHardState() {

@@ -34,10 +34,8 @@ final class LogRecovery {
 
     /**
      * Scans {@code directory} and adds the valid batches to the two empty indexes.
-     *
-     * @param usedSequence a segment that is known to have held a synced batch, or {@link BlockHeader#NO_SEGMENT}
      */
-    LogRecovery(DataDirectory directory, long usedSequence, TermIndex termIndex, ExtentIndex extentIndex) {
+    LogRecovery(DataDirectory directory, UsedSegment used, TermIndex termIndex, ExtentIndex extentIndex) {
         this.termIndex = termIndex;
         this.extentIndex = extentIndex;
         for (String name : directory.listFiles(Segment.SUBDIRECTORY)) {
@@ -51,8 +49,12 @@ final class LogRecovery {
         } else {
             replaySegments();
         }
-        if (corruption == null && getTailSequence() < usedSequence) {
-            corruption = "log segment " + usedSequence + " is missing or has lost its entries";
+        UsedSegment tail = UsedSegment.describeSegment(getTailSegment());
+        if (corruption == null && tail.sequence() < used.sequence()) {
+            corruption = "log segment " + used.sequence() + " is missing or has lost its entries";
+        } else if (corruption == null && tail.sequence() == used.sequence() && tail.size() < used.size()) {
+            corruption = "log segment " + used.sequence() + " is truncated from " + used.size() + " to " + tail.size()
+                    + " bytes";
         }
     }
 
@@ -79,11 +81,6 @@ final class LogRecovery {
     @Nullable
     Segment getTailSegment() {
         return liveEnd > liveStart ? segments.get(liveEnd - 1) : null;
-    }
-
-    long getTailSequence() {
-        Segment tail = getTailSegment();
-        return tail == null ? BlockHeader.NO_SEGMENT : tail.sequence();
     }
 
     /** Includes the JOINs that a later batch has replaced. */

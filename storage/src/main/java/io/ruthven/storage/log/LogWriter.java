@@ -148,8 +148,7 @@ final class LogWriter {
             throw new CorruptFileException(target.getName(), DELETED_FILE_PROBLEM);
         }
         if (blockCount == 0) {
-            // No later segment refers to this one yet, so nothing else would reveal its loss.
-            hardStateFile.saveUsedSequence(target.sequence());
+            hardStateFile.saveUsedSegment(UsedSegment.describeSegment(target));
         }
         if (blockCount == 0 && previousSequence == BlockHeader.NO_SEGMENT) {
             extentIndex.removeAllSegments(allocator::releaseSegments);
@@ -171,6 +170,15 @@ final class LogWriter {
         }
         blockCount = 0;
         segment = allocator.takeSegment();
+        if (segment.file().getSize() < settings.segmentBytes()) {
+            // A spare that was not zero-filled gets its final size now, because UsedSegment records the size only once.
+            segment.file()
+                    .write(
+                            settings.segmentBytes() - DataFile.BLOCK_BYTES,
+                            new byte[DataFile.BLOCK_BYTES],
+                            0,
+                            DataFile.BLOCK_BYTES);
+        }
         isSegmentPresent = directory.createPresenceCheck(segment.getName());
         return segment;
     }

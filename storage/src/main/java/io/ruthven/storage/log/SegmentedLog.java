@@ -54,7 +54,7 @@ public final class SegmentedLog implements RaftLog {
         extentIndex = new ExtentIndex(settings);
         this.executors = executors;
         hardStateFile = new HardStateFile(directory);
-        LogRecovery recovery = new LogRecovery(directory, hardStateFile.getUsedSequence(), termIndex, extentIndex);
+        LogRecovery recovery = new LogRecovery(directory, hardStateFile.getUsedSegment(), termIndex, extentIndex);
         verifyBase(recovery, checkpoints);
         recoveredJoinIndexes = recovery.getJoinIndexes();
         hardState = hardStateFile.getHardState();
@@ -67,8 +67,9 @@ public final class SegmentedLog implements RaftLog {
             hardState = hardState.withDamaged(true);
             hardStateFile.saveHardState(hardState, formatVersion);
         }
-        if (recovery.getTailSequence() != hardStateFile.getUsedSequence()) {
-            hardStateFile.saveUsedSequence(recovery.getTailSequence());
+        UsedSegment used = UsedSegment.describeSegment(recovery.getTailSegment());
+        if (!used.equals(hardStateFile.getUsedSegment())) {
+            hardStateFile.saveUsedSegment(used);
         }
         allocator = new SegmentAllocator(directory, settings, executors.allocator(), pacer, recovery);
         writer = new LogWriter(directory, settings, executors, hardStateFile, allocator, extentIndex);

@@ -83,7 +83,7 @@ public record Archive(DataDirectory directory, Supplier<@Nullable HardState> own
         }
     }
 
-    /** Returns only once it has read an intact copy back from the archive. */
+    /** Returns only once the archive has a durable copy, and this process has read it back intact. */
     public void storeFile(DataDirectory source, SealedFileInfo file, IoPacer pacer) {
         try {
             verifyFile(file, pacer);
@@ -97,6 +97,7 @@ public record Archive(DataDirectory directory, Supplier<@Nullable HardState> own
             }
             verifyFile(file, pacer);
         }
+        directory.syncName(formatName(file));
     }
 
     private String formatName(SealedFileInfo file) {

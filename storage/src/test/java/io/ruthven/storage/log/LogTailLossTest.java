@@ -1,7 +1,6 @@
 package io.ruthven.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.consensus.EntryType;
 import io.ruthven.consensus.HardState;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Losses at the end of the log, which no later batch reveals. */
@@ -58,12 +56,24 @@ class LogTailLossTest {
     }
 
     @Test
-    @Tag("known-issue")
     void reportsShortenedNewestSegmentAsDamage() {
         directory.openFile("log/000000000000000001").truncate(DataFile.BLOCK_BYTES);
-        assertThatThrownBy(() -> assertDamaged(directory))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("not to be null");
+        assertDamaged(directory);
+    }
+
+    @Test
+    void reportsShortenedSegmentThatWasNotZeroFilledAsDamage() {
+        MemoryDirectory disk = new MemoryDirectory(1);
+        SegmentedLog log = openLog(disk);
+        disk.openFile("log/000000000000000001").truncate(0);
+        log.saveHardState(HARD_STATE);
+        log.append(new LogEntry(1, 1, EntryType.COMMAND, new byte[8]));
+        log.append(new LogEntry(2, 1, EntryType.COMMAND, new byte[8]));
+        assertThat(new LogReader(disk).getLastIndex()).isEqualTo(2);
+
+        disk.openFile("log/000000000000000001").truncate(DataFile.BLOCK_BYTES);
+
+        assertDamaged(disk);
     }
 
     private static DataFile failReadsAfterFirstBlock(DataFile file) {
