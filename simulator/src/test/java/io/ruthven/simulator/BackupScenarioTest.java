@@ -1,6 +1,7 @@
 package io.ruthven.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
@@ -9,6 +10,7 @@ import io.ruthven.client.transport.Dialer;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.consensus.ResumeRecord;
 import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Reason;
@@ -48,11 +50,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backs up a cluster that has run a random workload under random faults, and starts a new cluster from the backup. */
 class BackupScenarioTest {
@@ -93,17 +100,79 @@ class BackupScenarioTest {
     @MethodSource("listSeeds")
     void offlineBackupHoldsEverythingOnTheSurvivingDisk(long seed) {
         runWorkload(seed);
-        cluster.runFor(Duration.ofSeconds(1));
-        cluster.getReplicas().forEach(SimulatedReplica::losePower);
-        DataDirectory survivor =
-                cluster.getScheduler().drawElement(cluster.getReplicas()).getDisk();
-        long position = cluster.awaitResult(OfflineBackup.startBackup(
-                startProcess("backup"),
-                new OfflineBackup.Source(survivor, new LogReader(survivor), null),
-                backupDisk,
-                progress -> {}));
+        long position = takeOfflineBackup(stopCluster(), false);
         assertThat(position).isGreaterThan(cluster.getModel().getPosition());
         assertRestores(position);
+    }
+
+    /** The survivor has missed a deletion that the others have applied to a shared archive. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void offlineBackupOmitsMissingClosedHistoryOnlyOnRequest(boolean lacksEndOfDayCut) {
+        Scenario scenario = new Scenario(3);
+        cluster = scenario.cluster;
+        List<Long> pins = new ArrayList<>();
+        for (int count = 0; count < 8; count++) {
+            pins.add(scenario.runEndOfDay(scenario.commitFills(30).get(0).id().tradeDate()));
+            scenario.workload.getGenerator().advanceTradeDate();
+        }
+        Fill fill = scenario.createFill();
+        acknowledgedPositions.put(fill, scenario.submitCommand(fill).position());
+        DataDirectory survivor = stopCluster();
+        String name = SealedFileNames.formatName(
+                lacksEndOfDayCut ? SealedFileNames.CHECKPOINTS : SealedFileNames.HISTORY, pins.get(1));
+        survivor.deleteFile(name);
+
+        assertThatThrownBy(() -> takeOfflineBackup(survivor, false))
+                .hasMessageContainingAll(name, "--omit-missing-history");
+        assertRestores(takeOfflineBackup(survivor, true));
+        assertThat(backupDisk.hasFile(SealedFileNames.formatName(SealedFileNames.CHECKPOINTS, pins.get(0))))
+                .isTrue();
+        assertThat(backupDisk.hasFile(SealedFileNames.formatName(SealedFileNames.HISTORY, pins.get(3))))
+                .isTrue();
+    }
+
+    @Test
+    void offlineBackupKeepsSharedCuts() {
+        Scenario scenario = new Scenario(3);
+        cluster = scenario.cluster;
+        Fill fill = scenario.createFill();
+        acknowledgedPositions.put(fill, scenario.submitCommand(fill).position());
+        List<SimulatedClient> clients = Stream.generate(() -> cluster.startClient(ClientSettings.DEFAULT))
+                .limit(20)
+                .toList();
+        clients.forEach(client -> cluster.awaitResult(client.submitCommand(scenario.createFill())));
+        List<CreateCut> requests = clients.stream()
+                .map(client -> new CreateCut(client.getHost(), ""))
+                .toList();
+        List<CompletableFuture<Result>> results = IntStream.range(0, clients.size())
+                .mapToObj(index -> clients.get(index).submitCommand(requests.get(index)))
+                .toList();
+        List<Long> positions = results.stream()
+                .map(result -> cluster.awaitResult(result).position())
+                .toList();
+        assertThat(Set.copyOf(positions)).hasSizeLessThan(requests.size());
+
+        RuthvenClient client = assertRestores(takeOfflineBackup(stopCluster(), false));
+
+        assertThat(requests)
+                .map(request -> cluster.awaitResult(client.submit(request)).position())
+                .isEqualTo(positions);
+    }
+
+    /** Returns one replica's disk. */
+    private DataDirectory stopCluster() {
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.getReplicas().forEach(SimulatedReplica::losePower);
+        return cluster.getScheduler().drawElement(cluster.getReplicas()).getDisk();
+    }
+
+    private long takeOfflineBackup(DataDirectory disk, boolean omitsMissingHistory) {
+        return cluster.awaitResult(OfflineBackup.startBackup(
+                startProcess("backup-" + omitsMissingHistory),
+                new OfflineBackup.Source(disk, new LogReader(disk), null, omitsMissingHistory),
+                backupDisk,
+                progress -> {}));
     }
 
     /** F36: a backup and an empty voter are downloading the files. */
@@ -182,7 +251,7 @@ class BackupScenarioTest {
         cluster.awaitRepairs();
     }
 
-    private void assertRestores(long position) {
+    private RuthvenClient assertRestores(long position) {
         Backup backup = new Backup(backupDisk, position, progress -> {});
         backup.deleteUnlistedFiles();
         backup.verifyFiles();
@@ -205,6 +274,7 @@ class BackupScenarioTest {
                 assertThat(result.position()).isEqualTo(fillPosition);
             }
         });
+        return client;
     }
 
     private RuthvenClient startRestoredCluster(DataDirectory disk) {

@@ -88,6 +88,12 @@ public final class BackupCommand extends BaseCommand {
                     "With --data-directory: back up the valid prefix of a damaged log, which can lack acknowledged fills.")
     private boolean allowsDamagedLog;
 
+    @Option(
+            names = "--omit-missing-history",
+            description =
+                    "With --data-directory: leave out the closed history and cuts through the last cold file that is missing.")
+    private boolean omitsMissingHistory;
+
     @Mixin
     private ClientOptions clientOptions;
 
@@ -199,7 +205,10 @@ public final class BackupCommand extends BaseCommand {
             long position;
             try (Platform platform = new NioPlatform(null, fatalError::completeExceptionally)) {
                 position = OfflineBackup.startBackup(
-                                platform, new OfflineBackup.Source(source, log, archive), target, this::printMessage)
+                                platform,
+                                new OfflineBackup.Source(source, log, archive, omitsMissingHistory),
+                                target,
+                                this::printMessage)
                         .applyToEither(fatalError, Function.identity())
                         .join();
             }

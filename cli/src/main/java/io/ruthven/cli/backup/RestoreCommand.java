@@ -75,7 +75,8 @@ public final class RestoreCommand extends BaseCommand {
         Path root = Objects.requireNonNull(localDirectory != null ? localDirectory : dataDirectory);
         Path marker = root.resolve(MARKER_NAME);
         if (!Files.exists(marker)
-                || LocalCluster.existsIn(root)
+                || (LocalCluster.existsIn(root)
+                        && !LocalCluster.open(root).getReplicaIds().equals(List.copyOf(targets.directories.keySet())))
                 || targets.directories.values().stream().anyMatch(RestoreCommand::hasLogEntries)) {
             requireEmpty(root);
         }
@@ -93,7 +94,7 @@ public final class RestoreCommand extends BaseCommand {
                 }
             });
         }
-        if (localDirectory != null) {
+        if (localDirectory != null && !LocalCluster.existsIn(localDirectory)) {
             LocalCluster.create(localDirectory, localSettings);
         }
         Files.delete(marker);

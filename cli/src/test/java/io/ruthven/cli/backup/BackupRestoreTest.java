@@ -194,6 +194,10 @@ class BackupRestoreTest {
         assertThat(leftover).doesNotExist();
         assertThat(directory.resolve(RestoreCommand.MARKER_NAME)).doesNotExist();
 
+        // An interruption after the configuration has been written.
+        Files.createDirectories(directory.resolve(RestoreCommand.MARKER_NAME));
+        runJson("restore", backup, "--directory", directory, "--replicas", 1, "--json");
+
         Path used = original.resolve("cluster/replica-3");
         Files.createDirectories(used.resolve(RestoreCommand.MARKER_NAME));
         assertThat(CommandResult.runCommand(

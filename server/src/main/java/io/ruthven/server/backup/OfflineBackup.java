@@ -6,6 +6,7 @@ import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.EventLoop;
@@ -18,6 +19,7 @@ import io.ruthven.server.store.StoreEnvironment;
 import io.ruthven.server.store.StoreHost;
 import io.ruthven.server.store.StoreSettings;
 import io.ruthven.state.StateListener;
+import io.ruthven.state.StateMachine;
 import io.ruthven.state.StateSnapshot;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.storage.file.CorruptFileException;
@@ -38,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +49,17 @@ import org.jspecify.annotations.Nullable;
  * platform of its own, which the caller closes afterwards.
  */
 public final class OfflineBackup {
-    /** A stopped replica's disk, the log on that disk, and the archive of its cold files. */
+    /**
+     * A stopped replica's disk, the log on that disk, and the archive of its cold files.
+     *
+     * @param omitsMissingHistory whether the backup deletes its closed history through the last cold file that is unreadable
+     */
     public record Source(
-            DataDirectory disk, LogReader log, @Nullable Archive archive) {}
+            DataDirectory disk, LogReader log, @Nullable Archive archive, boolean omitsMissingHistory) {
+        public Source(DataDirectory disk, LogReader log, @Nullable Archive archive) {
+            this(disk, log, archive, false);
+        }
+    }
 
     /** Small, for the heap of a command-line tool. */
     private static final HistorySettings HISTORY_SETTINGS = new HistorySettings(16 << 20, 1 << 20, 1 << 20);
@@ -57,10 +68,16 @@ public final class OfflineBackup {
     private final EventLoop loop;
     private final DataDirectory target;
     private final LogReader log;
+    private final Function<StateMachine, List<Command>> deletionFactory;
     private final CompletableFuture<Long> result = new CompletableFuture<>();
 
-    private OfflineBackup(Platform platform, LogReader log, DataDirectory target) {
+    private OfflineBackup(
+            Platform platform,
+            LogReader log,
+            DataDirectory target,
+            Function<StateMachine, List<Command>> deletionFactory) {
         this.platform = platform;
+        this.deletionFactory = deletionFactory;
         this.log = log;
         this.target = target;
         loop = platform.startEventLoop("sequencer", 0);
@@ -79,9 +96,14 @@ public final class OfflineBackup {
             throw new RequestFailedException(
                     ErrorCode.FAILED_PRECONDITION, "the data directory has no readable log/hard-state");
         }
-        copyNewestCheckpoint(source, target, progressListener);
+        Function<StateMachine, List<Command>> deletionFactory = state -> List.of();
+        try {
+            copyNewestCheckpoint(source, target, progressListener);
+        } catch (CorruptFileException failure) {
+            deletionFactory = copyWithoutMissingHistory(source, target, progressListener, failure);
+        }
         progressListener.accept("replaying the log up to index " + log.getLastIndex());
-        OfflineBackup backup = new OfflineBackup(platform, log, target);
+        OfflineBackup backup = new OfflineBackup(platform, log, target, deletionFactory);
         backup.loop.execute(
                 () -> backup.loadState(Math.min(2, hardState.voterIds().size())));
         return backup.result;
@@ -90,12 +112,7 @@ public final class OfflineBackup {
     private static void copyNewestCheckpoint(Source source, DataDirectory target, Consumer<String> progressListener) {
         LogReader log = source.log;
         List<CorruptFileException> failures = new ArrayList<>();
-        List<Long> positions = source.disk.listFiles(SealedFileNames.CHECKPOINTS).stream()
-                .map(SealedFileNames::parseNumber)
-                .filter(position -> position > 0)
-                .sorted(Comparator.reverseOrder())
-                .toList();
-        for (long position : positions) {
+        for (long position : listCheckpoints(source)) {
             try {
                 Backup checkpoint = new Backup(source.disk, position, progressListener);
                 if (checkpoint.readMetadata().index() < log.getBaseIndex()) {
@@ -116,6 +133,42 @@ public final class OfflineBackup {
                     : failures.get(0);
         }
         Backup.deleteFilesExcept(target, Set.of());
+    }
+
+    /** Copies the newest checkpoint with the cold files that are readable. Returns the factory of the commands that delete the rest. */
+    private static Function<StateMachine, List<Command>> copyWithoutMissingHistory(
+            Source source, DataDirectory target, Consumer<String> progressListener, CorruptFileException firstFailure) {
+        long position = listCheckpoints(source).stream().findFirst().orElseThrow(() -> firstFailure);
+        Backup checkpoint = new Backup(source.disk, position, progressListener);
+        if (checkpoint.readMetadata().index() < source.log.getBaseIndex()) {
+            throw firstFailure;
+        }
+        List<CorruptFileException> failures = new ArrayList<>();
+        Backup.deleteFilesExcept(target, Set.of());
+        checkpoint.copyFiles(target, source.archive, failures::add);
+        MissingHistory missing = new MissingHistory(checkpoint.listFiles(), failures);
+        return state -> {
+            // The log itself may have deleted the files.
+            List<Command> deletions = missing.createDeletions(state);
+            if (!deletions.isEmpty() && !source.omitsMissingHistory) {
+                throw new RequestFailedException(
+                        ErrorCode.FAILED_PRECONDITION,
+                        failures.get(0).getMessage()
+                                + ". It holds closed history: check --archive-directory, copy the file from an earlier backup,"
+                                + " or, if that history was deleted or is lost, pass --omit-missing-history");
+            }
+            deletions.forEach(command -> progressListener.accept("omitting closed history: " + command));
+            return deletions;
+        };
+    }
+
+    /** Returns their positions in descending order. */
+    private static List<Long> listCheckpoints(Source source) {
+        return source.disk.listFiles(SealedFileNames.CHECKPOINTS).stream()
+                .map(SealedFileNames::parseNumber)
+                .filter(position -> position > 0)
+                .sorted(Comparator.reverseOrder())
+                .toList();
     }
 
     private void loadState(int requiredReportCount) {
@@ -168,12 +221,29 @@ public final class OfflineBackup {
                 result.completeExceptionally(new RequestFailedException(
                         ErrorCode.FAILED_PRECONDITION, "the data directory holds no data of a cluster"));
             } else {
-                finalPosition = state.stateMachine().getPosition() + 1;
-                applyEntry(new LogEntry(
-                        lastIndex + 1,
-                        applied.term(),
-                        EntryType.COMMAND,
-                        EntryPayload.encodeInternal(new Checkpoint())));
+                try {
+                    applyFinalCommands();
+                } catch (RequestFailedException e) {
+                    result.completeExceptionally(e);
+                }
+            }
+        }
+
+        private void applyFinalCommands() {
+            List<Command> commands = new ArrayList<>(deletionFactory.apply(state.stateMachine()));
+            if (commands.isEmpty()) {
+                commands.add(new Checkpoint());
+            }
+            finalPosition = state.stateMachine().getPosition() + commands.size();
+            applyEntry(new LogEntry(
+                    lastIndex + 1,
+                    applied.term(),
+                    EntryType.COMMAND,
+                    EntryPayload.encodeInternal(commands.toArray(Command[]::new))));
+            if (state.stateMachine().getCheckpoints().getBaseCheckpoint(finalPosition) != finalPosition) {
+                throw new RequestFailedException(
+                        ErrorCode.FAILED_PRECONDITION,
+                        "cannot omit history that no end of day has archived: " + commands);
             }
         }
 

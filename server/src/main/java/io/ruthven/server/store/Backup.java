@@ -106,8 +106,10 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
         return createCheckpointFiles().readHeader(position);
     }
 
-    /** Takes a file that the directory lacks from {@code archive}. */
-    public void copyFiles(DataDirectory target, @Nullable Archive archive) {
+    /** Takes a file that the directory lacks from {@code archive}. A cold file that fails goes to {@code coldFailureHandler}. */
+    public void copyFiles(
+            DataDirectory target, @Nullable Archive archive, Consumer<CorruptFileException> coldFailureHandler) {
+        Set<String> hotNames = Set.copyOf(readHeader().listHotNames());
         for (SealedFileInfo file : listFiles()) {
             progressListener.accept("copying " + file.name());
             try (DataFile input = archive == null || directory.hasFile(file.name())
@@ -115,8 +117,19 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
                             : archive.openFile(file);
                     SealedFileReceiver receiver = new SealedFileReceiver(target, file, IoPacer.UNPACED)) {
                 receiver.copyFrom(input);
+            } catch (CorruptFileException e) {
+                if (hotNames.contains(file.name()) || !e.getFileName().equals(file.name())) {
+                    throw e;
+                }
+                coldFailureHandler.accept(e);
             }
         }
+    }
+
+    public void copyFiles(DataDirectory target, @Nullable Archive archive) {
+        copyFiles(target, archive, failure -> {
+            throw failure;
+        });
     }
 
     /** Returns a view that adds no checksum tables to the backup. */
