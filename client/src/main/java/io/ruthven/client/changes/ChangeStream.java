@@ -8,7 +8,6 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The committed row changes after a log position: in order, without gap or repeat, through failover. It holds nothing
@@ -24,8 +23,16 @@ public final class ChangeStream {
     private final Executor executor;
     private final ChangeSubscription subscription;
     private final ChangeCursor cursor;
-    private final AtomicBoolean isReading = new AtomicBoolean();
     private boolean isStartVerified;
+
+    /** The position before {@link #fetch}. */
+    private long startPosition;
+
+    /** The latest batch, which stays here until a read has delivered it. */
+    private CompletableFuture<ChangeBatch> fetch;
+
+    /** The caller's future, which the caller may complete or cancel at any time. */
+    private CompletableFuture<ChangeBatch> read;
 
     /** Decodes large pages on {@code executor}. */
     public ChangeStream(RuthvenClient client, Executor executor, ChangeSubscription subscription) {
@@ -33,32 +40,46 @@ public final class ChangeStream {
         this.executor = executor;
         this.subscription = subscription;
         cursor = new ChangeCursor(subscription);
+        fetch = CompletableFuture.completedFuture(new ChangeBatch(List.of(), subscription.afterPosition()));
+        read = fetch;
     }
 
     /**
      * Reads the next batch. At the end of the log it completes with the next commit, or without events after about 100 ms.
-     * A failed read leaves the stream unchanged. The error code is {@link ErrorCode#UNAVAILABLE} after the client's timeout,
+     * A read that fails, or that the caller cancels or times out, leaves the stream unchanged.
+     * The error code is {@link ErrorCode#UNAVAILABLE} after the client's timeout,
      * {@link ErrorCode#NOT_FOUND} for deleted history and {@link ErrorCode#HISTORY_CONFLICT} after a restore.
      *
      * @throws IllegalStateException if the previous read has not completed
      */
-    public CompletableFuture<ChangeBatch> readBatch() {
-        if (isReading.getAndSet(true)) {
+    public synchronized CompletableFuture<ChangeBatch> readBatch() {
+        if (!read.isDone()) {
             throw new IllegalStateException("the previous readBatch call has not completed");
         }
-        CompletableFuture<ChangeBatch> batch =
-                isStartVerified ? readPage() : verifyStart().thenCompose(unused -> readPage());
-        return batch.whenComplete((result, failure) -> isReading.set(false));
+        if (isDelivered() || fetch.isCompletedExceptionally()) {
+            startPosition = getPosition();
+            fetch = isStartVerified ? readPage() : verifyStart().thenCompose(unused -> readPage());
+        }
+        read = fetch.copy();
+        return read;
     }
 
-    /** Returns the position of the last batch, or the start position before the first. */
-    public long getPosition() {
-        return cursor.getPosition();
+    /** Returns the position of the last delivered batch, or the start position before the first. */
+    public synchronized long getPosition() {
+        return isDelivered() ? fetch.join().position() : startPosition;
     }
 
     /** Returns whether the stream has reached {@link ChangeSubscription#lastPosition}. */
     public boolean isFinished() {
-        return cursor.isFinished();
+        return getPosition() == subscription.lastPosition();
+    }
+
+    private boolean isDelivered() {
+        return hasSucceeded(read) && hasSucceeded(fetch) && fetch.join().equals(read.join());
+    }
+
+    private static boolean hasSucceeded(CompletableFuture<?> future) {
+        return future.isDone() && !future.isCompletedExceptionally();
     }
 
     /** Afterwards the client's watermark covers the start, so a replica that is behind it never answers. */
@@ -66,10 +87,10 @@ public final class ChangeStream {
         HistoryToken token = subscription.historyToken();
         CompletableFuture<?> barrier = token == null ? client.query(new Query.Empty()) : client.verifyHistory(token);
         return barrier.thenRun(() -> {
-            if (getPosition() > client.getHighestPosition()) {
+            if (cursor.getPosition() > client.getHighestPosition()) {
                 throw new RequestFailedException(
                         ErrorCode.FAILED_PRECONDITION,
-                        "position " + getPosition() + " is beyond the last log position "
+                        "position " + cursor.getPosition() + " is beyond the last log position "
                                 + client.getHighestPosition());
             }
             isStartVerified = true;
@@ -77,8 +98,8 @@ public final class ChangeStream {
     }
 
     private CompletableFuture<ChangeBatch> readPage() {
-        if (isFinished()) {
-            return CompletableFuture.completedFuture(new ChangeBatch(List.of(), getPosition()));
+        if (cursor.isFinished()) {
+            return CompletableFuture.completedFuture(new ChangeBatch(List.of(), cursor.getPosition()));
         }
         return client.query(cursor.createQuery())
                 .thenCompose(answer -> CompletableFuture.supplyAsync(

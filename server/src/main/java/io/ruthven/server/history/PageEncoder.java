@@ -2,6 +2,7 @@ package io.ruthven.server.history;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.ChangePage;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.HistoryFilter;
@@ -66,6 +67,9 @@ sealed interface PageEncoder {
 
         @Override
         public void writeEntry(HistoryRecord record, HistoryEntry entry) {
+            if (entry.result().status() != Status.APPLIED) {
+                return; // A rejection lists the rows that caused it.
+            }
             for (RowChange change : entry.changes()) {
                 if (filter.matchesChange(change)) {
                     encoder.writeChange(entry.position(), entry.timestampMicros(), change);
