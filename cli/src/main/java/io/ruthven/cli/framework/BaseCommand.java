@@ -35,11 +35,7 @@ public abstract class BaseCommand implements Callable<Integer> {
             return runCommand().getCode();
         } finally {
             messages.flush().join();
-            for (Object mixin : getCommandLine().getMixins().values()) {
-                if (mixin instanceof ClientOptions options) {
-                    options.saveHistory();
-                }
-            }
+            forEachClientOptions(ClientOptions::closeHistory);
         }
     }
 
@@ -50,6 +46,14 @@ public abstract class BaseCommand implements Callable<Integer> {
 
     /** Prints {@code result} as JSON with {@code --json}, else calls {@code textPrinter} with standard output. */
     protected final void printResult(JsonObject result, Consumer<PrintWriter> textPrinter) {
+        try {
+            forEachClientOptions(ClientOptions::saveHistory);
+        } finally {
+            writeResult(result, textPrinter);
+        }
+    }
+
+    private void writeResult(JsonObject result, Consumer<PrintWriter> textPrinter) {
         PrintWriter out = getCommandLine().getOut();
         resultPrinted = true;
         messages.flush()
@@ -68,6 +72,7 @@ public abstract class BaseCommand implements Callable<Integer> {
 
     /** Prints and flushes a part of an unbounded output. */
     protected final void printLines(CharSequence lines) {
+        forEachClientOptions(ClientOptions::saveHistory);
         if (getCommandLine().getOut().append(lines).checkError()) {
             throw new CommandFailedException("cannot write to standard output");
         }
@@ -85,6 +90,14 @@ public abstract class BaseCommand implements Callable<Integer> {
 
     boolean isResultPrinted() {
         return resultPrinted;
+    }
+
+    private void forEachClientOptions(Consumer<ClientOptions> action) {
+        for (Object mixin : getCommandLine().getMixins().values()) {
+            if (mixin instanceof ClientOptions options) {
+                action.accept(options);
+            }
+        }
     }
 
     private CommandLine getCommandLine() {

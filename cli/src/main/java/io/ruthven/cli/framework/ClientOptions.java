@@ -1,16 +1,10 @@
 package io.ruthven.cli.framework;
 
 import io.ruthven.client.ClientSettings;
-import io.ruthven.client.HistoryToken;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -41,8 +35,7 @@ public final class ClientOptions {
             description = "Fail if a restore or rollback has undone what earlier commands with FILE saw.")
     private @Nullable Path historyFile;
 
-    private final List<RuthvenClient> openedClients = new ArrayList<>();
-    private @Nullable HistoryToken initialToken;
+    private @Nullable HistorySaver historySaver;
 
     public boolean hasConfigFile() {
         return configFile != null && !configFile.toString().isEmpty();
@@ -67,10 +60,15 @@ public final class ClientOptions {
     }
 
     /** Returns a client with its own threads, which connects in the background. */
-    public RuthvenClient openClient() {
+    public synchronized RuthvenClient openClient() {
         ClusterConfig config = loadConfig();
         RuthvenClient client = RuthvenClient.connect(config, createSettings(config));
-        openedClients.add(client);
+        if (historyFile != null) {
+            if (historySaver == null) {
+                historySaver = new HistorySaver(new HistoryFile(historyFile));
+            }
+            historySaver.addClient(client);
+        }
         return client;
     }
 
@@ -78,9 +76,9 @@ public final class ClientOptions {
         if (site != null && replicaId != null) {
             throw new UsageException("--site cannot be combined with --replica");
         }
-        initialToken = historyFile == null ? null : new HistoryFile(historyFile).readToken();
+
         return ClientSettings.DEFAULT
-                .withHistoryToken(initialToken)
+                .withHistoryToken(historyFile == null ? null : new HistoryFile(historyFile).readToken())
                 .withTimeout(getTimeout())
                 .withSite(site)
                 .withReplica(
@@ -90,16 +88,16 @@ public final class ClientOptions {
     }
 
     /** Advances {@code --history-file} to the last position that a client has seen. */
-    void saveHistory() throws IOException {
-        HistoryToken latest = openedClients.stream()
-                .map(RuthvenClient::getHistoryToken)
-                .filter(Objects::nonNull)
-                .max(Comparator.comparingLong(HistoryToken::position))
-                .orElse(null);
-        if (historyFile != null
-                && latest != null
-                && (initialToken == null || latest.position() > initialToken.position())) {
-            new HistoryFile(historyFile).writeToken(latest);
+    synchronized void saveHistory() {
+        if (historySaver != null) {
+            historySaver.saveToken();
+        }
+    }
+
+    /** Does {@link #saveHistory} for the last time. */
+    synchronized void closeHistory() {
+        if (historySaver != null) {
+            historySaver.close();
         }
     }
 
