@@ -11,4 +11,10 @@ because a user may define any ID. If the identity is booked, the result is `unkn
 
 **Cost.** Such a rejection takes a log position, and the history shows its placeholder.
 
-**Still open.** A name that has moved to another ID gives `conflict`, and `load fills` still rejects unknown names itself.
+**A name that has moved to another ID** gave `conflict`, which tells a gateway to send a correction. After a conflict of a fill with
+names, `NamedTrade` now reads the booking. If only the IDs of those names differ, the result is `unknown` with the position
+(`HttpApiTest.retryOfABookedFillIsNoConflictAfterItsNameIsReassigned`). `duplicate` would need the name's meaning at that position,
+which the state does not keep and a gateway may not scan for. The cost is one lookup per such conflict, and that a reused fill ID with
+equal quantity and price but another name is `unknown` too; the same fill with IDs is a `conflict`.
+
+**Still open.** `load fills` rejects unknown names itself.

@@ -137,6 +137,9 @@ final class CutEndpoints {
         }
         try {
             long position = call.getPathPosition();
+            // The first check names a rollback that removed the cut. The second returns a watermark that covers the
+            // cut.
+            call.verifyHistory();
             CutManifest manifest = fetchManifest(call, position);
             Watermark watermark = call.verifyHistory();
             call.setHeader(

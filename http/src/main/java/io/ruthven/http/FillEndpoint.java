@@ -16,7 +16,7 @@ import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.Trade;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
@@ -55,7 +55,7 @@ final class FillEndpoint {
     /** Consecutive fills with one non-empty group ID, or a single fill with an empty one. */
     private static final class Unit {
         final String groupId;
-        final List<Trade> trades = new ArrayList<>();
+        final List<NamedTrade> trades = new ArrayList<>();
         int fillCount;
         /** Set during parsing if a fill has an unknown name. */
         Reason nameReason = Reason.NONE;
@@ -70,15 +70,27 @@ final class FillEndpoint {
         void addFill(FillParser parser, JsonFields fill, FieldResolver resolver) {
             fillCount++;
             try {
-                trades.add(parser.parseTrade());
+                trades.add(NamedTrade.of(parser.parseTrade(), fill));
             } catch (RowRejectedException e) {
                 nameReason = e.getReason();
-                trades.add(UnknownNames.createPlaceholder(fill::getField, resolver));
+                trades.add(NamedTrade.of(UnknownNames.createPlaceholder(fill::getField, resolver), fill));
             }
         }
 
         Command toCommand() {
-            return groupId.isEmpty() ? trades.get(0) : new Group(trades);
+            return groupId.isEmpty()
+                    ? trades.get(0).trade()
+                    : new Group(trades.stream().map(NamedTrade::trade).toList());
+        }
+
+        /** A conflict that lies only in the IDs of names is unknown, because a name may have moved since the first attempt. */
+        void setResult(ApiCall call, Result decided) {
+            result = UnknownNames.convertResult(decided, nameReason);
+            if (result.status() == Status.CONFLICT
+                    && trades.stream().anyMatch(NamedTrade::hasName)
+                    && trades.stream().allMatch(trade -> trade.mayBeBooked(call))) {
+                result = new Result(Status.UNKNOWN, decided.position(), decided.reason());
+            }
         }
     }
 
@@ -118,7 +130,7 @@ final class FillEndpoint {
         units.forEach(unit -> unit.toCommand().encode(commands));
         Response.Results response = call.submitCommands(sequence, commands.toByteArray());
         ByteReader results = new ByteReader(response.results());
-        units.forEach(unit -> unit.result = UnknownNames.convertResult(Result.decode(results), unit.nameReason));
+        units.forEach(unit -> unit.setResult(call, Result.decode(results)));
         return response.watermark();
     }
 

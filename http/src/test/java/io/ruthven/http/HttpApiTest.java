@@ -21,7 +21,6 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -148,16 +147,42 @@ class HttpApiTest {
     }
 
     @Test
-    @Tag("known-issue")
     void retryOfABookedFillIsNoConflictAfterItsNameIsReassigned() throws Exception {
         cluster.loadReferenceData(List.of(new Account(23, "moved", "")), List.of());
         assertThat(postNamedFill("moved")).containsExactly("applied");
         cluster.loadReferenceData(List.of(new Account(23, "previous", ""), new Account(24, "moved", "")), List.of());
-        List<String> statuses = postNamedFill("moved");
+        assertThat(postNamedFill("moved")).containsExactly("unknown");
+        String byId = formatFill("moved", 24, "");
+        String otherPrice = byId.replace("\"account_id\": 24", "\"account_name\": \"moved\"")
+                .replace("187", "188");
+        assertThat(postFills(1, "/v1/fills", formatBody(byId, otherPrice), "status"))
+                .containsExactly("conflict", "conflict");
+    }
 
-        assertThatThrownBy(() -> assertThat(statuses).containsAnyOf("duplicate", "unknown"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("conflict");
+    @Test
+    void readsOrRefusesEveryNameOfAField() throws Exception {
+        cluster.loadReferenceData(List.of(new Account(25, "synonyms", "")), List.of());
+        String sale = formatFill("synonyms", 25, ", \"side\": null, \"buy/sell\": \"sell\", \"exec_id\": \"synonyms\"");
+        assertThat(postFills(1, "/v1/fills", formatBody(sale), "status")).containsExactly("applied");
+        assertThat(reader.sendRequest(1, "/v1/positions?account_id=25")
+                        .getJson()
+                        .findValuesAsString("quantity"))
+                .containsExactly("-100");
+
+        for (String fields : List.of(
+                "'original_fill_id': null, 'exec_ref_id': 'E0'",
+                "'original_fill_id': '', 'exec_ref_id': 'E0'",
+                "'currency': null, 'ccy': 'EUR'",
+                "'exec_id': 'other'",
+                "'account': 2")) {
+            gateway.postJson(1, "/v1/fills", formatBody(formatFill("refused", 25, ", " + fields.replace('\'', '"'))))
+                    .assertError(400, "has the invalid value");
+        }
+    }
+
+    @Test
+    void downloadReportsAHistoryConflictBeforeAMissingCut() throws Exception {
+        reader.sendRequest(1, "/v1/cuts/2?min_position=2&min_term=999").assertError(409, "history_conflict");
     }
 
     @Test
