@@ -47,6 +47,9 @@ final class RowTable {
     /** An empty row of each instrument, which has the instrument's scales. */
     private final Map<Integer, Amounts> zerosByInstrumentId = new HashMap<>();
 
+    /** The sums that exceed a row. The cluster checks only the net change of an event, so its other changes restore the range. */
+    private final Map<Long, PositionRow> overflowingRows = new HashMap<>();
+
     /** Each render task borrows one buffer, which stays in the processor's cache. */
     private final Queue<ByteWriter> idleWriters = new ConcurrentLinkedQueue<>();
 
@@ -96,6 +99,10 @@ final class RowTable {
             prefetchRows(group);
             group.forEach(this::applyChange);
         }
+        if (!overflowingRows.isEmpty()) {
+            throw new ArithmeticException(
+                    "rows exceed 64 bits of quantity or 128 bits of cash: " + overflowingRows.values());
+        }
     }
 
     /** Runs each step of the search for all rows before the next step, so that their cache misses overlap. */
@@ -126,16 +133,18 @@ final class RowTable {
         if (slot == page.getRowCount() || page.getKey(slot) != key) {
             page.insertRow(slot, key, getZero(key));
         }
+        PositionRow sum = overflowingRows.isEmpty() ? null : overflowingRows.remove(key);
         if (change.removed()) {
             page.removeRow(slot);
         } else {
             Amounts old = page.getAmounts(slot);
-            page.setAmounts(
-                    slot,
-                    toAmounts(
-                            getQuantity(old).add(change.quantity()),
-                            getCash(old).add(change.cash()),
-                            old));
+            BigDecimal quantity = (sum == null ? getQuantity(old) : sum.quantity()).add(change.quantity());
+            BigDecimal cash = (sum == null ? getCash(old) : sum.cash()).add(change.cash());
+            try {
+                page.setAmounts(slot, toAmounts(quantity, cash, old));
+            } catch (ArithmeticException e) {
+                overflowingRows.put(key, new PositionRow(change.accountId(), change.instrumentId(), quantity, cash));
+            }
         }
         if (page.getRowCount() == RowPage.ROW_CAPACITY) {
             RowPage upper = page.split();
@@ -239,8 +248,17 @@ final class RowTable {
                 : new Int128(amounts.cashHigh(), amounts.cashLow()).toBigDecimal(amounts.cashScale());
     }
 
-    /** The result has at least the scales of {@code template}. */
+    /** Prefers the scales of {@code template}. They may be too large, because those of an instrument without rows can change. */
     private static Amounts toAmounts(BigDecimal quantity, BigDecimal cash, Amounts template) {
+        try {
+            return scaleAmounts(quantity, cash, template);
+        } catch (ArithmeticException e) {
+            return scaleAmounts(quantity, cash, UNKNOWN_ZERO);
+        }
+    }
+
+    /** The result has at least the scales of {@code template}. */
+    private static Amounts scaleAmounts(BigDecimal quantity, BigDecimal cash, Amounts template) {
         int quantityScale = computeScale(quantity, template.quantityScale());
         int cashScale = computeScale(cash, template.cashScale());
         Int128 unscaledCash = Int128.valueOf(cash.setScale(cashScale).unscaledValue());

@@ -3,6 +3,7 @@ package io.ruthven.client.changes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.cut.CutManifest;
@@ -25,6 +26,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RowTableTest {
@@ -56,6 +58,32 @@ class RowTableTest {
                     .toList());
             assertRendersExpectedRows();
         }
+    }
+
+    @Test
+    void acceptsAmountsBeyondTheScalesOfTheLastCut() {
+        table.setInstruments(List.of(new Instrument(1, "ETH", "USD", BigDecimal.ONE, 2, 18)));
+
+        table.applyEvents(List.of(new ChangeEvent(1, 0, List.of(new RowChange(1, 1, BigDecimal.TEN, BigDecimal.ONE)))));
+
+        assertThat(listQuantities()).containsExactly("10");
+    }
+
+    @Test
+    void acceptsAnEventWhoseIntermediateSumExceeds64Bits() {
+        List<RowChange> changes = Stream.of("6.000000000000000001", "5", "1", "-4")
+                .map(quantity -> new RowChange(1, 1, new BigDecimal(quantity), BigDecimal.ONE))
+                .toList();
+
+        table.applyEvents(List.of(new ChangeEvent(1, 0, changes)));
+
+        assertThat(listQuantities()).containsExactly("8.000000000000000001");
+    }
+
+    private List<String> listQuantities() {
+        List<String> quantities = new ArrayList<>();
+        table.forEachRow(0, Long.MAX_VALUE, row -> quantities.add(row.quantity().toPlainString()));
+        return quantities;
     }
 
     private void applyChanges(List<RowChange> changes) {
