@@ -29,6 +29,6 @@ public interface CutHost {
     /** Returns the retained cuts without a confirmed checksum; none while the replica is not serving. */
     Collection<CutInfo> listUnconfirmedCuts();
 
-    /** Proposes {@code report} until a checksum is confirmed, and stops the replica if that checksum differs. */
+    /** Proposes {@code report} until the cut is confirmed or released, and stops the replica if the checksum differs. Idempotent. */
     void reportChecksum(ChecksumReport report, CutHeader header);
 }

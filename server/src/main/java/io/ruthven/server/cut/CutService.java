@@ -252,6 +252,11 @@ public final class CutService {
             startDeferredRenders();
         }
         cut.renderEndMicros = clock.getEpochMicros();
+        reportChecksum(cut, manifest);
+        checkConfirmation(cut);
+    }
+
+    private void reportChecksum(CachedCut cut, CutManifest manifest) {
         host.reportChecksum(
                 new ChecksumReport(
                         ChecksumReport.Subject.CUT,
@@ -260,7 +265,6 @@ public final class CutService {
                         manifest.getRowCount(),
                         manifest.getChecksum()),
                 cut.rendered.join().getHeader());
-        checkConfirmation(cut);
     }
 
     /** Covers a confirmation that preceded the render or arrived in a checkpoint, and a release before confirmation. */
@@ -282,6 +286,10 @@ public final class CutService {
     private void sweepUnconfirmedCuts() {
         rebuildUnconfirmedCuts();
         for (CachedCut cut : cache.listCutsInProgress()) {
+            if (cut.localManifest != null) {
+                // The host drops the report of a released cut, which a later request may have retained again.
+                reportChecksum(cut, cut.localManifest);
+            }
             checkConfirmation(cut);
         }
         startDeferredRenders();

@@ -25,13 +25,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,6 +47,8 @@ class CutServiceTest {
     private final EventLoop sequencer = platform.startEventLoop("sequencer", 0);
     private final Map<Long, CutInfo> catalog = new ConcurrentSkipListMap<>();
     private final BlockingQueue<ChecksumReport> reports = new LinkedBlockingQueue<>();
+    private final BlockingQueue<ChecksumReport> repeatedReports = new LinkedBlockingQueue<>();
+    private final Set<Long> reportedPositions = ConcurrentHashMap.newKeySet();
     private final List<Long> rebuiltPositions = new CopyOnWriteArrayList<>();
     private final CutService service = new CutService(1, CutSettings.createSmall(), platform, sequencer, new Host());
     private volatile CompletableFuture<Boolean> applyBarrier = CompletableFuture.completedFuture(true);
@@ -163,6 +168,15 @@ class CutServiceTest {
         assertThat(rebuiltPositions).containsExactly(limit + 1L, limit + 2L);
     }
 
+    @Test
+    void reportsACachedCutAgainWhileItIsUnconfirmed() throws InterruptedException {
+        applyCut(5);
+        ChecksumReport first = reports.take();
+
+        // The audit forgets the report of a cut that is released, and the cut may then be retained again.
+        assertThat(repeatedReports.poll(20, TimeUnit.SECONDS)).isEqualTo(first);
+    }
+
     private void applyCut(long position) {
         CutInfo info = new CutInfo(position, new UUID(1, 2), "request", 0, 1, "", null, 0, "");
         runOnSequencer(() -> {
@@ -261,7 +275,11 @@ class CutServiceTest {
 
         @Override
         public void reportChecksum(ChecksumReport report, CutHeader header) {
-            reports.add(report);
+            if (!reportedPositions.add(report.position())) {
+                repeatedReports.add(report);
+            } else {
+                reports.add(report);
+            }
         }
     }
 }
