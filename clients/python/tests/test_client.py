@@ -146,10 +146,22 @@ def test_reports_unknown_cut_and_wrong_cluster(cluster: LocalCluster) -> None:
         ("tsl=true", "line 1: unknown setting tsl"),
         ("0123abcd", "line 1 is not of the form name=value"),
         ("replica.1.http_address=a.invalid:1\ntls=false", "setting tls is 'false'"),
+        ("replica.1.http_address=localhost:1\nlearner.2.http_address=a.invalid:1\ntls=false", "setting tls is 'false'"),
+        ("replica.1.http_address=localhost:1\nlearner.2.address=a.invalid:1", "ca.crt"),
         ("replica.1.http_address=localhost:1", "admin.token"),
     ],
 )
 def test_names_invalid_configuration(tmp_path: Path, text: str, expected: str) -> None:
+    (tmp_path / "credentials").mkdir()
     (tmp_path / "config").write_text(text)
     with pytest.raises(ConfigError, match=expected):
         Client(tmp_path / "config")
+
+
+def test_keeps_the_last_valid_configuration(cluster: LocalCluster, caplog: pytest.LogCaptureFixture) -> None:
+    edited = cluster.directory / "edited.properties"
+    edited.write_text(cluster.config_file.read_text())
+    with Client(edited) as client:
+        edited.write_text("tsl=true")
+        assert client.read_positions(3).rows == []
+    assert "unknown setting tsl" in caplog.text

@@ -221,3 +221,12 @@ def test_sum_of_products_equals_python_integers() -> None:
 def serialize_cut(cut: Cut, directory: Path) -> bytes:
     cut.write_file(directory / "book.cut")
     return (directory / "book.cut").read_bytes()
+
+
+@pytest.mark.parametrize("exponent", [76, 80])
+def test_column_beyond_76_digits_is_exact_text(exponent: int) -> None:
+    column = DecimalColumn(3, 37, 54)
+    minus_one = Int128Array.from_zigzag(np.ones(3, np.uint64))
+    column.store_sums(slice(0, 3), [Product(minus_one, FactorTable([-(10**exponent), 5, 0]), np.arange(3))])
+    texts = column.to_array(np.array([True, True, False])).to_pylist()
+    assert texts == ["1" + "0" * (exponent - 54) + "." + "0" * 54, "-0." + "0" * 53 + "5", None]

@@ -3,8 +3,10 @@
 import multiprocessing
 import os
 import socket
+import subprocess
+import sys
 from collections.abc import Iterator
-from threading import Event
+from threading import Event, Thread
 from typing import Any
 
 import pytest
@@ -93,3 +95,36 @@ def test_stream_names_a_fork(cluster: LocalCluster) -> None:
         child.join(60)
         assert child.exitcode == 0
         assert next(stream).position >= position
+
+
+def test_interrupted_lookup_disables_no_replica(cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    def raise_interrupt(thread: Thread) -> None:
+        raise KeyboardInterrupt
+
+    with Client(cluster.config_file) as client:
+        monkeypatch.setattr(Thread, "start", raise_interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            client.read_positions(1)
+        monkeypatch.undo()
+        assert client.read_positions(1).rows == []
+
+
+def test_works_after_the_main_thread_has_returned(cluster: LocalCluster) -> None:
+    cluster.load_csv("accounts", "account_id,name", ["2,two"])
+    cluster.load_csv("instruments", "instrument_id,symbol,multiplier", ["1,A,1"])
+    cluster.load_fills(f"f{number},2,1,1,1" for number in range(100_000))
+    script = """
+import sys, threading, ruthven
+
+def run_job():
+    threading.main_thread().join()
+    with ruthven.Client(sys.argv[1]) as client:
+        cut = client.create_cut()
+        batches = client.stream_changes(0, until=cut.position)
+        print(cut.to_table().num_rows, sum(batch.table.num_rows for batch in batches))
+
+threading.Thread(target=run_job).start()
+"""
+    environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
+    output = subprocess.check_output([sys.executable, "-c", script, cluster.config_file], env=environment, text=True)
+    assert output == "1 100000\n"

@@ -9,9 +9,9 @@ from urllib.parse import urlsplit
 
 from ruthven.errors import ConfigError
 
+_ADDRESS = re.compile(r"(replica|learner)\.\d+\.(http_)?address")
 _KNOWN_SETTING = re.compile(
-    r"(replica|learner)\.\d+\.(http_)?address|learner\.\d+\.site"
-    r"|tls|cluster_id|credentials_directory|principal|server\..+"
+    _ADDRESS.pattern + r"|learner\.\d+\.site|tls|cluster_id|credentials_directory|principal|server\..+"
 )
 _DEFAULT_SITE = "main"
 _LOOPBACK_HOST = re.compile(r"localhost|127(\.\d{1,3}){3}|::1|(0:){7}1")
@@ -93,7 +93,7 @@ def _create_config(settings: dict[str, str], directory: Path, selection: Replica
 
 
 def _requires_tls(settings: dict[str, str]) -> bool:
-    hosts = [urlsplit(f"//{value}").hostname or "" for name, value in settings.items() if name.startswith("replica.")]
+    hosts = [urlsplit(f"//{value}").hostname or "" for name, value in settings.items() if _ADDRESS.fullmatch(name)]
     is_loopback = all(map(_LOOPBACK_HOST.fullmatch, hosts))
     value = settings.get("tls", str(not is_loopback)).lower()
     if value != "true" and not (value == "false" and is_loopback):

@@ -1,6 +1,7 @@
 """Exact vectorized arithmetic on 128-bit integers, which NumPy lacks."""
 
 from collections.abc import Iterable, Sequence
+from decimal import Decimal
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -82,13 +83,17 @@ class Product(NamedTuple):
 
 
 class DecimalColumn:
-    """The buffer of an Arrow column. It keeps ``precision`` while every value is certain to fit, else 38 or 76."""
+    """The buffer of an Arrow column. It keeps ``precision`` while every value is certain to fit, else 38 or 76.
+
+    A column with a value of more than 76 digits, which no Arrow decimal holds, becomes text.
+    """
 
     def __init__(self, row_count: int, precision: int, scale: int) -> None:
         self._precision = precision if scale <= precision else NARROW_PRECISION
         self.scale = scale
         self._is_wide = scale > NARROW_PRECISION
         self._words: Words = np.empty((row_count, 4 if self._is_wide else 2), np.uint64)
+        self._oversized_values: dict[int, int] = {}
 
     def store_sums(self, rows: slice, products: Sequence[Product]) -> None:
         """Sets the unscaled values of ``rows`` to the elementwise sum of ``products``."""
@@ -98,7 +103,10 @@ class DecimalColumn:
             self._precision = NARROW_PRECISION
         if bound >= _NARROW_LIMIT:
             self._widen_words()
-            self._words[rows] = _split_words(sum(map(Product.compute_objects, others), first.compute_objects()))
+            values = sum(map(Product.compute_objects, others), first.compute_objects())
+            for index in np.flatnonzero(np.abs(values) >= 10**WIDE_PRECISION):
+                self._oversized_values[rows.start + index], values[index] = values[index], 0
+            self._words[rows] = _split_words(values)
             return
         if bound < _WORD_LIMIT:
             low = sum(map(Product.compute_low_words, others), first.compute_low_words())
@@ -114,9 +122,16 @@ class DecimalColumn:
             self._words[rows, 2:] = _extend_signs(high)[:, np.newaxis]
 
     def to_array(self, is_valid: NDArray[np.bool_] | None = None) -> pa.Array:
+        if self._oversized_values:
+            texts = list(map(self._format_value, range(len(self._words))))
+            return pa.array(texts, pa.string(), mask=None if is_valid is None else ~is_valid)
         if self._is_wide:
             return wrap_values(pa.decimal256(WIDE_PRECISION, self.scale), self._words, is_valid)
         return wrap_values(pa.decimal128(self._precision, self.scale), self._words, is_valid)
+
+    def _format_value(self, row: int) -> str:
+        value = self._oversized_values.get(row) or int.from_bytes(self._words[row].tobytes(), "little", signed=True)
+        return format(Decimal(f"{value}e-{self.scale}"), "f")
 
     def _widen_words(self) -> None:
         if not self._is_wide:

@@ -3,10 +3,11 @@
 import os
 import socket
 from concurrent.futures import Future
-from threading import Thread
+
+from ruthven._tasks import start_task
 
 _Address = tuple[str, int]
-_running_lookups: dict[_Address, Future[list[str]]] = {}
+_latest_lookups: dict[_Address, Future[list[str]]] = {}
 
 
 def connect_socket(address: _Address, timeout_s: float) -> socket.socket:
@@ -22,24 +23,18 @@ def connect_socket(address: _Address, timeout_s: float) -> socket.socket:
 
 def _resolve_host(address: _Address, timeout_s: float) -> list[str]:
     """A lookup cannot be interrupted, so all attempts on one address share the thread that is running it."""
-    new_lookup: Future[list[str]] = Future()
-    lookup = _running_lookups.setdefault(address, new_lookup)
-    if lookup is new_lookup:
-        Thread(target=_run_lookup, args=(address, lookup), name="ruthven-lookup", daemon=True).start()
+    lookup = _latest_lookups.get(address)
+    if lookup is None or lookup.done():
+        lookup = _latest_lookups[address] = start_task(_list_hosts, address)
     try:
         return lookup.result(timeout_s)
     except TimeoutError:
         raise TimeoutError(f"the lookup of {address[0]} timed out") from None
 
 
-def _run_lookup(address: _Address, lookup: Future[list[str]]) -> None:
-    try:
-        lookup.set_result([str(entry[4][0]) for entry in socket.getaddrinfo(*address, type=socket.SOCK_STREAM)])
-    except (OSError, UnicodeError) as error:
-        lookup.set_exception(error)
-    finally:
-        del _running_lookups[address]
+def _list_hosts(address: _Address) -> list[str]:
+    return [str(entry[4][0]) for entry in socket.getaddrinfo(*address, type=socket.SOCK_STREAM)]
 
 
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_running_lookups.clear)
+    os.register_at_fork(after_in_child=_latest_lookups.clear)

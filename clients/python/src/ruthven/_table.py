@@ -1,7 +1,5 @@
 """Values decoded rows at their marks and assembles the Arrow table."""
 
-from concurrent.futures import ThreadPoolExecutor
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -11,6 +9,7 @@ from ruthven._arrow import wrap_values
 from ruthven._columns import Accounts, Decimals, Instruments, Marks
 from ruthven._int128 import NARROW_PRECISION, DecimalColumn, FactorTable, Indices, Product
 from ruthven._rows import Rows
+from ruthven._tasks import start_task
 from ruthven.errors import CorruptCutError
 
 # A cash exponent is at most 15, and a profit has at most 3 x 18 decimals.
@@ -86,10 +85,9 @@ class TableBuilder:
         by_instrument = [self._instruments.symbols, self._instruments.currencies, self._marks, self._multipliers]
         by_account = [self._accounts.names, self._accounts.desks]
         # Arrow releases the GIL for a whole column.
-        with ThreadPoolExecutor() as executor:
-            symbols, currencies, marks, multipliers, account_names, desks = executor.map(
-                pc.take, by_instrument + by_account, [instruments] * len(by_instrument) + [accounts] * len(by_account)
-            )
+        tasks = [start_task(pc.take, column, instruments) for column in by_instrument]
+        tasks += [start_task(pc.take, column, accounts) for column in by_account]
+        symbols, currencies, marks, multipliers, account_names, desks = (task.result() for task in tasks)
         has_profit = self._has_mark[self._instrument_indices] | self._is_flat if marks.null_count else None
         columns = {
             "account_id": wrap_values(pa.int32(), self._account_ids),

@@ -1,6 +1,7 @@
 """HTTP requests with failover."""
 
 import json
+import logging
 import os
 import socket
 import time
@@ -12,7 +13,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from ruthven._config import ReplicaSelection, load_config
 from ruthven._sockets import connect_socket
-from ruthven.errors import CorruptCutError, RequestError, UnavailableError
+from ruthven.errors import ConfigError, CorruptCutError, RequestError, UnavailableError
 
 _FIRST_ATTEMPT_TIMEOUT_S = 1.0
 _ROUND_DELAY_S = 0.05
@@ -35,6 +36,7 @@ class Transport:
         self._selection = selection
         self._timeout_s = timeout_s
         self._connection: HTTPConnection | None = None
+        self._config_warning = ""
         self.replica_index = 0
         self.config = load_config(config_file, selection)
 
@@ -102,12 +104,21 @@ class Transport:
             raise RequestError(error["error"], error["message"])
         raise UnavailableError(error["message"])
 
+    def _reload_config(self) -> None:
+        try:
+            self.config = load_config(self._config_file, self._selection)
+            self._config_warning = ""
+        except ConfigError as error:
+            if str(error) != self._config_warning:
+                self._config_warning = str(error)
+                logging.getLogger("ruthven").warning("%s; the previous configuration stays in effect", error)
+
     def _open_connection(self, timeout_s: float) -> HTTPConnection:
         """Reloads the configuration for each new connection, so that it follows new addresses and credentials."""
         if self._connection is not None and self._connection.sock is not None:
             self._connection.sock.settimeout(timeout_s)
             return self._connection
-        self.config = load_config(self._config_file, self._selection)
+        self._reload_config()
         self.replica_index %= len(self.config.addresses)
         address = self.config.addresses[self.replica_index]
         self._connection = connection = HTTPConnection(address)

@@ -4,7 +4,7 @@ import json
 import os
 import re
 from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from datetime import datetime
 from decimal import Decimal
 from threading import RLock
@@ -14,6 +14,7 @@ from uuid import uuid4
 from weakref import WeakSet
 
 from ruthven._config import ReplicaSelection, find_config_file
+from ruthven._tasks import start_task
 from ruthven._transport import Response, Transport
 from ruthven.changes import ChangeBatch, parse_changes
 from ruthven.cut import Cut
@@ -143,16 +144,15 @@ class Client:
             raise ValueError(f"after={after} must be neither negative nor above until={until}")
         parameters = {"until": until, **_format_row_filter(account_id, instrument_id)}
         process_id = os.getpid()
-        with ThreadPoolExecutor(1) as executor:
-            prefetch: Future[tuple[int, bytes]] | None = None
-            while after != until:
-                if os.getpid() != process_id:
-                    raise RuntimeError("a fork does not copy a stream's thread; call stream_changes again in the child")
-                after, lines = prefetch.result() if prefetch else self._fetch_changes(after, parameters)
-                # A stream that is behind fetches the next batch while this one is parsed and used.
-                is_behind = after != until and after < self._watermark["min_position"]
-                prefetch = executor.submit(self._fetch_changes, after, parameters) if is_behind else None
-                yield ChangeBatch(after, parse_changes(lines))
+        prefetch: Future[tuple[int, bytes]] | None = None
+        while after != until:
+            if os.getpid() != process_id:
+                raise RuntimeError("a fork does not copy a stream's thread; call stream_changes again in the child")
+            after, lines = prefetch.result() if prefetch else self._fetch_changes(after, parameters)
+            # A stream that is behind fetches the next batch while this one is parsed and used.
+            is_behind = after != until and after < self._watermark["min_position"]
+            prefetch = start_task(self._fetch_changes, after, parameters) if is_behind else None
+            yield ChangeBatch(after, parse_changes(lines))
 
     def close(self) -> None:
         with self._lock:
