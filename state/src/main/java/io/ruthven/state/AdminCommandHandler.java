@@ -227,7 +227,8 @@ final class AdminCommandHandler {
         if (position < getOldestPosition() && cuts.findCut(position) == null) {
             return Result.ofRejected(Reason.HISTORY_DELETED);
         }
-        return cuts.addPastCut(describeRequest(position, new CreateCut(request.requestId(), ""), "", null))
+        return cuts.addPastCut(
+                        describeRequest(position, new CreateCut(request.requestId(), ""), "", null), log.getVersion())
                 ? Result.ofDuplicate(position)
                 : Result.ofRejected(Reason.CUT_EXPIRED);
     }

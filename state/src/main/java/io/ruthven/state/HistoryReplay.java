@@ -25,6 +25,11 @@ final class HistoryReplay {
     private final AdminCommandHandler adminCommands;
     private final BookingReplay bookings;
 
+    /** The last fill that ended a batch. The fast path of fills does not advance the log's position and time. */
+    private long lastFillPosition;
+
+    private long lastFillTimestampMicros;
+
     HistoryReplay(ReplicatedState state, AdminCommandHandler adminCommands) {
         this.state = state;
         this.adminCommands = adminCommands;
@@ -41,6 +46,19 @@ final class HistoryReplay {
     /** The ledger that a genesis in the batch replaces is empty, so it declines the later fills of that batch. */
     void replayBatch(RecordedBatch batch) {
         bookings.replayBatch(batch, record -> replayEntry(HistoryRecorder.decodeEntry(record)));
+        int lastIndex = batch.getRecordCount() - 1;
+        if (lastIndex >= 0 && batch.isFill(lastIndex)) {
+            lastFillPosition = batch.getPosition(lastIndex);
+            lastFillTimestampMicros = batch.getFillTimestampMicros(lastIndex);
+        }
+    }
+
+    /** Moves the log's time to that of the last replayed record, if that is a fill. */
+    void seekLastFill() {
+        LogState log = state.getCatalogs().getLog();
+        if (lastFillPosition > log.getPosition()) {
+            log.seekCommand(lastFillPosition, lastFillTimestampMicros);
+        }
     }
 
     CutSource finishAtCut(long cutPosition) {

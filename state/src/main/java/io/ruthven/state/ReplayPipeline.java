@@ -42,6 +42,15 @@ public final class ReplayPipeline {
         return replayToPosition(base, history, cutPosition, replay -> replay.finishAtCut(cutPosition));
     }
 
+    /** Like {@link #replayToCut}, but a past cut at a fill gets the time of that fill. */
+    public CompletableFuture<CutSource> replayToCutWithFillTime(
+            StateMachine base, FillHistory history, long cutPosition) {
+        return replayToPosition(base, history, cutPosition, replay -> {
+            replay.seekLastFill();
+            return replay.finishAtCut(cutPosition);
+        });
+    }
+
     /** Like {@link #replayToCut}, but returns the commands that load the marks version {@code name} again. */
     public CompletableFuture<List<RestoreMarks>> replayToMarks(
             StateMachine base, FillHistory history, long commitPosition, String name) {
@@ -59,7 +68,13 @@ public final class ReplayPipeline {
             RangeBuffer buffer = buffers.get(rangeIndex++ % RANGE_BUFFER_COUNT);
             replayed = buffer.released
                     .thenRunAsync(() -> buffer.readBatches(range, replay), readers)
-                    .runAfterBothAsync(replayed, () -> buffer.replayBatches(replay), replayer);
+                    .runAfterBothAsync(
+                            replayed,
+                            () -> {
+                                buffer.replayBatches(replay);
+                                base.getPositions().checkGrowth();
+                            },
+                            replayer);
             buffer.released = replayed;
         }
         return replayed.thenApplyAsync(unused -> finisher.apply(replay), replayer);

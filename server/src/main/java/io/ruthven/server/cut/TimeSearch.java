@@ -58,7 +58,8 @@ public final class TimeSearch {
         }
         long found = searchRange(firstPosition, appliedPosition, timeMicros);
         position = found < firstPosition ? position : found;
-        if (position == 0) {
+        // The commands that create a cluster have log time 0, which is not the time at which they were logged.
+        if (position == 0 || readTime(position, appliedPosition) == 0) {
             throw createRefusal(
                     timeMicros, "precedes the retained history, which starts at position " + (oldestPosition + 1));
         }

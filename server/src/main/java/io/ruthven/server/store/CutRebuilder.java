@@ -17,7 +17,9 @@ import io.ruthven.state.position.PositionSnapshot;
 import io.ruthven.state.position.PositionStore;
 import io.ruthven.storage.file.CorruptFileException;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,7 @@ final class CutRebuilder {
     private static final int MAX_READER_COUNT = 3;
 
     private static final int MAX_SHARD_COUNT = 6;
+    private static final int MAX_REACHED_ROW_COUNTS = 32;
 
     private static final long POSITIONS_RETENTION_NS = TimeUnit.MINUTES.toNanos(1);
 
@@ -55,6 +58,9 @@ final class CutRebuilder {
 
     /** Kept for the next rebuild, because the page faults of a new table would delay every thread that allocates. */
     private @Nullable PositionStore positions;
+
+    /** The row counts that the latest rebuilds reached beyond their estimates, by position, so that a repeat is refused at once. */
+    private final Map<Long, Long> reachedRowCounts = new LinkedHashMap<>();
 
     private long startedCount;
 
@@ -92,7 +98,13 @@ final class CutRebuilder {
 
     /** Called on the sequencer, once the checkpoints of {@code state} are on disk. */
     CompletableFuture<CutSource> rebuildCut(LoadedState state, long position) {
-        return enqueueRequest(state, position, base -> pipeline.replayToCut(base, state.history(), position));
+        CutCatalog cuts = state.stateMachine().getCuts();
+        return enqueueRequest(
+                state,
+                position,
+                base -> cuts.usesFillTime(position)
+                        ? pipeline.replayToCutWithFillTime(base, state.history(), position)
+                        : pipeline.replayToCut(base, state.history(), position));
     }
 
     CompletableFuture<List<RestoreMarks>> rebuildMarks(LoadedState state, long position, String name) {
@@ -127,8 +139,13 @@ final class CutRebuilder {
     private <T> void startRebuild(Request<T> request) {
         startedCount++;
         CompletableFuture<T> rebuild = request.rowCount
-                .thenAcceptAsync(rowCount -> reserveHeap(request.position, rowCount), executor)
-                .thenApply(unused -> readBase(request.checkpoints.getBaseCheckpoint(request.position)))
+                .thenAcceptAsync(
+                        rowCount -> reserveHeap(
+                                request.position,
+                                Math.max(rowCount, reachedRowCounts.getOrDefault(request.position, 0L))),
+                        executor)
+                .thenApply(
+                        unused -> readBase(request.checkpoints.getBaseCheckpoint(request.position), request.position))
                 .thenCompose(request.replay);
         var unused = rebuild.whenComplete((result, failure) -> executor.execute(() -> finishRebuild(request, rebuild)));
     }
@@ -137,6 +154,7 @@ final class CutRebuilder {
         long reusedRowCount = positions == null ? 0 : allocatedRowCount;
         long byteCount = Math.max(0, rowCount - reusedRowCount) * TABLE_BYTES_PER_ROW + rowCount * CUT_BYTES_PER_ROW;
         if (!hasFreeBytes.test(byteCount)) {
+            positions = null;
             throw new RequestFailedException(
                     ErrorCode.MEMORY_FULL,
                     "rebuilding position " + position + " needs " + (byteCount >> 20)
@@ -145,10 +163,23 @@ final class CutRebuilder {
         allocatedRowCount = Math.max(rowCount, reusedRowCount);
     }
 
-    private StateMachine readBase(long position) {
+    /** A retirement removes rows, so a past state may have any number more than the estimate. */
+    private void reserveGrowth(long position, long rowCount) {
+        if (rowCount > allocatedRowCount) {
+            long nextRowCount = rowCount + rowCount / 4;
+            reachedRowCounts.put(position, nextRowCount);
+            if (reachedRowCounts.size() > MAX_REACHED_ROW_COUNTS) {
+                reachedRowCounts.remove(reachedRowCounts.keySet().iterator().next());
+            }
+            reserveHeap(position, nextRowCount);
+        }
+    }
+
+    private StateMachine readBase(long position, long targetPosition) {
         PositionStore reused = Objects.requireNonNullElseGet(positions, positionsFactory);
         positions = reused;
         reused.removeAllRows();
+        reused.setGrowthCheck(rowCount -> reserveGrowth(targetPosition, rowCount));
         try {
             return checkpointFiles.readState(position, new InMemoryFillHistory(), reused, () -> {});
         } catch (CorruptFileException e) {

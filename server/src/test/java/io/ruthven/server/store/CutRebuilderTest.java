@@ -22,4 +22,20 @@ class CutRebuilderTest {
         assertThat(replica.rebuildCut(position))
                 .isCompletedWithValue(replica.cutChecksums.get(position).join());
     }
+
+    @Test
+    void rebuildOfMoreRowsThanExpectedIsRefused() {
+        StoreFixture replica = StoreFixture.createAtIndex(1);
+        replica.applyThrough(4);
+        long position = replica.state.stateMachine().getPosition();
+        // Stands for a retirement: the live table no longer shows how many rows the past position has.
+        replica.state.stateMachine().getPositions().removeAllRows();
+        replica.store.setHeapCheck(byteCount -> byteCount < 1000);
+
+        assertThat(replica.rebuildCut(position)
+                        .handle((checksum, failure) -> failure == null
+                                ? checksum
+                                : RequestFailedException.fromCause(failure).getCode()))
+                .isCompletedWithValue(ErrorCode.MEMORY_FULL);
+    }
 }

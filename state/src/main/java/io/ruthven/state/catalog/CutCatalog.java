@@ -134,7 +134,10 @@ public final class CutCatalog {
     /** Adds a retained cut, or replaces the recent one at the same position. */
     public void putCut(CutInfo cut) {
         CutEntry replaced = recentEntries.get(cut.position());
-        putEntry(new CutEntry(cut, replaced == null ? CutEntry.Retention.RETAINED : replaced.retention()));
+        putEntry(
+                replaced == null
+                        ? new CutEntry(cut, CutEntry.Retention.RETAINED, false)
+                        : new CutEntry(cut, replaced.retention(), replaced.usesFillTime()));
     }
 
     /** Makes the unused {@code requestId} name the cut at {@code position}. */
@@ -146,20 +149,25 @@ public final class CutCatalog {
      * Retains the position of {@code cut} under its request ID. Any earlier cut at that position is used instead, so that
      * a position never has two files. Returns false for a released end-of-day cut.
      */
-    public boolean addPastCut(CutInfo cut) {
+    public boolean addPastCut(CutInfo cut, int version) {
         CutEntry existing = findEntry(cut.position()).orElse(null);
         if (existing == null) {
-            putEntry(new CutEntry(cut, CutEntry.Retention.PAST));
+            putEntry(new CutEntry(cut, CutEntry.Retention.PAST, version >= 3));
             return true;
         }
         if (existing.isReleased()) {
             if (existing.cut().endOfDay() != null) {
                 return false;
             }
-            putEntry(new CutEntry(existing.cut(), CutEntry.Retention.PAST));
+            putEntry(existing.withRetention(CutEntry.Retention.PAST));
         }
         addAlias(cut.requestId(), cut.position());
         return true;
+    }
+
+    /** Returns whether the cut at {@code position} has the time of a fill there, unlike a past cut of version 2. */
+    public boolean usesFillTime(long position) {
+        return findEntry(position).filter(CutEntry::usesFillTime).isPresent();
     }
 
     public boolean isRecentPastCut(long position) {
@@ -336,7 +344,8 @@ public final class CutCatalog {
 
     private void releaseUnpinnedCuts(Stream<CutInfo> cuts) {
         cuts.filter(cut -> cut.endOfDay() == null)
-                .forEach(cut -> putEntry(new CutEntry(cut, CutEntry.Retention.RELEASED)));
+                .forEach(cut -> putEntry(Objects.requireNonNull(recentEntries.get(cut.position()))
+                        .toReleased()));
     }
 
     private Optional<CutEntry> findEntry(long position) {

@@ -4,8 +4,16 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.CutInfo;
 
-/** A cut and why it is retained. */
-record CutEntry(CutInfo cut, Retention retention) {
+/**
+ * A cut and why it is retained.
+ *
+ * @param usesFillTime whether it is a past cut that was first retained under version 3 or later. An earlier past cut
+ *     keeps its bytes, and so the time of the last command that was not an ordinary fill.
+ */
+record CutEntry(CutInfo cut, Retention retention, boolean usesFillTime) {
+    /** Added to the encoded retention. */
+    private static final int FILL_TIME_OFFSET = 3;
+
     /** The ordinal is the encoding. */
     enum Retention {
         RETAINED,
@@ -27,16 +35,23 @@ record CutEntry(CutInfo cut, Retention retention) {
     }
 
     CutEntry toReleased() {
-        return new CutEntry(cut, Retention.RELEASED);
+        return withRetention(Retention.RELEASED);
     }
 
+    CutEntry withRetention(Retention newRetention) {
+        return new CutEntry(cut, newRetention, usesFillTime);
+    }
+
+    @SuppressWarnings("EnumOrdinal")
     void encode(ByteWriter writer) {
         cut.encode(writer);
-        writer.writeEnum(retention);
+        writer.writeVarLong(retention.ordinal() + (usesFillTime ? FILL_TIME_OFFSET : 0L));
     }
 
     static CutEntry decode(ByteReader reader) {
-        return new CutEntry(CutInfo.decode(reader), reader.readEnum(Retention.values()));
+        CutInfo cut = CutInfo.decode(reader);
+        int code = reader.readVarInt(2 * FILL_TIME_OFFSET - 1);
+        return new CutEntry(cut, Retention.values()[code % FILL_TIME_OFFSET], code >= FILL_TIME_OFFSET);
     }
 
     CatalogEntry toCatalogEntry() {

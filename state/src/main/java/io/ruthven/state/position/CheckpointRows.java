@@ -57,6 +57,7 @@ final class CheckpointRows {
             for (int row = 0; row < dates.length; row++) {
                 store.restoreRow(rows, row, RowDates.pack(dates[row], lastDates[row]));
             }
+            store.checkGrowth();
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class PositionStore {
     private final Shard[] shards;
     private final Executor workers;
     private final AtomicBoolean isWakeUpRequested = new AtomicBoolean();
+    private @Nullable LongConsumer growthCheck;
 
     /** {@code workers} drains the shards; {@code Runnable::run} gives a synchronous store. */
     public PositionStore(PositionSettings settings, Executor workers) {
@@ -41,6 +43,20 @@ public final class PositionStore {
     /** Adds the rows in exactly the bytes that {@link PositionSnapshot#writeTo} wrote, with any shard count. */
     public void readFrom(InputStream input) throws IOException {
         CheckpointRows.read(input, this);
+    }
+
+    /** Sets what {@link #checkGrowth} passes the row count to. It may throw to end a load or a replay. */
+    public void setGrowthCheck(LongConsumer check) {
+        growthCheck = check;
+    }
+
+    /** Called between the steps of a load or a replay. Drains every shard if a check is set. */
+    public void checkGrowth() {
+        if (growthCheck != null) {
+            growthCheck.accept(Arrays.stream(shards)
+                    .mapToLong(shard -> shard.queryNow(PositionTable::getRowCount))
+                    .sum());
+        }
     }
 
     /** Removes every row and keeps the memory for new ones. Open snapshots stay valid. Drains every shard. */
