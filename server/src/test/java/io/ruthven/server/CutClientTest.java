@@ -3,16 +3,25 @@ package io.ruthven.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.cut.CutFailedException;
 import io.ruthven.client.cut.DownloadProgress;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.Mark;
+import io.ruthven.protocol.command.MarksVersion;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowCursor;
 import io.ruthven.server.sequencer.ReplicaListener;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -66,5 +75,34 @@ class CutClientTest {
                 .filteredOn(thread -> thread.getName().startsWith("cut-"))
                 .isNotEmpty()
                 .isSubsetOf(existing);
+    }
+
+    @Test
+    void cutNamesAMarksVersionThatAnUndecidedLoadUnloads() {
+        RuthvenClient administrator = CLUSTER.getClient();
+        IntStream.range(0, 16).forEach(index -> loadMarks("version-" + index).join());
+
+        // On the event loop, both calls share one frame.
+        Result result = CompletableFuture.completedFuture("newest")
+                .thenComposeAsync(
+                        name -> loadMarks(name)
+                                .thenCombine(
+                                        administrator.submit(new CreateCut("oldest-marks", "version-0")),
+                                        (load, cut) -> cut),
+                        administrator.getLoop())
+                .join();
+
+        assertThat(result.reason()).isEqualTo(Reason.NONE);
+        assertThat(client.getCutClient()
+                        .getCut(result.position())
+                        .join()
+                        .getHeader()
+                        .marksVersion())
+                .isEqualTo("version-0");
+    }
+
+    private static CompletableFuture<Result> loadMarks(String name) {
+        return ReferenceDataLoader.loadMarks(
+                CLUSTER.getClient(), MarksVersion.of(name, List.of(new Mark(1, BigDecimal.TEN)), List.of()));
     }
 }

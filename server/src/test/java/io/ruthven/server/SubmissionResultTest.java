@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -18,6 +19,8 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.sequencer.ReplicaListener;
+import java.math.BigDecimal;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +40,31 @@ class SubmissionResultTest {
 
         assertThat(gateway.submitCommands(cancel, fill).get(1))
                 .isEqualTo(new Result(Status.DUPLICATE, position, Reason.CANCELLED));
+    }
+
+    @Test
+    void resendAfterTheCancelOfAnotherFillIsNotLogged() {
+        Fill unrelated = CLUSTER.createFill(GATEWAY_SOURCE);
+        CLUSTER.applyCommand(fill);
+        long position = CLUSTER.applyCommand(unrelated);
+
+        List<Result> results = gateway.submitCommands(cancel, unrelated, CLUSTER.createFill(GATEWAY_SOURCE));
+
+        assertThat(results.get(1)).isEqualTo(Result.ofDuplicate(position));
+        assertThat(results.get(2).position()).isEqualTo(results.get(0).position() + 1);
+    }
+
+    @Test
+    void resendReportsTheCancelOfItsCorrection() {
+        Correction correction =
+                new Correction(CLUSTER.createFill(GATEWAY_SOURCE).id(), fill.id(), fill.execution());
+        CLUSTER.applyCommand(fill);
+        CLUSTER.applyCommand(correction);
+
+        assertThat(gateway.submitCommands(new Cancel(cancel.id(), correction.id()), fill)
+                        .get(1)
+                        .reason())
+                .isEqualTo(Reason.CANCELLED);
     }
 
     @Test
@@ -79,6 +107,15 @@ class SubmissionResultTest {
 
         assertThat(submitFirstCommand(forwardGateway(GATEWAY_SOURCE + 1), 44, 2, fill))
                 .isEqualTo(Result.ofUnknown(Reason.FORBIDDEN));
+    }
+
+    @Test
+    void retryKeepsItsRejectionAfterOtherContentsAreBooked() {
+        Fill invalid = Fill.of(fill.id(), 99, 1, BigDecimal.ONE, BigDecimal.TEN);
+        Result rejection = submitFirstCommand(gateway, 45, 1, invalid);
+        CLUSTER.applyCommand(fill);
+
+        assertThat(submitFirstCommand(gateway, 45, 2, invalid)).isEqualTo(rejection);
     }
 
     private static RawSession forwardGateway(int source) {

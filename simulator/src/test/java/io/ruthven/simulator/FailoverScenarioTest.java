@@ -3,8 +3,11 @@ package io.ruthven.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.ClientSettings;
+import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.simulator.cluster.SimulatedClient;
@@ -86,6 +89,21 @@ class FailoverScenarioTest extends ThreeReplicaFixture {
 
         assertThat(cluster.awaitResult(call).status()).isEqualTo(Status.DUPLICATE);
         assertThat(scenario.submitCommand(fill)).isEqualTo(call.join());
+    }
+
+    @Test
+    void resendToANewLeaderReportsTheCancelThatItsPredecessorAcknowledged() {
+        Fill fill = scenario.commitFills(1).get(0);
+        Cancel cancel = new Cancel(new FillId(fill.id().tradeDate(), fill.id().source(), "cancel"), fill.id());
+        // The followers store the cancel, but cannot apply it before the resend arrives.
+        scenario.followers.forEach(follower -> follower.getProcess()
+                .stallThreads("prepare", Duration.ofSeconds(1).toNanos()));
+        awaitResults(submitFills(scenario.client, createFills(1000)));
+        assertThat(scenario.submitCommand(cancel).status()).isEqualTo(Status.APPLIED);
+        a.kill();
+
+        assertThat(scenario.submitCommand(fill).reason()).isEqualTo(Reason.CANCELLED);
+        a.start();
     }
 
     private CompletableFuture<Result> submitToDeposedLeader(Fill fill) {

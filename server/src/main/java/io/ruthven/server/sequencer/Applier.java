@@ -107,6 +107,10 @@ final class Applier {
         return raft.canPropose() && raft.isServing() && appliedTerm == raft.getTerm();
     }
 
+    Proposals getProposals() {
+        return proposals;
+    }
+
     /** Returns whether the log also holds this cluster's genesis, which must precede every client command. */
     boolean isReadyToLead() {
         return isCurrentLeader() && Objects.equals(getState().getClusterId(), raft.getClusterId());

@@ -21,13 +21,22 @@ final class EarlyResultGuard {
     private long minLookupPosition;
 
     /** Runs directly before {@code commands} are logged. Their lookups included {@code lookupPosition}. */
-    void discardOutdatedResults(PreparedBatch commands, long entryNumber, long lookupPosition) {
+    void discardOutdatedResults(
+            PreparedBatch commands, long entryNumber, long lookupPosition, RecentAmendments amendments) {
         for (int index = commands.findSingleApplyCommand(0);
                 index < commands.getCommandCount();
                 index = commands.findSingleApplyCommand(index + 1)) {
             boolean isLookupOutdated = undecidedEntryNumber != NO_ENTRY || lookupPosition < minLookupPosition;
             if (!commands.hasEarlyResult(index)) {
-                undecidedEntryNumber = commands.hasOnlyFills(index) ? undecidedEntryNumber : entryNumber;
+                if (!commands.hasOnlyFills(index)) {
+                    undecidedEntryNumber = entryNumber;
+                    amendments.addCommand(commands.getCommand(index), entryNumber);
+                }
+            } else if (commands.isUnamendedDuplicate(index)) {
+                // Only an amendment that names this fill can be its first.
+                if (isLookupOutdated && amendments.mayBeAmendedAfter(commands.getCommand(index), lookupPosition)) {
+                    commands.discardEarlyResult(index);
+                }
             } else if ((isLookupOutdated || !commands.isSingleFill(index)) && isRepeatedBooking(commands, index)) {
                 Result result = Objects.requireNonNull(commands.getResult(index));
                 if (!commands.hasOnlyFills(index)) {

@@ -92,10 +92,12 @@ final class MarksRestorer {
     }
 
     private void proposeFragments(List<RestoreMarks> fragments) {
-        for (int start = 0; start < fragments.size() && applier.isReadyToLead(); start += FRAGMENTS_PER_ENTRY) {
+        for (int start = 0;
+                start < fragments.size() && applier.isReadyToLead() && raft.canPropose();
+                start += FRAGMENTS_PER_ENTRY) {
             List<RestoreMarks> entry =
                     fragments.subList(start, Math.min(fragments.size(), start + FRAGMENTS_PER_ENTRY));
-            raft.propose(EntryPayload.encodeInternal(entry.toArray(Command[]::new)));
+            applier.getProposals().proposeRestoredMarks(EntryPayload.encodeInternal(entry.toArray(Command[]::new)));
         }
     }
 }

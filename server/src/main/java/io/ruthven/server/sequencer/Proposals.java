@@ -40,10 +40,13 @@ final class Proposals {
     private final ArrayDeque<Proposal> outstanding = new ArrayDeque<>();
     private final ArrayDeque<List<SubmittedBatch>> spareLists = new ArrayDeque<>();
     private final CopyTable copyTable = new CopyTable();
+    private final RecentAmendments amendments = new RecentAmendments();
     private Proposal open = new Proposal(new ArrayList<>());
     private long openEntryNumber;
     private long outstandingBytes;
     private long upgradeIndex;
+    private long restoredMarksIndex;
+    private int undecidedUnloadCount;
     private int undecidedActionCount;
     private boolean hasUndecidedCut;
     private boolean hasUndecidedCheckpoint;
@@ -81,7 +84,21 @@ final class Proposals {
                 && raft.getAppliedIndex() >= upgradeIndex
                 && !(batch.startsEntry() && undecidedActionCount >= MAX_UNDECIDED_ACTION_COUNT)
                 && !(batch.endsEntry() && hasUndecidedCheckpoint)
+                && !(batch.namesMarks() && mayUnloadMarks())
                 && (!batch.hasCut() || !hasUndecidedCut || canShareOpenCut(batch));
+    }
+
+    /** Returns whether an unapplied command may unload a marks version that the {@link MarksRestorer} finds loaded. */
+    private boolean mayUnloadMarks() {
+        return undecidedUnloadCount > 0 || raft.getAppliedIndex() < restoredMarksIndex;
+    }
+
+    /** Proposes contents of a marks version, after the admitted commands whose version they may displace. */
+    void proposeRestoredMarks(byte[] entry) {
+        if (!open.batches.isEmpty()) {
+            proposeOpenEntry();
+        }
+        restoredMarksIndex = raft.propose(entry);
     }
 
     void setCutSharingEnabled(boolean isEnabled) {
@@ -112,7 +129,7 @@ final class Proposals {
         submission
                 .getQueue()
                 .earlyResults
-                .discardOutdatedResults(batch.commands, openEntryNumber, submission.lookupPosition);
+                .discardOutdatedResults(batch.commands, openEntryNumber, submission.lookupPosition, amendments);
         ByteWriter entry = payload.openSection(batch.getLoggedPrincipal());
         int start = entry.getLength();
         batch.commands.copyLoggedCommands(entry);
@@ -120,6 +137,7 @@ final class Proposals {
         open.batches.add(batch);
         batch.recordAdmission(copyTable);
         undecidedActionCount += batch.startsEntry() ? 1 : 0;
+        undecidedUnloadCount += batch.mayUnloadMarks() ? 1 : 0;
         hasUndecidedCheckpoint |= batch.endsEntry();
         if (batch.hasCut()) {
             hasUndecidedCut = true;
@@ -168,11 +186,13 @@ final class Proposals {
         while (!outstanding.isEmpty() && outstanding.element().isDecided) {
             Proposal proposal = outstanding.remove();
             outstandingBytes -= proposal.byteCount;
+            amendments.recordDecision(proposal.entryNumber, applied.position());
             long nowNs = clock.getMonotonicNs();
             for (SubmittedBatch batch : proposal.batches) {
                 hasUndecidedCut &= !batch.hasCut();
                 hasUndecidedCheckpoint &= !batch.endsEntry();
                 undecidedActionCount -= batch.startsEntry() ? 1 : 0;
+                undecidedUnloadCount -= batch.mayUnloadMarks() ? 1 : 0;
                 batch.getSubmission().getQueue().earlyResults.recordDecision(proposal.entryNumber, applied.position());
                 batch.complete(applied, nowNs, listener);
             }
@@ -190,6 +210,8 @@ final class Proposals {
         copyTable.abandonBatches();
         outstandingBytes = 0;
         upgradeIndex = 0;
+        restoredMarksIndex = 0;
+        undecidedUnloadCount = 0;
         undecidedActionCount = 0;
         hasUndecidedCut = false;
         hasUndecidedCheckpoint = false;

@@ -6,8 +6,10 @@ import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.CommitDatedMarks;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
@@ -55,6 +57,8 @@ final class SubmittedBatch {
     private boolean addsData;
     private boolean hasCut;
     private boolean hasPastCut;
+    private boolean namesMarks;
+    private boolean mayUnloadMarks;
     private boolean needsPrincipal;
     private boolean startsEntry;
     private boolean endsEntry;
@@ -77,7 +81,11 @@ final class SubmittedBatch {
         offset = input.getOffset();
         commands.reset(input.getArray(), offset);
         for (int index = 0;
-                index < PreparedBatch.MAX_COMMAND_COUNT && input.hasRemaining() && !endsEntry && !hasCut;
+                index < PreparedBatch.MAX_COMMAND_COUNT
+                        && input.hasRemaining()
+                        && !endsEntry
+                        && !hasCut
+                        && !mayUnloadMarks;
                 index++) {
             CommandType type = parser.parseCommand(input, commands);
             if (index > 0 && type != null && type.mayChangeManyRows()) {
@@ -88,6 +96,8 @@ final class SubmittedBatch {
             Reason reason = commands.validateCommand(index, permissions);
             if (type != null && reason == Reason.NONE) {
                 recordType(type);
+                namesMarks |=
+                        type.getCategory() != CommandType.Category.TRADE && namesMarks(commands.getCommand(index));
             } else {
                 commands.setEarlyResult(index, Result.ofRejected(reason));
             }
@@ -118,6 +128,8 @@ final class SubmittedBatch {
         addsData = false;
         hasCut = false;
         hasPastCut = false;
+        namesMarks = false;
+        mayUnloadMarks = false;
         startsEntry = false;
         endsEntry = false;
     }
@@ -159,6 +171,9 @@ final class SubmittedBatch {
         hasOnlyTrades &= type.getCategory() == CommandType.Category.TRADE;
         hasPastCut |= type == CommandType.CREATE_PAST_CUT;
         hasCut |= type == CommandType.CREATE_CUT || hasPastCut;
+        mayUnloadMarks |= type == CommandType.COMMIT_MARKS
+                || type == CommandType.COMMIT_DATED_MARKS
+                || type == CommandType.CLOSE_DATES;
         needsPrincipal |= type != CommandType.FILL;
         startsEntry |= type.mayChangeManyRows();
         endsEntry = type.takesCheckpoint();
@@ -166,6 +181,22 @@ final class SubmittedBatch {
 
     boolean addsData() {
         return addsData;
+    }
+
+    /** Returns whether the last command may need a marks version other than the live one to be loaded. */
+    boolean namesMarks() {
+        return namesMarks;
+    }
+
+    private static boolean namesMarks(@Nullable Command command) {
+        return command instanceof PinEndOfDay
+                || (command instanceof CreateCut cut && !cut.marksVersion().isEmpty())
+                || (command instanceof CommitDatedMarks commit
+                        && !commit.baseVersion().isEmpty());
+    }
+
+    boolean mayUnloadMarks() {
+        return mayUnloadMarks;
     }
 
     boolean hasPastCut() {
@@ -215,10 +246,24 @@ final class SubmittedBatch {
             published.markChecking();
         }
         commands.rejectCommandsAbove(state.getVersion());
-        if (mayBeResent(state)) {
+        boolean isLookupStale = isLookupStale(state);
+        for (int index = 0; isLookupStale && index < commands.getCommandCount(); index++) {
+            if (commands.isUnamendedDuplicate(index)) {
+                commands.discardEarlyResult(index);
+            }
+        }
+        if (isLookupStale || mayBeResent(state)) {
             commands.requireCurrentRepeats();
         }
         repeatCheck = state.findDuplicates(commands);
+    }
+
+    /** Returns whether the session loop looked for retries before this replica had applied all that was acknowledged. */
+    private boolean isLookupStale(StateMachine state) {
+        Submission owner = getSubmission();
+        return owner.lookupPosition < state.getPosition()
+                && (state.getTermAt(owner.lookupPosition + 1) < owner.request.getTerm()
+                        || owner.lookupPosition < owner.request.getWatermark().position());
     }
 
     /** An earlier attempt may have applied such a batch after its session loop looked for retries. */
@@ -275,10 +320,13 @@ final class SubmittedBatch {
                 // The principal may have had the permission at the first attempt.
                 commands.setEarlyResult(index, Result.ofUnknown(Reason.FORBIDDEN));
             }
-            Result result = commands.hasEarlyResult(index)
+            // A conflict may be that of contents which were booked after this command's rejection.
+            boolean isConflict = commands.getStatus(index) == Status.CONFLICT;
+            Result result = commands.hasEarlyResult(index) && !isConflict
                     ? null
                     : findRetainedResult(state.getClients(), index, first + index + copyCount);
             if (result == null
+                    || (isConflict && result.status() != Status.REJECTED)
                     || (result.reason() == Reason.OUT_OF_ORDER && hasClosedDate(commands.getCommand(index), state))) {
                 continue;
             }

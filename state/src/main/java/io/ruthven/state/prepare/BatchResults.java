@@ -118,7 +118,7 @@ final class BatchResults {
         return results == null ? null : results[index];
     }
 
-    private boolean isDuplicate(int index) {
+    boolean isDuplicate(int index) {
         return hasBit(lowDuplicateBits, highDuplicateBits, index);
     }
 

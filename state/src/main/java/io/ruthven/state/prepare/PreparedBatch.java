@@ -130,10 +130,15 @@ public final class PreparedBatch {
         results.markEarly(index);
     }
 
-    /** Does {@link #setEarlyResult} for a duplicate that has no reason, without allocation. */
+    /** Does {@link #setEarlyResult} for the duplicate of a fill that has no amendment, without allocation. */
     public void setEarlyDuplicate(int index, long originalPosition) {
         setDuplicate(index, originalPosition);
         results.markEarly(index);
+    }
+
+    /** Returns whether the result is that of {@link #setEarlyDuplicate}. */
+    public boolean isUnamendedDuplicate(int index) {
+        return results.isEarly(index) && results.isDuplicate(index);
     }
 
     /** Takes back an early result, so that the command is logged and applied. */
