@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** Starts operations on the event loop for any thread, and fails the incomplete ones when the client closes. */
@@ -28,14 +29,31 @@ final class PendingCalls {
         if (isClosed) {
             return CompletableFuture.failedFuture(createClosedException());
         }
-        if (futures.size() == MAX_PENDING_CALLS) {
+        if (futures.size() >= MAX_PENDING_CALLS) {
             return CompletableFuture.failedFuture(new RequestFailedException(
                     ErrorCode.OVERLOADED, "the client has " + MAX_PENDING_CALLS + " pending queries"));
         }
         CompletableFuture<T> future = new CompletableFuture<>();
+        BiConsumer<T, Throwable> completion = registerCall(future);
+        loop.execute(() -> startOperation(operation).whenComplete(completion));
+        return future;
+    }
+
+    /** Returns a future with the outcome of {@code source}, which fails if the client closes first. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach the returned future.
+    <T> CompletableFuture<T> trackCall(CompletableFuture<T> source) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        source.whenComplete(registerCall(future));
+        if (isClosed()) {
+            future.completeExceptionally(createClosedException());
+        }
+        return future;
+    }
+
+    private synchronized <T> BiConsumer<T, Throwable> registerCall(CompletableFuture<T> future) {
         long callId = ++lastCallId;
         futures.put(callId, future);
-        loop.execute(() -> startOperation(operation).whenComplete((value, error) -> {
+        return (value, error) -> {
             synchronized (this) {
                 futures.remove(callId);
             }
@@ -44,8 +62,7 @@ final class PendingCalls {
             } else {
                 future.completeExceptionally(error instanceof CompletionException ? error.getCause() : error);
             }
-        }));
-        return future;
+        };
     }
 
     /** Refuses further calls. Returns false if it already did. */

@@ -2,7 +2,9 @@ package io.ruthven.client;
 
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.Request;
@@ -62,6 +64,9 @@ final class QuerySender {
         long lastProgressNs;
         long attemptTimeoutNs = FIRST_ATTEMPT_TIMEOUT_NS;
 
+        /** Whether an answer was discarded, because an earlier read had a higher position. */
+        boolean wasOutdated;
+
         @Nullable
         Attempt attempt;
 
@@ -102,11 +107,27 @@ final class QuerySender {
     }
 
     CompletableFuture<Versioned<byte[]>> startQuery(Query query, Watermark minimum) {
+        validateQuery(query);
         PendingQuery pending = new PendingQuery(query, minimum, clock.getMonotonicNs());
         unanswered.add(pending);
         avoidLeader();
         sendQuery(pending);
         return pending.future;
+    }
+
+    /** A replica answers a malformed frame by closing the connection, which the other calls share. */
+    private static void validateQuery(Query query) {
+        ByteWriter frame = new ByteWriter();
+        try {
+            new Frame(1, new Request.Read(new ReadBarrier(Watermark.NONE, false), query)).encode(frame);
+            if (frame.getLength() > Request.Submit.MAX_COMMAND_BYTES) {
+                throw new MalformedDataException(
+                        "it has " + frame.getLength() + " bytes; the limit is " + Request.Submit.MAX_COMMAND_BYTES);
+            }
+            Frame.decode(frame.getArray(), 0, frame.getLength());
+        } catch (RuntimeException e) {
+            throw new RequestFailedException(ErrorCode.MALFORMED_REQUEST, "invalid query: " + e.getMessage());
+        }
     }
 
     void onSessionsChanged() {
@@ -128,11 +149,13 @@ final class QuerySender {
             long idleNs = nowNs - pending.lastProgressNs;
             if (refusal != null) {
                 failQuery(pending, refusal);
-            } else if (attempt != null && !attempt.isAwaitingAnswer()) {
+            } else if (attempt != null && !attempt.isAwaitingAnswer() && !pending.wasOutdated) {
                 pending.lastProgressNs = nowNs;
             } else if (idleNs >= timeoutNs) {
                 failQuery(pending, describeTimeout(pending));
-            } else if (attempt != null && Math.min(idleNs, nowNs - attempt.sentNs) >= pending.attemptTimeoutNs) {
+            } else if (attempt != null
+                    && attempt.isAwaitingAnswer()
+                    && Math.min(idleNs, nowNs - attempt.sentNs) >= pending.attemptTimeoutNs) {
                 // Doubling lets a query that is slow on every replica finish.
                 pending.attemptTimeoutNs *= 2;
                 attempt.session.recordQueryTimeout();
@@ -184,7 +207,10 @@ final class QuerySender {
 
     private void sendRead(Attempt attempt, RequestConnection connection, Watermark minimum) {
         Query query = attempt.pending.query;
-        ReadBarrier barrier = new ReadBarrier(minimum, !hasAnswer || claimReadIndex(query, connection));
+        // Without a read index, an outdated read would overtake the earlier reads that wait for one, and be outdated
+        // again.
+        ReadBarrier barrier = new ReadBarrier(
+                minimum, !hasAnswer || attempt.pending.wasOutdated || claimReadIndex(query, connection));
         connection.send(new Request.Read(barrier, query), response -> onResponse(attempt, response));
     }
 
@@ -273,6 +299,7 @@ final class QuerySender {
                 continue;
             }
             if (attempt.answerPosition < lastReadPosition) {
+                attempt.pending.wasOutdated = true;
                 sendQuery(attempt.pending);
             } else {
                 lastReadPosition = attempt.answerPosition;

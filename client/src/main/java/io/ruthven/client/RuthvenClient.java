@@ -383,6 +383,11 @@ public final class RuthvenClient implements AutoCloseable {
         return sessions.describeFailures();
     }
 
+    /** Internal: returns the outcome of {@code call}, or a failure at {@link #close}, which stops the threads that it needs. */
+    public <T> CompletableFuture<T> trackCall(CompletableFuture<T> call) {
+        return calls.trackCall(call);
+    }
+
     /** Internal: returns what the download clients share. */
     public BulkConnector getBulkConnector() {
         return bulkConnector;

@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.ScriptedReplica.Call;
+import io.ruthven.client.history.HistoryClient;
 import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Watermark;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReadTest {
@@ -152,5 +158,58 @@ class ReadTest {
 
         assertThat(cluster.takeCall().getBarrier()).isEqualTo(new ReadBarrier(new Watermark(10, 1), true));
         assertThat(read).isNotDone();
+    }
+
+    @Test
+    void outdatedReadIsRepeatedWithAReadIndex() {
+        var first = client.readPositions(1);
+        cluster.takeCall().sendAnswer(10);
+        var deskRead = client.readPositions(new Query.Rows("rates", 0), 0);
+        var accountRead = client.readPositions(1);
+        Call deskCall = cluster.takeCall();
+        cluster.takeCall().sendAnswer(15);
+        deskCall.sendAnswer(20);
+
+        assertThat(List.of(first, deskRead)).allMatch(CompletableFuture::isDone);
+        assertThat(accountRead).isNotDone();
+        assertThat(cluster.takeCall().getBarrier()).isEqualTo(new ReadBarrier(new Watermark(20, 1), true));
+    }
+
+    @Test
+    void invalidQueryFailsAloneAndIsNeverSent() {
+        var reads = Stream.of(
+                        null,
+                        new Query.Rows(null, 1),
+                        new Query.Rows("d".repeat(300_000), 0),
+                        new Query.Positions(-1, 0))
+                .map(client::query)
+                .toList();
+        cluster.advanceMs(1000);
+
+        assertThat(reads).allMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(cluster.getReplicas()).noneMatch(ScriptedReplica::hasCall);
+    }
+
+    @Test
+    void closeFailsCallsThatWaitForAStoppedExecutor() {
+        HistoryClient history = new HistoryClient(client, task -> {});
+        var lookup = history.findFill(new FillId(LocalDate.of(2027, 1, 8), 1, "a"));
+        cluster.takeCall().sendAnswer(10);
+
+        client.close();
+        cluster.advanceMs(0);
+
+        assertThat(lookup).isCompletedExceptionally();
+    }
+
+    @Test
+    void cutRequestReportsAHistoryConflict() {
+        var cut = client.getCutClient().placeCut("cut", "");
+
+        cluster.takeCall().sendFailure(ErrorCode.HISTORY_CONFLICT);
+
+        assertThat(cut.handle((position, failure) ->
+                        RequestFailedException.fromCause(failure).getCode()))
+                .isCompletedWithValue(ErrorCode.HISTORY_CONFLICT);
     }
 }

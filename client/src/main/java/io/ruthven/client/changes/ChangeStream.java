@@ -58,7 +58,8 @@ public final class ChangeStream {
         }
         if (isDelivered() || fetch.isCompletedExceptionally()) {
             startPosition = getPosition();
-            fetch = isStartVerified ? readPage() : verifyStart().thenCompose(unused -> readPage());
+            fetch = client.trackCall(
+                    isStartVerified ? readPage() : verifyStart().thenCompose(unused -> readPage()));
         }
         read = fetch.copy();
         return read;

@@ -137,7 +137,7 @@ public final class LiveBook implements AutoCloseable {
         CompletableFuture<Cut> cut = lastCut.thenComposeAsync(unused -> takeCut(requestId, marksVersion), executor);
         lastCut = cut.handle((result, cause) -> ChangeSubscription.UNBOUNDED)
                 .thenAcceptAsync(this::setMaxPosition, executor);
-        return cut.copy();
+        return client.trackCall(cut);
     }
 
     /** Replaces all rows by those of {@code cut}, unless the book is beyond it. Blocks and throws like {@link #start}. */

@@ -7,6 +7,7 @@ import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CreatePastCut;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
@@ -228,6 +229,9 @@ public final class CutClient implements AutoCloseable {
     private RequestFailedException createRefusal(String requestId, Result result) {
         String message = "cut request " + requestId + " is " + result.status().getLabel() + " ("
                 + result.reason().getLabel() + "): " + result.reason().getDescription();
+        if (result.reason() == Reason.HISTORY_CONFLICT) {
+            return new RequestFailedException(ErrorCode.HISTORY_CONFLICT, message);
+        }
         if (result.status() != Status.UNKNOWN) {
             return new RequestFailedException(ErrorCode.FAILED_PRECONDITION, message);
         }

@@ -46,11 +46,11 @@ public final class HistoryClient {
      * {@link HistoryEntry#MAX_CHANGE_COUNT} row changes; {@link #iterateChanges} returns them all.
      */
     public CompletableFuture<Optional<HistoryEntry>> findFill(FillId id) {
-        return client.query(new Query.Fill(id.toBytes()))
+        return client.trackCall(client.query(new Query.Fill(id.toBytes()))
                 .thenApplyAsync(
                         answer -> HistoryPage.decode(answer.value()).entries().stream()
                                 .findFirst(),
-                        executor);
+                        executor));
     }
 
     /** Returns every row change of the booking {@code id} at {@code position}. Iteration reads page by page, and blocks. */
@@ -128,7 +128,7 @@ public final class HistoryClient {
         return new HistoryScan<>(
                 new Query.History(firstPosition, lastPosition, filter),
                 awaiter,
-                query -> client.query(query)
+                query -> client.trackCall(client.query(query)
                         .thenApplyAsync(
                                 answer -> {
                                     HistoryPage page = HistoryPage.decode(answer.value());
@@ -138,6 +138,6 @@ public final class HistoryClient {
                                             page.nextPosition(),
                                             page.nextRecordIndex());
                                 },
-                                executor));
+                                executor)));
     }
 }
