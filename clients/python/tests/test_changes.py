@@ -73,3 +73,15 @@ def test_book_equals_a_cut_after_failover(cluster: LocalCluster) -> None:
             PositionRow(3, 1, Decimal(0), Decimal(30_000)),
             PositionRow(3, 2, Decimal(30_000), Decimal(-6_000_000)),
         ]
+
+
+def test_stream_keeps_the_instrument_that_its_symbol_had(cluster: LocalCluster) -> None:
+    header = "instrument_id,symbol,multiplier"
+    cluster.load_csv("instruments", header, ["11,FRONT,1", "12,BACK,1"])
+    with Client(cluster.config_file) as client:
+        stream = client.stream_changes(client.read_positions(3).position, account_id="three", instrument_id="FRONT")
+        next(stream)
+        cluster.load_csv("instruments", header, ["11,OLD,1", "12,FRONT,1"])
+        cluster.load_fills(["front,3,11,1,1", "back,3,12,1,1"])
+        changes = next(batch.table for batch in stream if batch.table.num_rows > 0)
+        assert changes["instrument_id"].to_pylist() == [11]

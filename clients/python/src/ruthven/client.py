@@ -179,9 +179,13 @@ class Client:
     def _fetch_changes(self, after: int, parameters: dict[str, object]) -> tuple[int, bytes]:
         with self._lock:
             url = self._format_url("/v1/changes", {"after": after, **parameters})
-            return self._bulk.send_request(url, None, self._accept_changes)
+            return self._bulk.send_request(url, None, lambda response: self._accept_changes(response, parameters))
 
-    def _accept_changes(self, response: Response) -> tuple[int, bytes]:
+    def _accept_changes(self, response: Response, parameters: dict[str, object]) -> tuple[int, bytes]:
+        """Replaces the names in ``parameters`` by their IDs, because a name may move while the stream runs."""
+        for name, kind in (("account_name", "account"), ("symbol", "instrument")):
+            if resolved_id := response.headers.get(f"Ruthven-{kind}-Id"):
+                parameters.update({name: None, f"{kind}_id": resolved_id})
         self._extend_history(*_parse_history_token(response.headers["Ruthven-History-Token"]))
         self._bulk.avoid_replica(int(response.headers["Ruthven-Leader-Id"]))
         return int(response.headers["Ruthven-Position"]), response.body

@@ -28,6 +28,12 @@ final class ChangesEndpoint {
         call.setHeader(
                 "Ruthven-History-Token",
                 new HistoryToken(call.getClusterId(), watermark.position(), watermark.term()).toString());
+        if (subscription.accountId() != 0) {
+            call.setHeader("Ruthven-Account-Id", Integer.toString(subscription.accountId()));
+        }
+        if (subscription.instrumentId() != 0) {
+            call.setHeader("Ruthven-Instrument-Id", Integer.toString(subscription.instrumentId()));
+        }
         call.setHeader("Ruthven-Leader-Id", Integer.toString(call.getStatus().leaderId()));
         call.sendBytes("application/x-ndjson", batch.formatJsonLines().getBytes(StandardCharsets.UTF_8));
     }

@@ -100,6 +100,8 @@ paths:
           description: One JSON line per position with selected changes, possibly none. Deleted history gets 404 instead.
           headers:
             Ruthven-Position: {description: The body has every selected change up to it., schema: {type: integer}}
+            Ruthven-Account-Id: {description: The selected account. Send it as account_id in later requests., schema: {type: integer}}
+            Ruthven-Instrument-Id: {description: The selected instrument. Send it as instrument_id in later requests., schema: {type: integer}}
             Ruthven-History-Token: {description: "CLUSTER_ID:POSITION:TERM", schema: {type: string}}
           content: {application/x-ndjson: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
