@@ -26,12 +26,15 @@ Rejected without a trial:
   message since the last request.
 - Removing the gap when the numbers arrive would hide that the cuts in between lack them.
 
+The first version passed a Reject to the session layer, which does not queue one behind a missing number. Each rejected request
+then left another number to request. The filter now logs a Reject and passes on a Heartbeat with its number.
+
 The tester's related leads were real. A session without a Logon became a gap only at the next `StartTime`, after the day's
 close; it is now one within 5 s of `EndTime`. A resend without OrigSendingTime stopped a chunked request.
 
 ## Tests
 
-`MissedReportTest`.
+`MissedReportTest`, and `everyReportThatIsNeverResentIsInAGap` in `FixGatewayProcessTest` with a QuickFIX/J venue.
 
 ## Cost
 

@@ -35,6 +35,9 @@ public interface Cluster {
     /** Returns the booking with this identity, or nothing if no open trade date has it or the cluster may not say. */
     CompletableFuture<Optional<Command>> findBooking(FillId id);
 
+    /** Returns whether an open trade date has bookings of {@code source}, which must be one of the credential's. */
+    boolean hasOpenTradeDate(int source);
+
     /** Returns a token that covers every result so far, or null before the first contact. */
     @Nullable
     HistoryToken getHistoryToken();
@@ -75,6 +78,12 @@ public interface Cluster {
                             ? Optional.empty()
                             : entry.map(HistoryEntry::command);
                 });
+            }
+
+            @Override
+            public boolean hasOpenTradeDate(int source) {
+                return Futures.awaitResult(client.listSources()).value().stream()
+                        .anyMatch(statistics -> statistics.source() == source);
             }
 
             @Override

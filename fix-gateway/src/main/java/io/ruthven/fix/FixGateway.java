@@ -1,7 +1,6 @@
 package io.ruthven.fix;
 
 import io.ruthven.client.HistoryToken;
-import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.IOException;
@@ -61,7 +60,7 @@ public final class FixGateway {
                     store,
                     cluster,
                     new DefaultSessionSchedule(settings.sessionSettings, settings.sessionId));
-            new TransportSecurity(settings).checkStores();
+            new TransportSecurity(settings).checkTransport();
             sequence.verifyHistory();
             pipeline.resumeBacklog();
             runSession(sequence, pipeline);
@@ -152,27 +151,12 @@ public final class FixGateway {
                 return;
             }
             names.reloadNames();
-            store.pending.replaceReports(
-                    reports -> reports.stream().filter(this::isPending).toList());
+            store.removeResolvedAmendments(booker, cluster);
         } catch (RuntimeException e) {
             LOG.warn("cannot refresh the state of the cluster: {}", e.getMessage());
         } catch (Error e) {
             // The executor would hide it, and never run this task again.
             stopRequest.completeExceptionally(e);
-        }
-    }
-
-    /** Submits the amendment only once its original exists, which does not resolve a chain or a mismatching cancel. */
-    private boolean isPending(StoredReport report) {
-        try {
-            return new ReportMapper(settings, names.getNames())
-                    .mapReport(report.message()).stream()
-                            .limit(1)
-                            .filter(new OriginalResolver(cluster)::hasOriginal)
-                            .map(command -> Futures.awaitResult(cluster.submit(command)))
-                            .noneMatch(result -> result.isSuccess() && result.reason() != Reason.PENDING);
-        } catch (UnbookableReportException e) {
-            return true;
         }
     }
 }

@@ -12,11 +12,19 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves Prometheus metrics. The gauges count the store's files, so a restart does not clear an alert. */
 final class GatewayMetrics implements AutoCloseable {
+    private static final long REQUEST_TIMEOUT_SECONDS = 10;
+
+    private final ExecutorService handlers = Executors.newCachedThreadPool(task -> new Thread(task, "fix-metrics"));
     private final Labels labels;
     private final GatewayStore store;
     private final ReportBooker booker;
@@ -37,6 +45,7 @@ final class GatewayMetrics implements AutoCloseable {
         }
         if (server != null) {
             server.createContext("/metrics", this::sendMetrics);
+            server.setExecutor(this::startExchange);
             server.start();
         }
     }
@@ -46,6 +55,14 @@ final class GatewayMetrics implements AutoCloseable {
         if (server != null) {
             server.stop(0);
         }
+        Futures.stopExecutor(handlers);
+    }
+
+    /** The server reads a request with blocking calls and no timeout. An interrupt closes the connection. */
+    private void startExchange(Runnable exchange) {
+        Future<?> task = handlers.submit(exchange);
+        CompletableFuture.delayedExecutor(REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS, Runnable::run)
+                .execute(() -> task.cancel(true));
     }
 
     private void sendMetrics(HttpExchange exchange) throws IOException {

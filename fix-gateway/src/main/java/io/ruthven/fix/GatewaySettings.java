@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import quickfix.ConfigError;
@@ -60,6 +61,7 @@ public final class GatewaySettings {
     final List<Integer> fillIdTags;
     final int accountTag;
     final int executionIdLength;
+    final Set<Integer> ignoredTags;
     final InstrumentKey instrumentKey;
     final InstrumentKey legKey;
     final Optional<Integer> legQuantityTag;
@@ -74,6 +76,7 @@ public final class GatewaySettings {
     final boolean trustsGapFills;
     final boolean trustsLogout;
     final boolean checksHostName;
+    final boolean allowsPlaintext;
     final Optional<InetSocketAddress> metricsAddress;
     final Path storeDirectory;
 
@@ -113,6 +116,8 @@ public final class GatewaySettings {
             throw createError(
                     "RuthvenExecIdLength needs tag 37 or 48 in RuthvenFillIdTags, because a shortened ExecID is not unique");
         }
+        ignoredTags = readOptional("RuthvenIgnoredTags", GatewaySettings::parseIgnoredTags)
+                .orElse(Set.of());
         Optional<List<Integer>> qualifierTags =
                 readOptional("RuthvenInstrumentTags", text -> text.equals("none") ? List.of() : parseTags(text));
         instrumentKey = readInstrumentKey("RuthvenSymbolTag", Tags.SYMBOL, qualifierTags);
@@ -131,6 +136,7 @@ public final class GatewaySettings {
         validatesChecksum = readFlag(Session.SETTING_VALIDATE_CHECKSUM, true);
         trustsGapFills = readFlag("RuthvenTrustGapFills", false);
         trustsLogout = readFlag("RuthvenTrustLogout", false);
+        allowsPlaintext = readFlag("RuthvenAllowPlaintext", false);
         checksHostName = readFlag("RuthvenCheckHostName", true);
         String metricsHost =
                 readOptional("RuthvenMetricsHost", Function.identity()).orElse(TransportSecurity.LOOPBACK_HOST);
@@ -201,8 +207,9 @@ public final class GatewaySettings {
     /** Another tag than the standard symbol, such as SecurityID, identifies an instrument without qualifiers. */
     private InstrumentKey readInstrumentKey(String key, int standardTag, Optional<List<Integer>> qualifierTags) {
         int tag = readTag(key, standardTag);
-        return new InstrumentKey(
-                tag, qualifierTags.orElse(tag == standardTag ? InstrumentKey.DEFAULT_QUALIFIER_TAGS : List.of()));
+        return qualifierTags.isEmpty() && tag == standardTag
+                ? InstrumentKey.createDefault(tag, ignoredTags)
+                : new InstrumentKey(tag, qualifierTags.orElse(List.of()), Set.of());
     }
 
     private int readTag(String key, int defaultTag) {
@@ -248,6 +255,14 @@ public final class GatewaySettings {
         List<Integer> tags = parseTags(text);
         if (!tags.contains(Tags.EXEC_ID)) {
             throw new IllegalArgumentException("expected a list that includes " + Tags.EXEC_ID);
+        }
+        return tags;
+    }
+
+    private static Set<Integer> parseIgnoredTags(String text) {
+        Set<Integer> tags = Set.copyOf(parseTags(text));
+        if (!ReportChecks.OPTIONAL_TAGS.containsAll(tags)) {
+            throw new IllegalArgumentException("expected tags among " + ReportChecks.OPTIONAL_TAGS);
         }
         return tags;
     }

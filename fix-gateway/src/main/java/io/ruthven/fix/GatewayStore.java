@@ -92,7 +92,7 @@ public final class GatewayStore {
                             + " of this store; check --config or, after a restore, start the gateway before the replay");
         }
         ReportBooker booker = new ReportBooker(settings, cluster, new NameCache(settings, cluster));
-        booker.disableRetries();
+        booker.enableReplayMode();
         Function<List<StoredReport>, ReportBooker.Remainder> book = reports -> {
             ReportBooker.Remainder remainder = booker.bookReports(listMessages(reports));
             writeReplayHistory(cluster.getHistoryToken());
@@ -156,6 +156,19 @@ public final class GatewayStore {
     void addRemainder(ReportBooker.Remainder remainder) {
         storeReports(unbooked, remainder.unbooked(), "unbooked reports");
         storeReports(pending, remainder.pending(), "pending amendments");
+    }
+
+    /** Forgets the pending amendments that have taken effect. */
+    void removeResolvedAmendments(ReportBooker booker, Cluster cluster) {
+        pending.replaceReports(reports -> {
+            List<StoredReport> remaining = reports.stream()
+                    .filter(report -> !booker.tryResolveAmendment(report.message()))
+                    .toList();
+            if (remaining.size() < reports.size()) {
+                writeReplayHistory(cluster.getHistoryToken());
+            }
+            return remaining;
+        });
     }
 
     /** Returns {@code gatewayHistory} or the history of the last replay, if the cluster lacks it. */

@@ -16,14 +16,22 @@ final class NameCache {
     /** Read before {@link #names} was loaded, so the names are at least as new. */
     private volatile long referencePosition;
 
-    private NameDirectory mappedNames;
+    private MapFile accountMap;
+    private MapFile symbolMap;
     private long loadedNs;
 
     NameCache(GatewaySettings settings, Cluster cluster) {
         this.settings = settings;
         this.cluster = cluster;
+        accountMap = settings.accountMapFile
+                .map(MapFile::awaitWriter)
+                .map(MapFile::readAccountMap)
+                .orElse(MapFile.EMPTY);
+        symbolMap = settings.symbolMapFile
+                .map(MapFile::awaitWriter)
+                .map(MapFile::readSymbolMap)
+                .orElse(MapFile.EMPTY);
         referencePosition = cluster.fetchReferencePosition();
-        mappedNames = NameDirectory.readMapFiles(settings);
         names = loadNames();
         loadedNs = System.nanoTime();
     }
@@ -43,21 +51,29 @@ final class NameCache {
         }
     }
 
-    /** Reloads the reference data and the map files, at most once a second. A failure keeps the previous names. */
-    synchronized void reloadNames() {
+    /** Reloads the reference data and the map files, or returns false within a second of that. A failure keeps the names. */
+    synchronized boolean reloadNames() {
         if (System.nanoTime() - loadedNs < MIN_RELOAD_INTERVAL_NS) {
-            return;
+            return false;
         }
         try {
-            mappedNames = NameDirectory.readMapFiles(settings);
+            accountMap = settings.accountMapFile
+                    .map(MapFile::readAccountMap)
+                    .orElse(MapFile.EMPTY)
+                    .confirmChanges(accountMap);
+            symbolMap = settings.symbolMapFile
+                    .map(MapFile::readSymbolMap)
+                    .orElse(MapFile.EMPTY)
+                    .confirmChanges(symbolMap);
             names = loadNames();
         } catch (RuntimeException e) {
             LOG.warn("cannot reload account names and symbols; keeping the previous ones: {}", e.getMessage());
         }
         loadedNs = System.nanoTime();
+        return true;
     }
 
     private NameDirectory loadNames() {
-        return mappedNames.withReferenceData(cluster.fetchAccounts(), cluster.fetchInstruments());
+        return NameDirectory.create(accountMap, symbolMap, cluster.fetchAccounts(), cluster.fetchInstruments());
     }
 }

@@ -1,19 +1,12 @@
 package io.ruthven.fix;
 
-import io.ruthven.csv.CsvColumn;
-import io.ruthven.csv.CsvField;
-import io.ruthven.csv.CsvInput;
-import io.ruthven.csv.CsvOptions;
-import io.ruthven.csv.KeyedRows;
 import io.ruthven.csv.booking.Currencies;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import java.math.BigDecimal;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,38 +20,25 @@ record NameDirectory(
         Map<String, Integer> accountIds,
         Map<String, Integer> instrumentIds,
         Map<String, BigDecimal> priceFactors,
-        Map<Integer, String> currencies) {
-    private static final CsvColumn ACCOUNT = CsvColumn.ofText("account");
-    private static final CsvColumn ACCOUNT_ID = CsvColumn.ofText("account_id");
-    private static final CsvColumn SYMBOL = CsvColumn.ofText("symbol");
-    private static final CsvColumn INSTRUMENT_ID = CsvColumn.ofText("instrument_id");
-    private static final CsvColumn PRICE_FACTOR = CsvColumn.ofAmount("price_factor", "display_factor");
-
+        Map<Integer, Instrument> instruments) {
     /** Stands for a name that several IDs share. */
     private static final int AMBIGUOUS = 0;
 
-    static NameDirectory readMapFiles(GatewaySettings settings) {
-        Map<String, Integer> accountIds =
-                settings.accountMapFile.map(NameDirectory::readAccountMap).orElse(Map.of());
-        return settings.symbolMapFile
-                .map(file -> readSymbolMap(file, accountIds))
-                .orElse(new NameDirectory(accountIds, Map.of(), Map.of(), Map.of()));
-    }
-
-    /** Returns the names of the cluster's reference data, overridden by those of this directory. */
-    NameDirectory withReferenceData(List<Account> accounts, List<Instrument> instruments) {
+    /** Returns the names of the cluster's reference data, overridden by those of the map files. */
+    static NameDirectory create(
+            MapFile accountMap, MapFile symbolMap, List<Account> accounts, List<Instrument> instruments) {
         Map<String, Integer> accountIds = new HashMap<>();
         Map<String, Integer> instrumentIds = new HashMap<>();
         accounts.forEach(account -> accountIds.merge(account.name(), account.id(), (first, second) -> AMBIGUOUS));
         instruments.forEach(
                 instrument -> instrumentIds.merge(instrument.symbol(), instrument.id(), (first, second) -> AMBIGUOUS));
-        accountIds.putAll(this.accountIds);
-        instrumentIds.putAll(this.instrumentIds);
+        accountIds.putAll(accountMap.ids());
+        instrumentIds.putAll(symbolMap.ids());
         return new NameDirectory(
                 accountIds,
                 instrumentIds,
-                priceFactors,
-                instruments.stream().collect(Collectors.toMap(Instrument::id, Instrument::currency)));
+                symbolMap.priceFactors(),
+                instruments.stream().collect(Collectors.toMap(Instrument::id, instrument -> instrument)));
     }
 
     /** A tag of a repeating group, such as PartyID, must name exactly one account in all its entries. */
@@ -70,26 +50,19 @@ record NameDirectory(
                 id = id == null || id.equals(found) ? found : AMBIGUOUS;
             }
         }
-        if (id == null || id == AMBIGUOUS) {
+        if (id == null || id == AMBIGUOUS || id == MapFile.UNCONFIRMED) {
             throw fields.createError(tag, describeFailure(id, "account"));
         }
         return id;
     }
 
-    Optional<BigDecimal> findPriceFactor(FieldList fields, InstrumentKey recipe, boolean isLeg) {
-        return priceFactors.isEmpty()
-                ? Optional.empty()
-                : Optional.ofNullable(priceFactors.get(recipe.formatKey(fields, isLeg)));
-    }
-
-    int getInstrumentId(FieldList fields, InstrumentKey recipe, boolean isLeg) {
-        String key = recipe.formatKey(fields, isLeg);
+    int getInstrumentId(FieldList fields, int symbolTag, String key) {
         Integer id = instrumentIds.get(key);
-        if (id == null || id == AMBIGUOUS) {
-            String hint = key.equals(fields.getText(recipe.symbolTag()))
+        if (id == null || id == AMBIGUOUS || id == MapFile.UNCONFIRMED) {
+            String hint = key.equals(fields.getText(symbolTag))
                     ? ""
                     : " as \"" + key + "\"; see RuthvenSymbolMap and RuthvenInstrumentTags";
-            throw fields.createError(recipe.symbolTag(), describeFailure(id, "instrument") + hint);
+            throw fields.createError(symbolTag, describeFailure(id, "instrument") + hint);
         }
         return id;
     }
@@ -103,7 +76,8 @@ record NameDirectory(
         if (stated.isEmpty()) {
             return;
         }
-        String currency = currencies.getOrDefault(instrumentId, stated);
+        Instrument instrument = instruments.get(instrumentId);
+        String currency = instrument == null ? stated : instrument.currency();
         if (isCurrencyPair(symbol, currency) && !isDerivative(fields)) {
             if (!symbol.startsWith(stated)) {
                 throw fields.createError(
@@ -111,8 +85,7 @@ record NameDirectory(
             }
         } else if (!stated.equals(currency)) {
             throw fields.createError(
-                    tag,
-                    "is not the instrument's currency " + currencies.get(instrumentId) + "; see RuthvenCheckCurrency");
+                    tag, "is not the instrument's currency " + currency + "; see RuthvenCheckCurrency");
         }
     }
 
@@ -129,38 +102,10 @@ record NameDirectory(
     }
 
     private static String describeFailure(@Nullable Integer id, String kind) {
+        if (id != null && id == MapFile.UNCONFIRMED) {
+            return "has a row in the " + kind + " map that was removed or lacks its line end;"
+                    + " complete the file, or restart the gateway to accept it";
+        }
         return (id == null ? "names no " : "names more than one ") + kind;
-    }
-
-    private static Map<String, Integer> readAccountMap(Path file) {
-        try (CsvInput input = CsvInput.open(file, CsvOptions.DEFAULT, List.of(ACCOUNT, ACCOUNT_ID))) {
-            CsvField name = input.getField(ACCOUNT);
-            CsvField id = input.getField(ACCOUNT_ID);
-            KeyedRows<String, Integer> ids = new KeyedRows<>(name);
-            while (input.nextRow()) {
-                ids.addRow(name.getText(), id.getInt(1, Integer.MAX_VALUE));
-            }
-            return ids.toMap();
-        }
-    }
-
-    private static NameDirectory readSymbolMap(Path file, Map<String, Integer> accountIds) {
-        try (CsvInput input = CsvInput.open(file, CsvOptions.DEFAULT, List.of(SYMBOL, INSTRUMENT_ID))) {
-            CsvField symbol = input.getField(SYMBOL);
-            CsvField id = input.getField(INSTRUMENT_ID);
-            CsvField factor = input.getField(PRICE_FACTOR);
-            KeyedRows<String, Integer> ids = new KeyedRows<>(symbol);
-            KeyedRows<String, BigDecimal> factors = new KeyedRows<>(symbol);
-            while (input.nextRow()) {
-                ids.addRow(symbol.getText(), id.getInt(1, Integer.MAX_VALUE));
-                if (!factor.isEmpty()) {
-                    if (factor.getDecimal().signum() <= 0) {
-                        throw factor.createError("expected a positive number");
-                    }
-                    factors.addRow(symbol.getText(), factor.getDecimal().stripTrailingZeros());
-                }
-            }
-            return new NameDirectory(accountIds, ids.toMap(), factors.toMap(), Map.of());
-        }
     }
 }

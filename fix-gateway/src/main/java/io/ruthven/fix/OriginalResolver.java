@@ -5,68 +5,145 @@ import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Finds the originals of one batch of amendments. A fill's ID contains its Side as the venue sent it, and a venue may
- * amend a short sale as a plain sale, so an amendment has one candidate command per Side code of its direction.
+ * Finds the originals of one batch of copies and amendments. A fill's ID contains its Side as the venue sent it, and a
+ * venue may resend or amend a short sale as a plain sale, so such a report has candidate commands for each Side code of
+ * its direction.
  */
 final class OriginalResolver {
+    private static final Logger LOG = LoggerFactory.getLogger(OriginalResolver.class);
     private static final int MAX_CONCURRENT_LOOKUPS = 128;
 
     private final Cluster cluster;
     private final Map<FillId, CompletableFuture<Optional<Command>>> lookups = new HashMap<>();
+    private final Queue<CompletableFuture<Optional<Command>>> recentLookups = new ArrayDeque<>();
 
     OriginalResolver(Cluster cluster) {
         this.cluster = cluster;
     }
 
-    /** Returns {@code command}, or its first member, if that is an amendment. */
-    static @Nullable Amendment findAmendment(Command command) {
-        return getFirstBooking(command) instanceof Amendment amendment ? amendment : null;
-    }
-
-    /** Returns, for each amendment, the candidate whose original exists, or else the first. */
-    List<Command> selectCommands(List<List<Command>> amendments, List<Command> batchFills) {
-        Stream.concat(batchFills.stream(), amendments.stream().map(candidates -> candidates.get(0)))
-                .forEach(command -> lookups.put(
-                        getFirstBooking(command).id(), CompletableFuture.completedFuture(Optional.of(command))));
-        List<Command> commands = new ArrayList<>();
-        for (int start = 0; start < amendments.size(); start += MAX_CONCURRENT_LOOKUPS) {
-            List<List<Command>> window =
-                    amendments.subList(start, Math.min(start + MAX_CONCURRENT_LOOKUPS, amendments.size()));
-            for (List<Command> candidates : window) {
-                if (candidates.size() > 1) {
-                    lookups.computeIfAbsent(getOriginalId(candidates.get(0)), cluster::findBooking);
+    /** Returns one of the candidates of each report: the first, unless the cluster or the batch has another's original. */
+    List<Command> selectCommands(List<List<Command>> reports) {
+        List<Command> commands = new ArrayList<>(reports.size());
+        reports.forEach(candidates -> commands.add(candidates.get(0)));
+        if (reports.stream().allMatch(candidates -> candidates.size() == 1)) {
+            return commands;
+        }
+        reports.stream()
+                .filter(candidates -> candidates.size() == 1)
+                .forEach(candidates -> addCommand(candidates.get(0)));
+        reports.stream().filter(candidates -> candidates.size() > 1).forEach(this::startLookups);
+        for (boolean selectsAmendments : List.of(false, true)) {
+            for (int index = 0; index < reports.size(); index++) {
+                List<Command> candidates = reports.get(index);
+                if (candidates.size() > 1 && selectsAmendments == (findAmendment(candidates.get(0)) != null)) {
+                    commands.set(index, selectsAmendments ? selectAmendment(candidates) : selectFill(candidates));
+                    addCommand(commands.get(index));
                 }
             }
-            window.forEach(candidates -> commands.add(selectCommand(candidates)));
         }
         return commands;
     }
 
-    boolean hasOriginal(Command amendment) {
-        return Futures.awaitResult(lookups.computeIfAbsent(getOriginalId(amendment), cluster::findBooking))
-                .isPresent();
+    /** Returns false if {@code command} is an amendment of an unknown booking. */
+    boolean hasOriginal(Command command) {
+        Amendment amendment = findAmendment(command);
+        return amendment == null || findBooking(amendment.originalId()).isPresent();
     }
 
-    private Command selectCommand(List<Command> candidates) {
+    private void startLookups(List<Command> candidates) {
+        Amendment amendment = findAmendment(candidates.get(0));
+        if (amendment == null) {
+            candidates.forEach(candidate -> startLookup(getId(candidate)));
+        } else {
+            startLookup(amendment.originalId());
+        }
+    }
+
+    private Command selectFill(List<Command> candidates) {
+        return candidates.stream()
+                .filter(candidate -> findBooking(getId(candidate)).isPresent())
+                .findFirst()
+                .orElse(candidates.get(0));
+    }
+
+    /** An amendment that preceded its fill may be pending for the wrong Side, and then needs a second identity. */
+    private Command selectAmendment(List<Command> candidates) {
         Command stated = candidates.get(0);
-        if (candidates.size() == 1 || hasOriginal(stated)) {
+        if (reachesFill(stated)) {
             return stated;
         }
-        return candidates.stream().filter(this::hasOriginal).findFirst().orElse(stated);
+        Command selected = candidates.stream()
+                .filter(candidate -> reachesFill(candidate) && isIdAvailable(candidate))
+                .findFirst()
+                .or(() -> candidates.stream()
+                        .filter(candidate -> hasOriginal(candidate) && isIdAvailable(candidate))
+                        .findFirst())
+                .orElse(stated);
+        if (!getId(selected).equals(getId(stated))) {
+            LOG.warn(
+                    "booking amendment {} as {}, with the Side of its fill; remove the former with ruthven pending dismiss",
+                    getId(stated),
+                    getId(selected));
+        }
+        return selected;
     }
 
-    private static FillId getOriginalId(Command amendment) {
-        return ((Amendment) getFirstBooking(amendment)).originalId();
+    private boolean reachesFill(Command command) {
+        Set<FillId> visitedIds = new HashSet<>();
+        Amendment amendment = findAmendment(command);
+        while (amendment != null) {
+            Optional<Command> original = findBooking(amendment.originalId());
+            if (original.isEmpty() || !visitedIds.add(amendment.originalId())) {
+                return false;
+            }
+            amendment = findAmendment(original.get());
+        }
+        return true;
+    }
+
+    private boolean isIdAvailable(Command command) {
+        return findBooking(getId(command))
+                .map(booked -> getFirstBooking(booked).hasSameContents(getFirstBooking(command)))
+                .orElse(true);
+    }
+
+    private void addCommand(Command command) {
+        lookups.put(getId(command), CompletableFuture.completedFuture(Optional.of(command)));
+    }
+
+    private Optional<Command> findBooking(FillId id) {
+        return Futures.awaitResult(lookups.computeIfAbsent(id, cluster::findBooking));
+    }
+
+    private void startLookup(FillId id) {
+        if (recentLookups.size() == MAX_CONCURRENT_LOOKUPS) {
+            Futures.awaitResult(recentLookups.remove());
+        }
+        recentLookups.add(lookups.computeIfAbsent(id, cluster::findBooking));
+    }
+
+    /** Returns {@code command}, or its first member, if that is an amendment. */
+    private static @Nullable Amendment findAmendment(Command command) {
+        return getFirstBooking(command) instanceof Amendment amendment ? amendment : null;
+    }
+
+    private static FillId getId(Command command) {
+        return getFirstBooking(command).id();
     }
 
     private static Booking getFirstBooking(Command command) {

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,22 +36,29 @@ final class ReportBooker {
     private final GatewaySettings settings;
     private final Cluster cluster;
     private final NameCache names;
+    private final IdentityGuard identityGuard;
+    private final ExchangeRegistry exchanges;
     private final AtomicLong appliedCount = new AtomicLong();
     private final AtomicLong duplicateCount = new AtomicLong();
     private final AtomicLong skippedCount = new AtomicLong();
     private final AtomicLong unbookedCount = new AtomicLong();
     private final AtomicLong cancelledCount = new AtomicLong();
-    private volatile boolean retriesEnabled = true;
+    private volatile boolean isReplay;
+
+    /** The highest state machine version whose commands the cluster has accepted. */
+    private int acceptedVersion = 1;
 
     ReportBooker(GatewaySettings settings, Cluster cluster, NameCache names) {
         this.settings = settings;
         this.cluster = cluster;
         this.names = names;
+        identityGuard = new IdentityGuard(settings, cluster);
+        exchanges = new ExchangeRegistry(settings);
     }
 
-    /** Makes every later wait end with an exception once the client's timeout has passed. */
-    void disableRetries() {
-        retriesEnabled = false;
+    /** Looks for booked copies of every report, and ends each wait with an exception after the client's timeout. */
+    void enableReplayMode() {
+        isReplay = true;
     }
 
     ReportCounts getCounts() {
@@ -63,79 +70,83 @@ final class ReportBooker {
         return cancelledCount.get();
     }
 
-    /** Books fills before amendments, whose originals are looked up. Positions do not depend on that order. */
+    /** Books the reports in their order, so that no cut has a fill's replacement without its cancel. */
     Remainder bookReports(List<String> messages) {
-        synchronizeNames();
+        retryRequest("cannot read the reference data", () -> {
+            names.synchronizeNames();
+            return true;
+        });
         Remainder remainder = new Remainder(new ArrayList<>(), new ArrayList<>());
-        List<Submission> submissions = new ArrayList<>(messages.size());
-        List<MappedReport> amendments = new ArrayList<>();
-        List<StoredReport> unmapped = mapReports(messages, submissions, amendments);
-        if (!unmapped.isEmpty()) {
+        List<MappedReport> reports = mapReports(messages, remainder.unbooked());
+        if (!remainder.unbooked().isEmpty() && names.reloadNames()) {
             // A map file may have gained their names since the last load.
-            names.reloadNames();
-            remainder.unbooked().addAll(mapReports(GatewayStore.listMessages(unmapped), submissions, amendments));
+            remainder.unbooked().clear();
+            reports = mapReports(messages, remainder.unbooked());
+        }
+        skippedCount.addAndGet(
+                messages.size() - (long) reports.size() - remainder.unbooked().size());
+        exchanges.persistChanges();
+        List<List<Command>> candidates =
+                reports.stream().map(MappedReport::candidates).toList();
+        List<Command> commands = retryRequest(
+                "cannot look up the originals of copies and amendments",
+                () -> new OriginalResolver(cluster).selectCommands(candidates));
+        List<Submission> submissions = new ArrayList<>(commands.size());
+        for (int index = 0; index < commands.size(); index++) {
+            submissions.add(submitCommand(reports.get(index).message(), commands.get(index)));
+            // A command that the cluster's version lacks is submitted again in an older form, before any later one.
+            if (commands.get(index).getMinVersion() > acceptedVersion) {
+                awaitResults(submissions, remainder);
+                submissions.clear();
+            }
         }
         awaitResults(submissions, remainder);
-        if (!amendments.isEmpty()) {
-            awaitResults(submitAmendments(amendments, submissions), remainder);
-        }
         unbookedCount.addAndGet(
                 remainder.unbooked().size() + (long) remainder.pending().size());
         return remainder;
     }
 
-    private void synchronizeNames() {
+    /** Submits a pending amendment once its original exists, and returns whether it has taken effect. Thread-safe. */
+    boolean tryResolveAmendment(String message) {
+        List<MappedReport> reports = mapReports(List.of(message), new ArrayList<>());
+        if (reports.isEmpty()) {
+            return false;
+        }
+        OriginalResolver resolver = new OriginalResolver(cluster);
+        Command command =
+                resolver.selectCommands(List.of(reports.get(0).candidates())).get(0);
+        if (!resolver.hasOriginal(command)) {
+            return false;
+        }
+        Result result = resubmitOlderForms(command, Futures.awaitResult(cluster.submit(command)));
+        return result.isSuccess() && result.reason() != Reason.PENDING;
+    }
+
+    private <T> T retryRequest(String problem, Supplier<T> request) {
         while (true) {
             try {
-                names.synchronizeNames();
-                return;
+                return request.get();
             } catch (RequestFailedException e) {
-                awaitRetry(
-                        "cannot read the reference data: " + e.getMessage(), e.getCode() != ErrorCode.HISTORY_CONFLICT);
+                awaitRetry(problem + ": " + e.getMessage(), e.getCode() != ErrorCode.HISTORY_CONFLICT);
             }
         }
     }
 
-    /** Submits the fills, collects the amendments and returns the reports that cannot be mapped. */
-    private List<StoredReport> mapReports(
-            List<String> messages, List<Submission> submissions, List<MappedReport> amendments) {
-        ReportMapper mapper = new ReportMapper(settings, names.getNames());
-        List<StoredReport> unmapped = new ArrayList<>();
+    /** Returns the reports that change a position, and adds those that cannot be mapped to {@code unmapped}. */
+    private List<MappedReport> mapReports(List<String> messages, List<StoredReport> unmapped) {
+        ReportMapper mapper = new ReportMapper(settings, names.getNames(), exchanges);
+        List<MappedReport> reports = new ArrayList<>(messages.size());
         for (String message : messages) {
             try {
-                List<Command> candidates = mapper.mapReport(message);
-                if (candidates.isEmpty()) {
-                    skippedCount.incrementAndGet();
-                } else if (OriginalResolver.findAmendment(candidates.get(0)) == null) {
-                    submissions.add(submitCommand(message, candidates.get(0)));
-                } else {
-                    amendments.add(new MappedReport(message, candidates));
+                List<Command> candidates = mapper.mapReport(message, isReplay);
+                if (!candidates.isEmpty()) {
+                    reports.add(new MappedReport(message, candidates));
                 }
             } catch (UnbookableReportException e) {
                 unmapped.add(new StoredReport(message, String.valueOf(e.getMessage())));
             }
         }
-        return unmapped;
-    }
-
-    private List<Submission> submitAmendments(List<MappedReport> amendments, List<Submission> fills) {
-        List<List<Command>> candidates =
-                amendments.stream().map(MappedReport::candidates).toList();
-        while (true) {
-            try {
-                List<Command> commands = new OriginalResolver(cluster)
-                        .selectCommands(
-                                candidates,
-                                fills.stream().map(Submission::command).toList());
-                return IntStream.range(0, commands.size())
-                        .mapToObj(index -> submitCommand(amendments.get(index).message(), commands.get(index)))
-                        .toList();
-            } catch (RequestFailedException e) {
-                awaitRetry(
-                        "cannot look up the originals of amendments: " + e.getMessage(),
-                        e.getCode() != ErrorCode.HISTORY_CONFLICT);
-            }
-        }
+        return reports;
     }
 
     private Submission submitCommand(String message, Command command) {
@@ -164,10 +175,12 @@ final class ReportBooker {
     /** Returns false if a retry can still decide the outcome. */
     private boolean tryCountResult(Submission submission, Remainder remainder) {
         Result result = Futures.awaitResult(submission.result());
-        if (result.status() == Status.REJECTED
-                && VERSION_REASONS.contains(result.reason())
-                && submission.command().getMinVersion() > 1) {
-            result = Futures.awaitResult(cluster.submit(convertToVersion1(submission.command())));
+        if (result.isSuccess()) {
+            acceptedVersion = Math.max(acceptedVersion, submission.command().getMinVersion());
+        }
+        result = resubmitOlderForms(submission.command(), result);
+        if (result.isSuccess()) {
+            identityGuard.recordSettings();
         }
         if (result.status() == Status.UNKNOWN && result.reason() != Reason.DATE_CLOSED) {
             return false;
@@ -188,8 +201,17 @@ final class ReportBooker {
         return true;
     }
 
+    /** Returns {@code result}, unless it shows that the cluster's version lacks {@code command}. */
+    private Result resubmitOlderForms(Command command, Result result) {
+        return result.status() == Status.REJECTED
+                        && VERSION_REASONS.contains(result.reason())
+                        && command.getMinVersion() > 1
+                ? Futures.awaitResult(cluster.submit(convertToVersion1(command)))
+                : result;
+    }
+
     private void awaitRetry(String problem, boolean isRetriable) {
-        if (!retriesEnabled || !isRetriable) {
+        if (isReplay || !isRetriable) {
             throw new IllegalStateException(problem);
         }
         LOG.warn("{}; retrying", problem);

@@ -15,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quickfix.MessageUtils;
 import quickfix.field.MsgType;
+import quickfix.field.Text;
 
 /**
  * Takes reports off the connection, between QuickFIX/J's decoder and its session layer, which discards messages on gap
@@ -52,7 +53,13 @@ final class ReportFilter extends IoFilterAdapter {
             if (isReport) {
                 connection.addReport(new ReceivedReport(header.sequenceNumber(), message));
             }
-            next.messageReceived(session, isReport ? header.text() : message);
+            if (header.messageType().equals(MsgType.REJECT)) {
+                // The session layer does not queue a Reject behind a missing number, and would request it again.
+                LOG.warn("the venue rejected a message: {}", MessageUtils.getStringField(message, Text.FIELD));
+                next.messageReceived(session, header.text().replace("\00135=3\001", "\00135=0\001"));
+            } else {
+                next.messageReceived(session, isReport ? header.text() : message);
+            }
         } else if (header.messageType().equals(MsgType.LOGOUT)) {
             // Its text says why the venue refused the gateway's Logon.
             next.messageReceived(session, message);

@@ -8,6 +8,7 @@ import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.Trade;
 import java.math.BigDecimal;
@@ -72,27 +73,35 @@ final class ReportMapper {
      * @param terms the instrument, quantity and price: {@code body} itself, or one of its legs
      * @param legNumber from 1, or 0 for the report itself
      */
-    private record TradeFields(FieldList body, FieldList terms, int legNumber) {
+    private record TradeFields(FieldList body, FieldList terms, int legNumber, LocalDate tradeDate) {
         boolean isLeg() {
             return legNumber > 0;
         }
     }
 
+    /** The Side codes in the ID of a booking and in that of its original. */
+    private record IdSides(String own, String original) {}
+
     private final GatewaySettings settings;
     private final NameDirectory names;
+    private final ExchangeRegistry exchanges;
+    private final ReportChecks checks;
 
-    ReportMapper(GatewaySettings settings, NameDirectory names) {
+    ReportMapper(GatewaySettings settings, NameDirectory names, ExchangeRegistry exchanges) {
         this.settings = settings;
         this.names = names;
+        this.exchanges = exchanges;
+        checks = new ReportChecks(settings.ignoredTags);
     }
 
     /**
-     * Returns no command if the report changes no position, one for a fill, and the candidates of {@link OriginalResolver}
-     * for an amendment, the one with the report's own Side first.
+     * Returns no command if the report changes no position, or else the candidates of {@link OriginalResolver}, the one
+     * with the report's own Side first.
      *
+     * @param isDelayed whether a copy of the report may have been booked since it arrived
      * @throws UnbookableReportException if the report cannot be mapped
      */
-    List<Command> mapReport(String message) {
+    List<Command> mapReport(String message, boolean isDelayed) {
         FieldList body = FieldList.parse(message);
         if (settings.validatesChecksum
                 && body.getDecimal(Tags.CHECK_SUM).intValue() != MessageUtils.checksum(message)) {
@@ -100,8 +109,10 @@ final class ReportMapper {
         }
         checkCompId(body, Tags.SENDER_COMP_ID, settings.sessionId.getTargetCompID());
         checkCompId(body, Tags.TARGET_COMP_ID, settings.sessionId.getSenderCompID());
+        boolean mayBeBooked = isDelayed || isCopy(body);
         if (body.getText(Tags.MSG_TYPE).equals(XML_MESSAGE)) {
             body = unwrapMessage(body);
+            mayBeBooked |= isCopy(body);
         }
         String messageType = body.getText(Tags.MSG_TYPE);
         if (INFORMATIONAL_TYPES.contains(messageType)) {
@@ -111,7 +122,7 @@ final class ReportMapper {
             throw new UnbookableReportException("message type \"" + messageType + "\" is not supported");
         }
         try {
-            return mapExecutionReport(body);
+            return mapExecutionReport(body, mayBeBooked);
         } catch (InvalidCommandException e) {
             throw new UnbookableReportException(String.valueOf(e.getMessage()));
         }
@@ -124,6 +135,11 @@ final class ReportMapper {
         }
     }
 
+    private static boolean isCopy(FieldList message) {
+        return message.findText(Tags.POSS_DUP_FLAG).equals("Y")
+                || message.findText(Tags.POSS_RESEND).equals("Y");
+    }
+
     private static FieldList unwrapMessage(FieldList wrapper) {
         String data = wrapper.getText(Tags.XML_DATA);
         if (!data.startsWith(WRAPPER_START)
@@ -133,9 +149,10 @@ final class ReportMapper {
         return FieldList.parse(data.substring(WRAPPER_START.length(), data.length() - WRAPPER_END.length()));
     }
 
-    private List<Command> mapExecutionReport(FieldList body) {
+    private List<Command> mapExecutionReport(FieldList body, boolean mayBeBooked) {
         Action action = selectAction(body);
         if (action == Action.NONE) {
+            checks.checkOrderEvent(body);
             return List.of();
         }
         String reportingType = body.findText(Tags.MULTI_LEG_REPORTING_TYPE);
@@ -153,39 +170,62 @@ final class ReportMapper {
                     "needs the setting RuthvenMultileg");
         }
         if (isSpread && isLeg != (settings.multilegMode == MultilegMode.LEGS)) {
+            if (action != Action.FILL) {
+                // FIX does not link the two forms, so nothing shows that the venue amends the booked one too.
+                throw new UnbookableReportException("amends the " + (isLeg ? "leg" : "summary")
+                        + " form of a spread, which is not booked; dismiss it once the booked form is amended");
+            }
             return List.of();
         }
+        if (action == Action.FILL) {
+            checks.checkFill(body, isSpread);
+        }
         boolean isGroup = isSpread && settings.multilegMode == MultilegMode.GROUP;
+        LocalDate tradeDate = getTradeDate(body);
         List<Command> candidates = new ArrayList<>(1);
-        for (String originalSide : listOriginalSides(action, body)) {
+        for (IdSides sides : listIdSides(action, body, mayBeBooked)) {
             candidates.add(
                     isGroup
-                            ? mapLegs(action, body, originalSide)
-                            : createTrade(action, new TradeFields(body, body, 0), originalSide));
+                            ? mapLegs(action, body, tradeDate, sides)
+                            : createTrade(action, new TradeFields(body, body, 0, tradeDate), sides));
         }
         return candidates;
     }
 
-    private List<String> listOriginalSides(Action action, FieldList body) {
+    private List<IdSides> listIdSides(Action action, FieldList body, boolean mayBeBooked) {
         String side = body.findText(Tags.SIDE);
         List<String> sides = BUY_SIDES.contains(side) ? BUY_SIDES : SELL_SIDES;
-        if (action == Action.FILL || !settings.fillIdTags.contains(Tags.SIDE) || !sides.contains(side)) {
-            return List.of(side);
+        IdSides stated = new IdSides(side, side);
+        if ((action == Action.FILL && !mayBeBooked)
+                || !settings.fillIdTags.contains(Tags.SIDE)
+                || !sides.contains(side)) {
+            return List.of(stated);
         }
-        return Stream.concat(Stream.of(side), sides.stream()).distinct().toList();
+        List<IdSides> candidates = new ArrayList<>(List.of(stated));
+        if (action != Action.FILL) {
+            sides.forEach(other -> candidates.add(new IdSides(side, other)));
+        }
+        sides.forEach(other -> candidates.add(new IdSides(other, other)));
+        return candidates.stream().distinct().toList();
     }
 
-    private Group mapLegs(Action action, FieldList body, String originalSide) {
+    private Group mapLegs(Action action, FieldList body, LocalDate tradeDate, IdSides sides) {
         List<Trade> trades = new ArrayList<>();
         for (FieldList leg : body.getGroup(Tags.NO_LEGS, Tags.LEG_SYMBOL)) {
-            trades.add(createTrade(action, new TradeFields(body, leg, trades.size() + 1), originalSide));
+            trades.add(createTrade(action, new TradeFields(body, leg, trades.size() + 1, tradeDate), sides));
         }
         return new Group(trades);
     }
 
     /** FIX 4.2 amends through ExecTransType, which overrides ExecType; FIX 4.4 has ExecType only. */
     private static Action selectAction(FieldList body) {
-        return switch (body.findText(Tags.EXEC_TRANS_TYPE)) {
+        String transactionType = body.findText(Tags.EXEC_TRANS_TYPE);
+        String executionType = body.findText(Tags.EXEC_TYPE);
+        if ((transactionType.equals("1") && executionType.equals("G"))
+                || (transactionType.equals("2") && executionType.equals("H"))) {
+            throw body.createError(Tags.EXEC_TYPE, "contradicts ExecTransType " + transactionType);
+        }
+        return switch (transactionType) {
             case "", "0" ->
                 switch (body.getText(Tags.EXEC_TYPE)) {
                     case "1", "2", "F" -> Action.FILL;
@@ -201,24 +241,25 @@ final class ReportMapper {
         };
     }
 
-    private Trade createTrade(Action action, TradeFields trade, String originalSide) {
+    private Trade createTrade(Action action, TradeFields trade, IdSides sides) {
         FieldList body = trade.body();
-        LocalDate tradeDate = getTradeDate(body);
+        LocalDate tradeDate = trade.tradeDate();
         // Nothing refers to a cancel, whose shortened ExecID could equal its original's.
         String executionId =
                 action == Action.CANCEL ? body.getText(Tags.EXEC_ID) : shortenId(body.getText(Tags.EXEC_ID));
-        FillId id = createId(trade, tradeDate, executionId, body.findText(Tags.SIDE));
+        FillId id = createId(trade, tradeDate, executionId, sides.own());
         if (action == Action.FILL) {
             return new Fill(id, createExecution(trade));
         }
         boolean isDateAssumed = !body.hasTag(settings.originalTradeDateTag);
         LocalDate originalDate = isDateAssumed ? tradeDate : body.getDate(settings.originalTradeDateTag);
-        FillId originalId = createId(trade, originalDate, shortenId(body.getText(Tags.EXEC_REF_ID)), originalSide);
+        FillId originalId = createId(trade, originalDate, shortenId(body.getText(Tags.EXEC_REF_ID)), sides.original());
         if (action == Action.CORRECT) {
             return new Correction(id, originalId, createExecution(trade), isDateAssumed);
         }
         int accountId = body.hasTag(settings.accountTag) ? names.getAccountId(body, settings.accountTag) : 0;
-        int instrumentId = trade.terms().hasTag(getKey(trade).symbolTag()) ? getInstrumentId(trade) : 0;
+        int instrumentId =
+                trade.terms().hasTag(getKey(trade).symbolTag()) ? getInstrumentId(trade, selectKey(trade, false)) : 0;
         return new Cancel(id, originalId, accountId, instrumentId, isDateAssumed);
     }
 
@@ -252,14 +293,53 @@ final class ReportMapper {
         return trade.isLeg() ? settings.legKey : settings.instrumentKey;
     }
 
-    private int getInstrumentId(TradeFields trade) {
-        return names.getInstrumentId(trade.terms(), getKey(trade), trade.isLeg());
+    /** The exchange is part of the key if the names have it, or if an execution shows the key on a second exchange. */
+    private String selectKey(TradeFields trade, boolean isExecution) {
+        FieldList terms = trade.terms();
+        String key = getKey(trade).formatKey(terms, trade.isLeg(), trade.tradeDate());
+        String exchange = getKey(trade).findConditionalValue(terms, Tags.SECURITY_EXCHANGE, trade.isLeg());
+        if (exchange.isEmpty()) {
+            return key;
+        }
+        String exchangeKey = key + InstrumentKey.formatQualifier(Tags.SECURITY_EXCHANGE, exchange);
+        if (names.instrumentIds().containsKey(exchangeKey)) {
+            return exchangeKey;
+        }
+        // One option series trades on many exchanges.
+        boolean isOption = terms.findText(InstrumentKey.getSourceTag(Tags.SECURITY_TYPE, trade.isLeg()))
+                .equals("OPT");
+        if (isExecution && !isOption && names.instrumentIds().containsKey(key)) {
+            String firstExchange = exchanges.registerExchange(key, exchange);
+            if (!firstExchange.equals(exchange)) {
+                throw ReportChecks.createError(
+                        terms,
+                        InstrumentKey.getSourceTag(Tags.SECURITY_EXCHANGE, trade.isLeg()),
+                        "is not " + firstExchange + ", the exchange of earlier reports; add \"" + exchangeKey
+                                + "\" to RuthvenSymbolMap");
+            }
+        }
+        return key;
+    }
+
+    private int getInstrumentId(TradeFields trade, String key) {
+        FieldList terms = trade.terms();
+        int id = names.getInstrumentId(terms, getKey(trade).symbolTag(), key);
+        if (!trade.isLeg() && getKey(trade).conditionalTags().contains(Tags.SECURITY_ID)) {
+            // The SecurityID of a derivative may repeat its Symbol, which names the underlying.
+            String securityId = terms.findText(Tags.SECURITY_ID);
+            int otherId = names.instrumentIds().getOrDefault(securityId, id);
+            if (otherId > 0 && otherId != id && !securityId.equals(terms.findText(Tags.SYMBOL))) {
+                throw ReportChecks.createError(terms, Tags.SECURITY_ID, "names another instrument than " + key);
+            }
+        }
+        return id;
     }
 
     private Execution createExecution(TradeFields trade) {
         FieldList body = trade.body();
         FieldList terms = trade.terms();
-        int instrumentId = getInstrumentId(trade);
+        String key = selectKey(trade, true);
+        int instrumentId = getInstrumentId(trade, key);
         if (settings.checksCurrency) {
             names.checkCurrency(
                     terms,
@@ -272,7 +352,12 @@ final class ReportMapper {
         }
         BigDecimal quantity =
                 trade.isLeg() ? getLegQuantity(body, terms) : getSignedQuantity(body, Tags.SIDE, Tags.LAST_QTY);
-        BigDecimal price = getPrice(trade);
+        Optional<BigDecimal> factor = Optional.ofNullable(names.priceFactors().get(key));
+        BigDecimal price = getPrice(trade, factor);
+        Instrument instrument = names.instruments().get(instrumentId);
+        if (instrument != null) {
+            checks.checkUnits(terms, trade.isLeg(), instrument, factor.orElse(BigDecimal.ONE));
+        }
         Instant time = body.hasTag(Tags.TRANSACT_TIME) ? body.getTimestamp(Tags.TRANSACT_TIME) : Instant.EPOCH;
         return new Execution(
                 names.getAccountId(body, settings.accountTag),
@@ -282,13 +367,12 @@ final class ReportMapper {
                 EpochMicros.fromInstant(time));
     }
 
-    private BigDecimal getPrice(TradeFields trade) {
+    private BigDecimal getPrice(TradeFields trade, Optional<BigDecimal> factor) {
         FieldList body = trade.body();
         FieldList terms = trade.terms();
         if (!PRICE_TYPES.contains(body.findText(Tags.PRICE_TYPE))) {
             throw body.createError(Tags.PRICE_TYPE, "is neither a price per unit nor a percentage");
         }
-        Optional<BigDecimal> factor = names.findPriceFactor(terms, getKey(trade), trade.isLeg());
         int factorTag = trade.isLeg() ? Tags.LEG_FACTOR : Tags.FACTOR;
         if (factor.isEmpty() && differsFrom(terms, factorTag, BigDecimal.ONE)) {
             throw terms.createError(

@@ -8,6 +8,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.util.List;
 import java.util.Properties;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quickfix.Acceptor;
 import quickfix.ConfigError;
@@ -24,6 +25,10 @@ record TransportSecurity(GatewaySettings settings) {
     static final List<String> STORE_KEYS =
             List.of(SSLSupport.SETTING_KEY_STORE_NAME, SSLSupport.SETTING_TRUST_STORE_NAME);
 
+    /** Another name is looked up for each connection, so its address at the start proves nothing. */
+    private static final Pattern LOOPBACK_NAME =
+            Pattern.compile("(?i)localhost|127(\\.\\d{1,3}){3}|\\[?(::1|(0{1,4}:){7}0{0,3}1)]?");
+
     void secureSession() throws ConfigError {
         if (settings.isAcceptor) {
             secureAcceptor();
@@ -38,12 +43,25 @@ record TransportSecurity(GatewaySettings settings) {
         }
     }
 
-    /** Refuses a key store or trust store that QuickFIX/J could not load. */
-    void checkStores() throws ConfigError {
+    /** Refuses plaintext off loopback, and a key store or trust store that QuickFIX/J could not load. */
+    void checkTransport() throws ConfigError {
         if (isEnabled(SSLSupport.SETTING_USE_SSL)) {
             SSLConfig config = SSLSupport.getSslConfig(settings.sessionSettings, settings.sessionId);
             checkStore(SSLSupport.SETTING_KEY_STORE_NAME, config.getKeyStorePassword());
             checkStore(SSLSupport.SETTING_TRUST_STORE_NAME, config.getTrustStorePassword());
+        } else if (!settings.isAcceptor && !settings.allowsPlaintext) {
+            requireLoopbackHosts();
+        }
+    }
+
+    private void requireLoopbackHosts() throws ConfigError {
+        for (String key : getProperties().stringPropertyNames()) {
+            boolean isHost =
+                    key.startsWith(Initiator.SETTING_SOCKET_CONNECT_HOST) || key.equals(Initiator.SETTING_PROXY_HOST);
+            if (isHost && !LOOPBACK_NAME.matcher(getSetting(key).strip()).matches()) {
+                throw settings.createError(key + "=" + getSetting(key) + " is off loopback and requires TLS; set "
+                        + SSLSupport.SETTING_USE_SSL + "=Y, or RuthvenAllowPlaintext=Y on a private line");
+            }
         }
     }
 

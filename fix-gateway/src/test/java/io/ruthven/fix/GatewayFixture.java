@@ -103,6 +103,11 @@ final class GatewayFixture implements Cluster {
     }
 
     @Override
+    public boolean hasOpenTradeDate(int source) {
+        return true;
+    }
+
+    @Override
     public long fetchReferencePosition() {
         return 1;
     }

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -22,6 +24,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -138,6 +141,26 @@ class GatewayStoreTest {
                             .results())
                     .isNotEmpty()
                     .allSatisfy(name -> assertThat(text).contains("\n" + name.group()));
+        }
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void stalledRequestDoesNotBlockTheMetricsAndTimesOut(@TempDir Path directory) throws Exception {
+        int port = GatewayFixture.findFreePort();
+        GatewayMetrics metrics = new GatewayMetrics(
+                GatewayFixture.loadSettings(directory, "RuthvenMetricsPort=" + port),
+                store,
+                new ReportBooker(settings, cluster, new NameCache(settings, cluster)),
+                () -> true);
+        try (metrics;
+                Socket stalled = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            stalled.getOutputStream().write("GET /metrics HTTP/1.1\r\n".getBytes(StandardCharsets.UTF_8));
+            try (InputStream response =
+                    URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
+                assertThat(response).asString(StandardCharsets.UTF_8).contains("ruthven_fix_gaps");
+            }
+            assertThat(stalled.getInputStream().read()).isEqualTo(-1);
         }
     }
 

@@ -35,11 +35,7 @@ class MissedReportTest {
             for (int count = 0; count < 3; count++) {
                 assertThat(List.of(venue.readField(7), venue.readField(16))).containsExactly("1", "3");
             }
-            // The session layer does not queue an early Reject, so it requests number 5 after the skip.
-            venue.sendMessage("0", 7, "");
-            assertThat(venue.readField(7)).isEqualTo("5");
-            venue.sendMessage("4", 5, "43=Y|123=Y|36=6|");
-            venue.awaitDelivery(8);
+            venue.awaitDelivery(7);
         }
         assertThat(listGaps()).hasSize(2).last().asString().contains("messages 1 to 3", "no longer requested");
     }

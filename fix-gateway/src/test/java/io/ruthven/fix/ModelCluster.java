@@ -16,10 +16,12 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A cluster in memory that books each identity once, and that a test can stop or restore. */
 final class ModelCluster implements Cluster {
     final Map<FillId, Booking> bookings = new ConcurrentHashMap<>();
+    final List<String> appliedIds = new CopyOnWriteArrayList<>();
     volatile List<Instrument> instruments = new GatewayFixture().fetchInstruments();
     volatile boolean isAvailable = true;
     volatile int version = 2;
@@ -30,6 +32,11 @@ final class ModelCluster implements Cluster {
     /** A client keeps the cluster ID of its first contact. */
     void replaceClient() {
         pinnedClusterId = clusterId;
+    }
+
+    void adoptHistory(HistoryToken history) {
+        clusterId = history.clusterId();
+        replaceClient();
     }
 
     void restoreEmptyBackup() {
@@ -59,6 +66,11 @@ final class ModelCluster implements Cluster {
     }
 
     @Override
+    public boolean hasOpenTradeDate(int source) {
+        return !bookings.isEmpty();
+    }
+
+    @Override
     public long fetchReferencePosition() {
         return version == 1 ? UNKNOWN_POSITION : instruments.hashCode();
     }
@@ -80,6 +92,9 @@ final class ModelCluster implements Cluster {
         Booking first = bookings.putIfAbsent(booking.id(), booking);
         if (first != null && !first.hasSameContents(booking)) {
             return Result.ofConflict(1);
+        }
+        if (first == null) {
+            appliedIds.add(booking.id().text());
         }
         boolean isPending = booking instanceof Amendment amendment && !bookings.containsKey(amendment.originalId());
         return new Result(

@@ -47,8 +47,14 @@ class ReportMapperTest {
             assertThat(mapReport("17=E2|19=E1|" + type + PURCHASE))
                     .isEqualTo(new Correction(createId("E2:1"), createId("E1:1"), EXECUTION, true));
         }
-        for (String type : List.of("20=3|150=2|", "150=I|", "150=0|", "150=4|")) {
+        for (String type : List.of("20=3|150=2|", "150=I|")) {
             assertThat(mapReport("17=E1|" + type + PURCHASE)).isNull();
+        }
+        for (String type : List.of("150=0|", "150=4|")) {
+            assertThat(mapReport("17=E1|" + type + PURCHASE.replace("32=100", "32=0")))
+                    .isNull();
+            assertThat(mapReport("17=E1|" + type + PURCHASE, "RuthvenIgnoredTags=32"))
+                    .isNull();
         }
     }
 
@@ -230,8 +236,11 @@ class ReportMapperTest {
 
     private Command mapMessage(String fields, String... settingLines) throws Exception {
         GatewaySettings settings = GatewayFixture.loadSettings(directory, settingLines);
-        return new ReportMapper(settings, new NameCache(settings, new GatewayFixture()).getNames())
-                .mapReport(GatewayFixture.frameMessage(fields)).stream()
+        return new ReportMapper(
+                        settings,
+                        new NameCache(settings, new GatewayFixture()).getNames(),
+                        new ExchangeRegistry(settings))
+                .mapReport(GatewayFixture.frameMessage(fields), false).stream()
                         .findFirst()
                         .orElse(null);
     }

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Logons over TLS. The venue sends its own in one write with the end of the handshake, which TLS 1.3 allows. */
 @Timeout(120)
@@ -98,6 +99,20 @@ class TlsSessionTest {
                 directory, GatewayFixture.findFreePort(), "SocketUseSSL=Y", "SocketTrustStore=missing.p12");
         assertThatThrownBy(new FixGateway(settings, new GatewayFixture())::run)
                 .hasMessageContainingAll("SocketTrustStore", "missing.p12");
+    }
+
+    /** Only checks the settings, so no test connects to these hosts. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SocketConnectHost=192.0.2.1", "SocketConnectHost1=127.0.0.1.invalid", "ProxyHost=proxy.invalid"
+            })
+    void plaintextOffLoopbackNeedsASetting(String host, @TempDir Path directory) throws Exception {
+        TransportSecurity refused = new TransportSecurity(GatewayFixture.loadInitiatorSettings(directory, 1, host));
+        assertThatThrownBy(refused::checkTransport).hasMessageContainingAll(host, "RuthvenAllowPlaintext");
+        for (String line :
+                List.of(host + "\nRuthvenAllowPlaintext=Y", "SocketConnectHost=localhost", "SocketConnectHost=::1")) {
+            new TransportSecurity(GatewayFixture.loadInitiatorSettings(directory, 1, line)).checkTransport();
+        }
     }
 
     private static GatewaySettings loadSettings(Path directory, int port) throws IOException {

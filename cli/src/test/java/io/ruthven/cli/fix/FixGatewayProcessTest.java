@@ -49,7 +49,12 @@ class FixGatewayProcessTest {
         ANNOUNCED_RESET,
         UNANNOUNCED_RESET,
         VENUE_SESSION_END,
-        SHARED_SESSION_END
+        SHARED_SESSION_END,
+        REJECTED_RESEND,
+        GARBLED_REPORT,
+        RESET_WITH_EXPECTED_NUMBER,
+        MANUAL_RESET,
+        RESET_AFTER_LOGOUT
     }
 
     private enum Failure {
@@ -151,6 +156,48 @@ class FixGatewayProcessTest {
         }
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    @Timeout(300)
+    void everyReportThatIsNeverResentIsInAGap(long seed) throws Exception {
+        Random random = new Random(seed);
+        List<SessionEvent> events =
+                new ArrayList<>(EnumSet.range(SessionEvent.REJECTED_RESEND, SessionEvent.RESET_AFTER_LOGOUT));
+        Collections.shuffle(events, random);
+        try (ClusterFixture fixture = ClusterFixture.start(directory);
+                RuthvenClient client =
+                        RuthvenClient.connect(fixture.getCluster().getConfigFile());
+                Venue venue = new Venue("FIX.4.4", "initiator", getFixPort(client))) {
+            Path settings = prepareSession(fixture, "FIX.4.4", "acceptor", getFixPort(client));
+            Files.writeString(settings, "RuthvenTrustLogout=N\nRuthvenResendTimeout=1\n", StandardOpenOption.APPEND);
+            startGateway(fixture, settings, venue);
+            for (SessionEvent event : events) {
+                Failure failure = Failure.values()[random.nextInt(Failure.values().length)];
+                runRound(fixture, venue, settings, client, event, failure, random);
+                venue.rejectsResends.set(false);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void logonBeforeTheVenueOpensLosesNoReport(long seed) throws Exception {
+        Random random = new Random(seed);
+        try (ClusterFixture fixture = ClusterFixture.start(directory);
+                RuthvenClient client =
+                        RuthvenClient.connect(fixture.getCluster().getConfigFile());
+                Venue venue = new Venue("FIX.4.4", "acceptor", getFixPort(client))) {
+            Path settings = prepareSession(fixture, "FIX.4.4", "initiator", getFixPort(client));
+            venue.refusesLogons.set(true);
+            launchGateway(fixture, settings);
+            waitUntil(() -> venue.hasRefusedLogon.get() && !venue.isConnected());
+            venue.resetSequence(false);
+            sendBurst(venue, random);
+            venue.refusesLogons.set(false);
+            runRound(fixture, venue, settings, client, SessionEvent.DISCONNECT, Failure.NONE, random);
+        }
+    }
+
     private static LongStream listSeeds() {
         return LongStream.rangeClosed(1, Long.getLong("ruthven.venue.seeds", 1));
     }
@@ -164,7 +211,7 @@ class FixGatewayProcessTest {
             Failure failure,
             Random random)
             throws Exception {
-        injectFaults(fixture, venue, event, failure, random);
+        injectFaults(fixture, venue, settings, event, failure, random);
         if (!gateway.isAlive()) {
             startGateway(fixture, settings, venue);
         }
@@ -192,7 +239,8 @@ class FixGatewayProcessTest {
         startGateway(fixture, settings, venue);
     }
 
-    private void injectFaults(ClusterFixture fixture, Venue venue, SessionEvent event, Failure failure, Random random)
+    private void injectFaults(
+            ClusterFixture fixture, Venue venue, Path settings, SessionEvent event, Failure failure, Random random)
             throws Exception {
         LocalReplica leader =
                 fixture.getCluster().getReplica(fixture.getCluster().waitForLeader());
@@ -209,10 +257,34 @@ class FixGatewayProcessTest {
             case GATEWAY_CRASH, OUTAGE_AND_GATEWAY_CRASH -> killGateway();
         }
         sendBurst(venue, random);
+        venue.rejectsResends.set(event == SessionEvent.REJECTED_RESEND);
+        if (event == SessionEvent.RESET_AFTER_LOGOUT) {
+            venue.setEnabled(false);
+            waitUntil(() -> !venue.isLoggedOn());
+        }
         venue.dropConnection();
         sendBurst(venue, random);
         switch (event) {
-            case DISCONNECT -> {}
+            case DISCONNECT, REJECTED_RESEND -> {}
+            case GARBLED_REPORT -> {
+                sentReports.put(Venue.GARBLED_ID, venue.getNextSequenceNumber());
+                venue.sendReport(createFields("FIX.4.4", Venue.GARBLED_ID, 1), false);
+            }
+            case RESET_WITH_EXPECTED_NUMBER -> {
+                venue.statesExpectedNumber.set(true);
+                venue.resetSequence(false);
+            }
+            case MANUAL_RESET -> {
+                killGateway();
+                waitUntil(() -> !venue.isConnected());
+                venue.resetSequence(false);
+                fixture.runCommand("fix-gateway", "--settings", settings, "--next-inbound", 1, "--next-outbound", 1)
+                        .assertExitStatus(0);
+            }
+            case RESET_AFTER_LOGOUT -> {
+                venue.resetSequence(true);
+                venue.setEnabled(true);
+            }
             case GAP_FILL -> {
                 sentReports.put("discarded", venue.getNextSequenceNumber());
                 venue.discardReports(1);
@@ -225,7 +297,7 @@ class FixGatewayProcessTest {
             }
             case SHARED_SESSION_END -> venue.awaitSessionAfterBreak();
         }
-        if (event != SessionEvent.ANNOUNCED_RESET) {
+        if (event != SessionEvent.ANNOUNCED_RESET && event != SessionEvent.RESET_AFTER_LOGOUT) {
             sendBurst(venue, random);
         }
         paused.forEach(LocalReplica::resume);
@@ -355,8 +427,7 @@ class FixGatewayProcessTest {
         return fields;
     }
 
-    private void startGateway(ClusterFixture fixture, Path settings, Venue venue)
-            throws IOException, InterruptedException {
+    private void launchGateway(ClusterFixture fixture, Path settings) throws IOException {
         gateway = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx256m",
@@ -369,6 +440,11 @@ class FixGatewayProcessTest {
                 .redirectErrorStream(true)
                 .redirectOutput(directory.resolve("gateway.log").toFile())
                 .start();
+    }
+
+    private void startGateway(ClusterFixture fixture, Path settings, Venue venue)
+            throws IOException, InterruptedException {
+        launchGateway(fixture, settings);
         waitUntil(() -> venue.isLoggedOn() || !gateway.isAlive());
         assertThat(gateway.isAlive())
                 .as(Files.readString(directory.resolve("gateway.log")))

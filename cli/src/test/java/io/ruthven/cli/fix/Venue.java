@@ -7,13 +7,19 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import org.apache.mina.core.filterchain.IoFilterAdapter;
+import org.apache.mina.core.session.IoSession;
+import org.apache.mina.core.write.DefaultWriteRequest;
+import org.apache.mina.core.write.WriteRequest;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
-import quickfix.Connector;
 import quickfix.DefaultMessageFactory;
 import quickfix.DefaultSessionFactory;
+import quickfix.IncorrectTagValue;
 import quickfix.MemoryStoreFactory;
 import quickfix.Message;
+import quickfix.RejectLogon;
 import quickfix.ScreenLogFactory;
 import quickfix.Session;
 import quickfix.SessionFactory;
@@ -21,17 +27,30 @@ import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.SocketAcceptor;
 import quickfix.SocketInitiator;
+import quickfix.field.BeginSeqNo;
 import quickfix.field.HeartBtInt;
 import quickfix.field.MsgType;
+import quickfix.field.NextExpectedMsgSeqNum;
 import quickfix.field.PossResend;
 import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.TestReqID;
+import quickfix.mina.SessionConnector;
 
 /** A QuickFIX/J counterparty on a loopback socket. It stores what it sends and resends it on request. */
 final class Venue implements AutoCloseable {
     private static final int QUEUE_CAPACITY = 10_000;
 
-    private final Connector connector;
+    /** A report with this ExecID has a BodyLength that is one byte short, also when it is resent. */
+    static final String GARBLED_ID = "garbled";
+
+    final AtomicBoolean rejectsResends = new AtomicBoolean();
+    final AtomicBoolean refusesLogons = new AtomicBoolean();
+    final AtomicBoolean hasRefusedLogon = new AtomicBoolean();
+
+    /** Whether the next Logon has NextExpectedMsgSeqNum (789). */
+    final AtomicBoolean statesExpectedNumber = new AtomicBoolean();
+
+    private final SessionConnector connector;
     private final Session session;
     private final VenueSchedule schedule = new VenueSchedule();
     private final AtomicBoolean announcesReset = new AtomicBoolean();
@@ -47,16 +66,29 @@ final class Venue implements AutoCloseable {
                 if (message.isSetField(HeartBtInt.FIELD) && announcesReset.get()) {
                     message.setBoolean(ResetSeqNumFlag.FIELD, true);
                 }
+                if (message.isSetField(HeartBtInt.FIELD) && statesExpectedNumber.get()) {
+                    message.setInt(
+                            NextExpectedMsgSeqNum.FIELD,
+                            Session.lookupSession(sessionId).getExpectedTargetNum());
+                }
             }
 
             @Override
-            public void fromAdmin(Message message, SessionID sessionId) {
+            public void fromAdmin(Message message, SessionID sessionId) throws IncorrectTagValue, RejectLogon {
+                if (message.isSetField(BeginSeqNo.FIELD) && rejectsResends.get()) {
+                    throw new IncorrectTagValue(BeginSeqNo.FIELD);
+                }
+                if (message.isSetField(HeartBtInt.FIELD) && refusesLogons.get()) {
+                    hasRefusedLogon.set(true);
+                    throw new RejectLogon("the venue is closed");
+                }
                 message.getOptionalString(TestReqID.FIELD).ifPresent(answeredProbes::add);
             }
 
             @Override
             public void onLogon(SessionID sessionId) {
                 announcesReset.set(false);
+                statesExpectedNumber.set(false);
             }
         };
         SessionFactory sessions = new DefaultSessionFactory(
@@ -68,6 +100,7 @@ final class Venue implements AutoCloseable {
         connector = connectionType.equals("acceptor")
                 ? new SocketAcceptor(sessions, settings, QUEUE_CAPACITY)
                 : new SocketInitiator(sessions, settings, QUEUE_CAPACITY);
+        connector.setIoFilterChainBuilder(chain -> chain.addLast("garble", new GarblingFilter()));
         connector.start();
         session = Session.lookupSession(connector.getSessions().get(0));
     }
@@ -113,6 +146,19 @@ final class Venue implements AutoCloseable {
         session.disconnect("test", false);
     }
 
+    boolean isConnected() {
+        return session.hasResponder();
+    }
+
+    /** Logs out and stays disconnected, or logs on again. */
+    void setEnabled(boolean isEnabled) {
+        if (isEnabled) {
+            session.logon();
+        } else {
+            session.logout();
+        }
+    }
+
     /** Uses sequence numbers for reports that are neither sent nor stored, so that a gap fill replaces them. */
     void discardReports(int count) throws IOException {
         session.setNextSenderMsgSeqNum(getNextSequenceNumber() + count);
@@ -156,5 +202,21 @@ final class Venue implements AutoCloseable {
     @Override
     public void close() {
         connector.stop(true);
+    }
+
+    private static final class GarblingFilter extends IoFilterAdapter {
+        private static final Pattern BODY_LENGTH = Pattern.compile("(?<=\\x019=)\\d+");
+
+        @Override
+        public void filterWrite(NextFilter next, IoSession connection, WriteRequest request) {
+            if (request.getMessage() instanceof String message && message.contains("\00117=" + GARBLED_ID + "\001")) {
+                String garbled = BODY_LENGTH
+                        .matcher(message)
+                        .replaceFirst(length -> Integer.toString(Integer.parseInt(length.group()) - 1));
+                next.filterWrite(connection, new DefaultWriteRequest(garbled, request.getFuture()));
+            } else {
+                next.filterWrite(connection, request);
+            }
+        }
     }
 }

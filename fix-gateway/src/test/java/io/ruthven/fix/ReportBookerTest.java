@@ -1,0 +1,221 @@
+package io.ruthven.fix;
+
+import static io.ruthven.fix.GatewayFixture.PURCHASE;
+import static io.ruthven.fix.GatewayFixture.createId;
+import static io.ruthven.fix.GatewayFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.Instrument;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A report is booked once, in the venue's order, and only if none of its tags contradicts the booking. */
+@Timeout(60)
+class ReportBookerTest {
+    private static final String FILL = "17=E1|150=F|" + PURCHASE;
+    private static final String SALE = PURCHASE.replace("54=1", "54=2");
+    private static final String SHORT_SALE = PURCHASE.replace("54=1", "54=5");
+    private static final String SYMBOL_MAP = "RuthvenSymbolMap=symbols.csv";
+
+    private final ModelCluster cluster = new ModelCluster();
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void batchIsBookedInTheVenuesOrder(int version) throws Exception {
+        cluster.version = version;
+        bookReports(createBooker(), FILL, "17=C1|19=E1|150=H|" + PURCHASE, "17=E2|150=F|" + PURCHASE);
+        assertThat(cluster.appliedIds).containsExactly("E1:1", "C1:1", "E2:1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"43=Y|", "97=Y|"})
+    void copyWithAnotherSellCodeIsADuplicate(String flag) throws Exception {
+        ReportBooker booker = createBooker();
+        bookReports(booker, "17=E1|150=F|" + SHORT_SALE, flag + "17=E1|150=F|" + SALE);
+        bookReports(booker, flag + "17=E1|150=F|" + SALE, flag + "17=E1|150=F|" + PURCHASE);
+        assertThat(cluster.appliedIds).containsExactly("E1:5", "E1:1");
+        assertThat(bookReports(booker, flag + "17=E1|150=F|" + SALE.replace("32=100", "32=7")))
+                .singleElement()
+                .asString()
+                .startsWith("conflict");
+    }
+
+    @Test
+    void replayedFillIsADuplicateOfItsBookedCopy() throws Exception {
+        bookReports(createBooker(), "97=Y|17=E1|150=F|" + SALE);
+        GatewayStore store = new GatewayStore(GatewayFixture.loadSettings(directory));
+        store.unbooked.addReports(List.of(new StoredReport(frameReport("17=E1|150=F|" + SHORT_SALE), "")));
+        assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(0, 1, 0, 0));
+    }
+
+    @Test
+    void earlyAmendmentsReachAFillWithAnotherSellCode() throws Exception {
+        GatewayStore store = new GatewayStore(GatewayFixture.loadSettings(directory));
+        List<String> amendments = List.of("17=K1|19=E1|150=G|" + SALE, "17=C1|19=K1|150=H|" + SALE);
+        store.addRemainder(createBooker().bookReports(List.of(frameReport(amendments.get(0)))));
+        bookReports(createBooker(), amendments.get(1));
+        store.pending.addReports(List.of(new StoredReport(frameReport(amendments.get(1)), "pending")));
+        store.unbooked.addReports(List.of(new StoredReport(frameReport("17=E1|150=F|" + SHORT_SALE), "")));
+
+        assertThat(store.replayReports(cluster).unbooked()).isZero();
+        assertThat(List.of("K1:5", "C1:5"))
+                .map(id -> ((Amendment) cluster.bookings.get(createId(id)))
+                        .originalId()
+                        .text())
+                .containsExactly("E1:5", "K1:5");
+        assertThat(bookReports(createBooker(), amendments.toArray(String[]::new)))
+                .isEmpty();
+        assertThat(cluster.appliedIds).containsExactly("K1:2", "C1:2", "E1:5", "K1:5", "C1:5");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"group,2", "summary,2", "legs,3"})
+    void amendmentOfTheSkippedFormOfASpreadIsUnbooked(String mode, int reportingType) throws Exception {
+        String cancel = "17=C1|19=E1|150=H|442=" + reportingType + "|" + PURCHASE;
+        assertThat(bookReports(createBooker("RuthvenMultileg=" + mode), cancel))
+                .singleElement()
+                .asString()
+                .contains("form of a spread");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "IBM,150=F|63=0|64=20260316|14=100|39=2|19=0|48=X|231=1|854=0|381=1050.00,",
+        "IBM,150=F|63=6|64=20260305|14=300|6=10|381=3000,",
+        "FUT,150=F|231=50|854=1|381=52500,",
+        "BOND,150=F|423=1|231=1|854=0|381=10.5,",
+        "IBM,150=F|64=20260603,IBM|64=20260603",
+        "IBM,150=F|63=0|64=20260603,IBM|64=20260603",
+        "IBM,150=F|63=M3,IBM|63=M3",
+        "IBM,150=F|762=General,IBM|762=General",
+        "IBM,150=F|231=100,tag 231",
+        "FUT,150=F|231=5,tag 231",
+        "FUT,150=F|854=0,tag 854",
+        "IBM,150=F|854=2,tag 854",
+        "IBM,150=F|381=10.50,tag 381",
+        "IBM,150=F|48=FUT,tag 48",
+        "IBM,150=F|14=40,tag 14",
+        "IBM,150=F|39=8,tag 39",
+        "IBM,150=F|19=E0,tag 19",
+        "IBM,150=4,tag 32"
+    })
+    void contradictingTagIsRefusedUnlessItIsIgnored(String symbol, String fields, String expectedReason)
+            throws Exception {
+        cluster.instruments = List.of(
+                new Instrument(10, "IBM", BigDecimal.ONE),
+                new Instrument(11, "FUT", new BigDecimal(50)),
+                new Instrument(12, "BOND", new BigDecimal("0.01")));
+        String report = "17=E1|" + fields + "|" + PURCHASE.replace("IBM", symbol);
+        List<String> reasons = bookReports(createBooker(), report);
+        if (expectedReason == null) {
+            assertThat(cluster.appliedIds).as("%s", reasons).hasSize(1);
+        } else {
+            assertThat(reasons).singleElement().asString().contains(expectedReason);
+            assertThat(bookReports(createBooker("RuthvenIgnoredTags=14,19,32,39,48,63,64,231,381,762,854"), report))
+                    .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"20=1|150=G|", "20=2|150=H|"})
+    void cancelThatIsAlsoACorrectionIsRefused(String type) throws Exception {
+        assertThat(bookReports(createBooker(), "17=C1|19=E1|" + type + PURCHASE))
+                .singleElement()
+                .asString()
+                .contains("contradicts ExecTransType");
+    }
+
+    @Test
+    void symbolOnASecondExchangeNeedsItsOwnRow() throws Exception {
+        String second = "17=E2|150=F|207=XPAR|" + PURCHASE;
+        bookReports(createBooker(), FILL + "207=XAMS|");
+        assertThat(bookReports(createBooker(), second))
+                .singleElement()
+                .asString()
+                .contains("XAMS", "IBM|207=XPAR");
+
+        Files.writeString(directory.resolve("symbols.csv"), "symbol,instrument_id\nIBM|207=XPAR,11\n");
+        assertThat(bookReports(createBooker(SYMBOL_MAP), second, FILL + "207=XAMS|"))
+                .isEmpty();
+        assertThat(getExecution("E2:1").instrumentId()).isEqualTo(11);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"RuthvenFillIdTags=17,55", "RuthvenMultileg=summary", "RuthvenSource=8"})
+    void identitySettingsCannotChangeWhileATradeDateIsOpen(String setting) throws Exception {
+        createBooker(setting);
+        bookReports(createBooker(), FILL);
+        bookReports(createBooker("RuthvenMultileg=legs"), FILL);
+        assertThatThrownBy(() -> createBooker("RuthvenMultileg=legs", setting))
+                .hasMessageContaining(setting + " is refused");
+
+        cluster.bookings.clear();
+        if (setting.startsWith("RuthvenSource")) {
+            Files.delete(directory.resolve("store/FIX.4.4-FIRM-VENUE.identity"));
+        }
+        assertThat(bookReports(createBooker(setting), FILL)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"KO,11,\n", "KO,11,\nIBM,10,", "KO,11,\nIBM,10,0.2"})
+    void truncatedSymbolMapIsNotUsed(String truncatedRows) throws Exception {
+        String header = "symbol,instrument_id,price_factor\n";
+        Path file = Files.writeString(directory.resolve("symbols.csv"), header + "KO,11,\nIBM,10,0.25");
+        GatewaySettings settings = GatewayFixture.loadSettings(directory, SYMBOL_MAP);
+        NameCache names = new NameCache(settings, cluster);
+        ReportBooker booker = new ReportBooker(settings, cluster, names);
+        waitUntil(names::reloadNames);
+        assertThat(bookReports(booker, FILL)).isEmpty();
+
+        String second = "17=E2|150=F|" + PURCHASE;
+        Files.writeString(file, header + truncatedRows);
+        waitUntil(names::reloadNames);
+        assertThat(bookReports(booker, second)).singleElement().asString().contains("complete the file");
+
+        Files.writeString(file, header + "IBM,10,0.5\n");
+        waitUntil(names::reloadNames);
+        bookReports(booker, second);
+        assertThat(getExecution("E2:1").price()).isEqualByComparingTo("5.25");
+    }
+
+    private Execution getExecution(String id) {
+        return ((Fill) cluster.bookings.get(createId(id))).execution();
+    }
+
+    private ReportBooker createBooker(String... settingLines) throws IOException {
+        GatewaySettings settings = GatewayFixture.loadSettings(directory, settingLines);
+        return new ReportBooker(settings, cluster, new NameCache(settings, cluster));
+    }
+
+    /** Returns the reasons of the unbooked reports. */
+    private static List<String> bookReports(ReportBooker booker, String... bodies) {
+        return booker
+                .bookReports(
+                        Stream.of(bodies).map(ReportBookerTest::frameReport).toList())
+                .unbooked()
+                .stream()
+                .map(StoredReport::reason)
+                .toList();
+    }
+
+    private static String frameReport(String body) {
+        return GatewayFixture.frameMessage("35=8|" + body);
+    }
+}

@@ -1,0 +1,21 @@
+# The FIX gateway booked a replacement before its cancel
+
+Found by a model tester of the FIX gateway. Case: `connectors/rebooked-fill-precedes-cancel`.
+
+## Symptom and cause
+
+A cut held 2,000 where the firm had 0 or 1,000. A batch submitted all its fills, and only then its amendments, whose originals
+had to be looked up. Reports that mapped only after a reload of the names also went last.
+
+## Fix
+
+The whole batch is mapped, its originals are resolved, and it is submitted in the venue's order. A command that the cluster's
+version may lack is awaited before later ones, because its older form would otherwise follow them.
+
+## Tests
+
+`ReportBookerTest.batchIsBookedInTheVenuesOrder`, under both state machine versions.
+
+## Cost
+
+The fills of a batch wait for the lookups of its amendments. A batch with an unknown name is mapped twice, at most once a second.
