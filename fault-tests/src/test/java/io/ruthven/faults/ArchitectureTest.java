@@ -35,6 +35,7 @@ class ArchitectureTest {
             "server.process.DiskCpuTuner",
             "server.process.HeapHeadroom",
             "server.process.HeapMonitor",
+            "server.process.MachineIdentity",
             "server.process.SystemFiles",
             "server.process.ReplicaProcess",
             "server.process.ResumeMemory",
