@@ -20,7 +20,7 @@ Rejected without a trial:
 - Keeping an early amendment in the gateway loses the cluster's check of the original's date, and its atomic effect.
 
 A repeated ExecID with another code and neither flag is still a second fill: FIX declares it no copy, and looking up every live
-fill would cost a read each.
+fill would cost a factor of ten in throughput and still race with a second session. It has an expected-failure test.
 
 ## Tests
 
@@ -29,4 +29,7 @@ fill would cost a read each.
 
 ## Cost
 
-Two lookups per resent purchase and four per resent sale. The stranded attempt stays in `ruthven pending list` until it is dismissed.
+Two lookups per resent purchase and four per resent sale. With `benchmarks/fix-gateway` reduced to 200,000 reports, one run of three
+rounds each on a shared machine (load average 54), the two rounds after the warm-up booked 12,000 and 12,000 reports/s with
+PossDupFlag, and 128,000 and 147,000 without it; release 0.2.0 booked 109,000 and 154,000 without it.
+The stranded attempt stays in `ruthven pending list` until it is dismissed.

@@ -14,8 +14,10 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -193,6 +195,30 @@ class ReportBookerTest {
         waitUntil(names::reloadNames);
         bookReports(booker, second);
         assertThat(getExecution("E2:1").price()).isEqualByComparingTo("5.25");
+    }
+
+    /** Two sessions of one source could report a short sale with different codes, and neither marks it as a copy. */
+    @Test
+    @Tag("known-issue")
+    void unmarkedRepeatWithAnotherSellCodeIsADuplicate() throws Exception {
+        bookReports(createBooker(), "17=E1|150=F|" + SHORT_SALE);
+        bookReports(createBooker(), "17=E1|150=F|" + SALE);
+        assertThatThrownBy(() -> assertThat(cluster.appliedIds).containsExactly("E1:5"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("E1:2");
+    }
+
+    /** The file's writer has stalled within the factor 0.25 since before the gateway's start. */
+    @Test
+    @Tag("known-issue")
+    void symbolMapThatIsTruncatedAtTheStartIsNotUsed() throws Exception {
+        Path file =
+                Files.writeString(directory.resolve("symbols.csv"), "symbol,instrument_id,price_factor\nIBM,10,0.2");
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+        bookReports(createBooker(SYMBOL_MAP), FILL);
+        assertThatThrownBy(() -> assertThat(cluster.bookings).isEmpty())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("price=2.1");
     }
 
     private Execution getExecution(String id) {
