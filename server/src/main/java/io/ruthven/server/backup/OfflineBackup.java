@@ -123,6 +123,9 @@ public final class OfflineBackup {
                 return;
             } catch (CorruptFileException e) {
                 failures.add(e);
+                if (!isReachedByLog(source, position)) {
+                    throw e;
+                }
             }
         }
         if (log.getBaseIndex() > 0 || (log.getLastIndex() == 0 && !failures.isEmpty())) {
@@ -160,6 +163,15 @@ public final class OfflineBackup {
             deletions.forEach(command -> progressListener.accept("omitting closed history: " + command));
             return deletions;
         };
+    }
+
+    /** Returns whether a replay from an earlier checkpoint can reach the one at {@code position}. */
+    private static boolean isReachedByLog(Source source, long position) {
+        try {
+            return source.log.continuesFrom(new Backup(source.disk, position, step -> {}).readMetadata());
+        } catch (CorruptFileException unreadableHeader) {
+            return source.log.getCorruption() == null;
+        }
     }
 
     /** Returns their positions in descending order. */
