@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.crypto.Mac;
 import picocli.CommandLine;
@@ -53,13 +54,22 @@ public final class Main {
 
     /** Runs one command in this JVM and returns its exit status. */
     public static int runCommand(PrintWriter out, PrintWriter err, String... arguments) {
+        return runCommand(out, err, failure -> {}, arguments);
+    }
+
+    /** Also passes the exception that ends the command, if any, to {@code failureListener}. */
+    public static int runCommand(
+            PrintWriter out, PrintWriter err, Consumer<Exception> failureListener, String... arguments) {
         List<String> ordered = moveLeadingOptionsToEnd(arguments);
         ErrorReporter errorReporter = new ErrorReporter(ordered.contains("--json"));
         CommandLine commandLine = createCommandLine(ordered)
                 .setOut(out)
                 .setErr(err)
                 .setParameterExceptionHandler(errorReporter)
-                .setExecutionExceptionHandler(errorReporter);
+                .setExecutionExceptionHandler((failure, command, parseResult) -> {
+                    failureListener.accept(failure);
+                    return errorReporter.handleExecutionException(failure, command, parseResult);
+                });
         // The JVM replaces each byte that it cannot decode, which would make different request IDs or file names equal.
         int exitStatus = ordered.stream()
                 .filter(argument -> argument.indexOf('\ufffd') >= 0)

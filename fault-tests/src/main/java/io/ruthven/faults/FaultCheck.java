@@ -40,6 +40,9 @@ import picocli.CommandLine.Option;
         description = "Record what clients observe during faults, and check it. Exits 1 on a violation.")
 @SuppressWarnings("FieldCanBeFinal") // picocli assigns the options.
 public final class FaultCheck implements Callable<Integer> {
+    static final Duration DEFAULT_MAX_FAILOVER_GAP = Duration.ofSeconds(10);
+    static final Duration DEFAULT_MAX_GAP = Duration.ofMinutes(1);
+
     private static final int GATEWAY_COUNT = 30;
     private static final int ACCOUNT_COUNT = 40_000;
     private static final int INSTRUMENT_COUNT = 12_000;
@@ -64,10 +67,10 @@ public final class FaultCheck implements Callable<Integer> {
             names = "--max-failover-gap",
             description =
                     "The longest allowed time between two acknowledgements to a gateway while a majority is intact.")
-    private Duration maxFailoverGap = Duration.ofSeconds(10);
+    private Duration maxFailoverGap = DEFAULT_MAX_FAILOVER_GAP;
 
     @Option(names = "--max-gap", description = "The same for all other faults, and with --config.")
-    private Duration maxGap = Duration.ofMinutes(1);
+    private Duration maxGap = DEFAULT_MAX_GAP;
 
     @Option(names = "--rate", description = "Operations per second; 97%% are single fills.")
     private int rate = 250_000;

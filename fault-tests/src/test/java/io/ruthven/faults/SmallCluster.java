@@ -43,10 +43,15 @@ public final class SmallCluster {
             do {
                 workload.waitForProgress();
             } while (workload.getEventCounts().get("applied") < CHECKPOINT_COMMAND_COUNT * 4 / 3);
+            workload.recordOutage("no fault", FaultCheck.DEFAULT_MAX_GAP);
             for (Fault fault : faults) {
                 cluster.injectFault(
                         fault, 0, Duration.ofSeconds(1), workload::probeMinority, workload::waitForProgress);
                 workload.waitForProgress();
+                Duration gap = workload.recordOutage(
+                        fault.name(),
+                        fault.keepsMajority() ? FaultCheck.DEFAULT_MAX_FAILOVER_GAP : FaultCheck.DEFAULT_MAX_GAP);
+                System.out.println(fault + ": longest acknowledgement gap " + gap.toMillis() + " ms");
             }
             return workload.finishHistory();
         }

@@ -25,7 +25,8 @@ public record History(
         List<Archive> archives,
         List<ChangeLog> changeLogs,
         List<Denial> denials,
-        List<Outage> outages) {
+        List<Outage> outages,
+        List<String> unexpectedFailures) {
 
     /** Some client had seen {@code position} before any operation from {@code nextOperationId} on was sent. */
     public record Frontier(long position, int nextOperationId) {}

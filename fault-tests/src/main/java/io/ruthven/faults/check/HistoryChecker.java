@@ -78,6 +78,7 @@ public final class HistoryChecker {
     }
 
     private void checkAvailability() {
+        history.unexpectedFailures().forEach(failure -> violations.addViolation(Kind.UNEXPECTED_FAILURE, failure));
         history.denials().stream()
                 .filter(denial -> denial.position() > denial.deletedPosition())
                 .forEach(denial -> violations.addViolation(Kind.LOST_HISTORY, denial.toString()));

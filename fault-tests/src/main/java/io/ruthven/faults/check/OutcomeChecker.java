@@ -98,7 +98,7 @@ final class OutcomeChecker {
         Outcome earlier = highestOutcomeByClient.get(outcome.clientIndex());
         boolean isFirstApplication = outcome.status() == Status.APPLIED || !resubmittedIds.get(outcome.operationId());
         if (earlier == null || outcome.position() > earlier.position()) {
-            if (isFirstApplication || !mayFollowRefusal(outcome.operationId())) {
+            if (isFirstApplication || !mayFollowRefusal(outcome, earlier == null ? 0 : earlier.position())) {
                 highestOutcomeByClient.put(outcome.clientIndex(), outcome);
             }
         } else if (isFirstApplication) {
@@ -108,10 +108,14 @@ final class OutcomeChecker {
         }
     }
 
-    /** If a refusal is lost and another client's copy applies later, the retry is a duplicate of that copy. */
-    private boolean mayFollowRefusal(int id) {
-        Operation operation = history.script().getOperation(id);
-        return operation instanceof Operation.EarlyFill || operation instanceof Operation.Reversal;
+    /**
+     * If a refusal is lost and another client's copy applies later, the retry is a duplicate of that copy. A reversal cannot
+     * have been refused if its original had applied by {@code earlierPosition}, the client's previous result.
+     */
+    private boolean mayFollowRefusal(Outcome outcome, long earlierPosition) {
+        return outcome.isRefusable()
+                && (!(history.script().getOperation(outcome.operationId()) instanceof Operation.Reversal reversal)
+                        || positions[reversal.originalId()] > earlierPosition);
     }
 
     /** An operation follows everything that any client saw before it was sent. */

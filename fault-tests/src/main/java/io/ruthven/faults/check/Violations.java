@@ -30,7 +30,8 @@ public final class Violations {
         WRONG_ARCHIVE,
         WRONG_CHANGES,
         LOST_HISTORY,
-        LONG_OUTAGE
+        LONG_OUTAGE,
+        UNEXPECTED_FAILURE
     }
 
     private final Map<Kind, List<String>> examples = new EnumMap<>(Kind.class);

@@ -21,9 +21,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -153,12 +155,15 @@ final class Administrator {
     private OptionalLong runCommand(String eventName, List<String> arguments) {
         StringWriter output = new StringWriter();
         StringWriter errors = new StringWriter();
+        AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
         int exitStatus = Main.runCommand(
                 new PrintWriter(output),
                 new PrintWriter(errors),
+                failure::set,
                 Stream.concat(arguments.stream(), Stream.of("--json")).toArray(String[]::new));
         if (exitStatus != 0) {
-            recorder.countEvent(eventName + "_failed:" + exitStatus);
+            String lastLine = errors.toString().lines().reduce("", (earlier, later) -> later);
+            recorder.recordValidRequestFailure(eventName, failure.get(), lastLine);
             System.err.print(eventName + " failed: " + output + errors);
             return OptionalLong.empty();
         }

@@ -4,7 +4,6 @@ import io.ruthven.client.cut.CutClient;
 import io.ruthven.faults.check.CutDecoder;
 import io.ruthven.faults.check.History;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,8 +34,7 @@ record CutRequester(int replicaId, CutClient client, Recorder recorder) {
             recorder.countEvent("cut");
             return true;
         } catch (CompletionException e) {
-            recorder.countEvent(
-                    "cut_failed:" + RequestFailedException.fromCause(e).getCode());
+            recorder.recordValidRequestFailure("cut", e, "");
             return false;
         }
     }

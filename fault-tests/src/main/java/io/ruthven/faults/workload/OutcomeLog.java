@@ -8,9 +8,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Outcomes in 15 bytes each. Any thread may append; iterate only after the last append. */
+/** Outcomes in 16 bytes each. Any thread may append; iterate only after the last append. */
 final class OutcomeLog implements Iterable<Outcome> {
-    private static final int OUTCOME_BYTES = 15;
+    private static final int OUTCOME_BYTES = 16;
     private static final int OUTCOMES_PER_BLOCK = 16_384;
     private static final List<Outcome.Status> STATUSES = List.of(Outcome.Status.values());
 
@@ -25,7 +25,8 @@ final class OutcomeLog implements Iterable<Outcome> {
                 .putInt(outcome.operationId())
                 .put((byte) (outcome.isAltered() ? 1 : 0))
                 .put((byte) STATUSES.indexOf(outcome.status()))
-                .putLong(outcome.position());
+                .putLong(outcome.position())
+                .put((byte) (outcome.isRefusable() ? 1 : 0));
     }
 
     @Override
@@ -37,7 +38,12 @@ final class OutcomeLog implements Iterable<Outcome> {
 
     private static Stream<Outcome> decodeBlock(ByteBuffer block) {
         return Stream.generate(() -> new Outcome(
-                        block.get(), block.getInt(), block.get() == 1, STATUSES.get(block.get()), block.getLong()))
+                        block.get(),
+                        block.getInt(),
+                        block.get() == 1,
+                        STATUSES.get(block.get()),
+                        block.getLong(),
+                        block.get() == 1))
                 .limit(block.remaining() / OUTCOME_BYTES);
     }
 }

@@ -13,6 +13,7 @@ import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The growing parts of a {@link History}, and counters of events for the report. Thread-safe. */
 final class Recorder {
@@ -46,6 +48,7 @@ final class Recorder {
     /** The highest position in any result, read or cut. */
     final LongAccumulator observedPosition = new LongAccumulator(Math::max, 0);
 
+    private final Queue<String> unexpectedFailures = new ConcurrentLinkedQueue<>();
     private final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
     private final AtomicInteger clientCount = new AtomicInteger();
 
@@ -90,6 +93,20 @@ final class Recorder {
         return !code.isRetryable();
     }
 
+    /** Records the failure of a valid request, which only an unavailable cluster excuses. {@code failure} may be null. */
+    void recordValidRequestFailure(String requestName, @Nullable Throwable failure, String message) {
+        boolean isUnavailable = Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(cause -> cause instanceof RequestFailedException requestFailure
+                                && requestFailure.getCode().isRetryable())
+                || Submission.TRANSIENT_REASONS.stream()
+                        .map(Reason::getDescription)
+                        .anyMatch(message::contains);
+        countEvent(requestName + (isUnavailable ? "_unavailable" : "_failed"));
+        if (!isUnavailable) {
+            unexpectedFailures.add(requestName + ": " + failure + ": " + message);
+        }
+    }
+
     void countEvent(String name) {
         counters.computeIfAbsent(name, key -> new LongAdder()).increment();
     }
@@ -115,6 +132,7 @@ final class Recorder {
                 List.copyOf(archives),
                 List.copyOf(changeLogs),
                 List.copyOf(denials),
-                List.copyOf(outages));
+                List.copyOf(outages),
+                List.copyOf(unexpectedFailures));
     }
 }

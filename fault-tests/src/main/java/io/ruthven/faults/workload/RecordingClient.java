@@ -2,7 +2,6 @@ package io.ruthven.faults.workload;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.faults.check.Outcome;
-import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -68,8 +67,7 @@ final class RecordingClient {
                 .execute(() -> client.readPositions(accountId).whenComplete((answer, failure) -> {
                     readPermits.release();
                     if (failure != null) {
-                        recorder.countEvent("read_failed:"
-                                + RequestFailedException.fromCause(failure).getCode());
+                        recorder.recordValidRequestFailure("read", failure, "");
                         return;
                     }
                     recorder.recordRead(name, minPosition, accountId, answer);

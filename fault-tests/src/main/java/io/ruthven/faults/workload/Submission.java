@@ -8,7 +8,6 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * One copy of an operation.
@@ -22,16 +21,13 @@ record Submission(
         Command command,
         Predicate<Reason> isExpectedRejection,
         Consumer<Outcome> callback) {
-    private static final Set<Reason> TRANSIENT_REASONS =
+    static final Set<Reason> TRANSIENT_REASONS =
             EnumSet.of(Reason.TIMEOUT, Reason.NO_QUORUM, Reason.OVERLOADED, Reason.DISK_FULL, Reason.MEMORY_FULL);
 
     Outcome createOutcome(int clientIndex, Status status, Reason reason, long position) {
-        return new Outcome(clientIndex, operationId, isAltered, convertStatus(status, reason), position);
-    }
-
-    /** The cluster retains a bounded number of rejections for retries. A valid booking never depends on those. */
-    private boolean isLostRejection(Reason reason) {
-        return reason == Reason.OUT_OF_ORDER && Stream.of(Reason.values()).anyMatch(isExpectedRejection);
+        boolean isRefusable =
+                isExpectedRejection.test(Reason.UNKNOWN_ACCOUNT) || isExpectedRejection.test(Reason.ORIGINAL_NOT_FOUND);
+        return new Outcome(clientIndex, operationId, isAltered, convertStatus(status, reason), position, isRefusable);
     }
 
     private Outcome.Status convertStatus(Status status, Reason reason) {
@@ -43,10 +39,7 @@ record Submission(
                 TRANSIENT_REASONS.contains(reason) || isExpectedRejection.test(reason)
                         ? Outcome.Status.REFUSED
                         : Outcome.Status.INVALID;
-            case UNKNOWN ->
-                TRANSIENT_REASONS.contains(reason) || isLostRejection(reason)
-                        ? Outcome.Status.UNKNOWN
-                        : Outcome.Status.INVALID;
+            case UNKNOWN -> TRANSIENT_REASONS.contains(reason) ? Outcome.Status.UNKNOWN : Outcome.Status.INVALID;
         };
     }
 }

@@ -28,7 +28,6 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -153,9 +152,10 @@ public final class Workload implements AutoCloseable {
                         "a backup", administrator::takeBackup,
                         "a past cut", () -> readPastPosition(administrator, random))
                 .forEach((description, step) -> {
-                    AtomicBoolean hasSucceeded = new AtomicBoolean();
-                    activities.startActivity(interval, () -> hasSucceeded.set(step.getAsBoolean()));
-                    activities.addFinalStep(description, () -> hasSucceeded.get() || step.getAsBoolean());
+                    activities.startActivity(interval, () -> {
+                        var unused = step.getAsBoolean();
+                    });
+                    activities.addFinalStep(description, step);
                 });
         activities.addFinalStep("a restore", () -> {
             administrator.restoreLastBackup(

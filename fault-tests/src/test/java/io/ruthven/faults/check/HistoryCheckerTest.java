@@ -42,6 +42,7 @@ class HistoryCheckerTest {
     private final List<ChangeLog> changeLogs = new ArrayList<>(recorded.changeLogs());
     private final List<History.Denial> denials = new ArrayList<>();
     private final List<History.Outage> outages = new ArrayList<>();
+    private final List<String> unexpectedFailures = new ArrayList<>(recorded.unexpectedFailures());
     private final Cut cut = cuts.get(1);
     private final Read read = reads.stream()
             .filter(candidate -> !candidate.rows().isEmpty())
@@ -151,9 +152,17 @@ class HistoryCheckerTest {
     @Test
     void acceptsARefusedFillThatAnotherClientAppliedLater() {
         int id = findOperationId(Operation.EarlyFill.class);
-        outcomes.add(new Outcome(OTHER_CLIENT_INDEX, id, false, Status.DUPLICATE, findPosition(id)));
+        outcomes.add(new Outcome(OTHER_CLIENT_INDEX, id, false, Status.DUPLICATE, findPosition(id), true));
         replaceOutcomes(FILL_ID, Status.APPLIED, findPosition(FILL_ID));
         assertThat(findViolations()).isEmpty();
+    }
+
+    @Test
+    void detectsAFillThatOvertakesACopyThatCannotHaveBeenRefused() {
+        int id = findOperationId(Operation.EarlyFill.class);
+        outcomes.add(new Outcome(OTHER_CLIENT_INDEX, id, false, Status.DUPLICATE, findPosition(id), false));
+        replaceOutcomes(FILL_ID, Status.APPLIED, findPosition(FILL_ID));
+        assertThat(findViolations()).containsExactly(Kind.OUT_OF_ORDER);
     }
 
     @Test
@@ -263,8 +272,14 @@ class HistoryCheckerTest {
     @Test
     void detectsOtherBytesFromOneReplica() {
         refetches.add(new History.Refetch(
-                2, cut.position(), CutDecoder.computeDigest(cuts.get(2).bytes())));
+                2, cut.position(), CutDecoder.computeDigest(cuts.get(0).bytes())));
         assertThat(findViolations()).containsExactly(Kind.CUT_BYTES_DIFFER);
+    }
+
+    @Test
+    void detectsAFailureWithoutAnOutage() {
+        unexpectedFailures.add("backup: a file fails its checksum");
+        assertThat(findViolations()).containsExactly(Kind.UNEXPECTED_FAILURE);
     }
 
     @Test
@@ -336,7 +351,8 @@ class HistoryCheckerTest {
                 archives,
                 changeLogs,
                 denials,
-                outages);
+                outages,
+                unexpectedFailures);
         return HistoryChecker.checkHistory(history).getKinds();
     }
 }
