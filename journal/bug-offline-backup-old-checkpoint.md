@@ -5,4 +5,5 @@ backup use an older one and exit 0 with 100 of 300 fills. The fallback assumed t
 
 It now falls back only if the log contains the failed checkpoint's entry, or, if that checkpoint's header is unreadable, if the log is undamaged.
 Otherwise the error names the file, which an earlier backup can supply.
-Test: `BackupRestoreTest.offlineBackupOfALostLogDoesNotFallBackToAnOlderCheckpoint`. No cost.
+Test: `BackupScenarioTest.offlineBackupOfALostLogDoesNotFallBackToAnOlderCheckpoint`. A first version on real processes passed without the fix,
+because its cluster retained no older checkpoint. No cost.

@@ -133,6 +133,25 @@ class BackupScenarioTest {
     }
 
     @Test
+    void offlineBackupOfALostLogDoesNotFallBackToAnOlderCheckpoint() {
+        Scenario scenario = new Scenario(3);
+        cluster = scenario.cluster;
+        scenario.runEndOfDay(scenario.commitFills(3).get(0).id().tradeDate());
+        scenario.workload.getGenerator().advanceTradeDate();
+        scenario.commitFills(3);
+        String name = SealedFileNames.formatName(
+                SealedFileNames.HISTORY,
+                scenario.submitCommand(new Checkpoint()).position());
+        DataDirectory survivor = stopCluster();
+        survivor.deleteFile(name);
+        survivor.listFiles("log").stream()
+                .filter(file -> SealedFileNames.parseNumber(file) >= 0)
+                .forEach(survivor::deleteFile);
+
+        assertThatThrownBy(() -> takeOfflineBackup(survivor, false)).hasMessageContaining(name);
+    }
+
+    @Test
     void offlineBackupKeepsSharedCuts() {
         Scenario scenario = new Scenario(3);
         cluster = scenario.cluster;

@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -184,33 +183,6 @@ class BackupRestoreTest {
                         .assertExitStatus(1)
                         .err())
                 .contains("the log is unreadable from block 0", "--allow-damaged-log");
-    }
-
-    @Test
-    void offlineBackupOfALostLogDoesNotFallBackToAnOlderCheckpoint() throws IOException {
-        Path source = original.resolve("cluster/replica-1");
-        Path disk = directory.resolve("disk");
-        String name = SealedFileNames.formatName(
-                SealedFileNames.HISTORY,
-                BackupManifest.readFrom(backup).summary().position());
-        try (Stream<Path> files = Files.walk(source)) {
-            for (Path file : files.map(source::relativize).toList()) {
-                if (!file.toString().equals(name) && !file.toString().matches("log/\\d+")) {
-                    Files.copy(source.resolve(file), disk.resolve(file));
-                }
-            }
-        }
-
-        assertThat(CommandResult.runCommand(
-                                "backup",
-                                "--data-directory",
-                                disk,
-                                "--output-directory",
-                                directory.resolve("offline"),
-                                "--allow-damaged-log")
-                        .assertExitStatus(1)
-                        .err())
-                .contains(name);
     }
 
     @Test
