@@ -2,11 +2,9 @@ package io.ruthven.eod;
 
 import io.ruthven.client.RetirementClient;
 import io.ruthven.eod.EndOfDayRequest.Option;
-import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
-import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.LedgerSummary;
@@ -16,14 +14,15 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
 
 /**
@@ -46,25 +45,26 @@ public final class EndOfDayJob {
         try (DirectoryLock lock = DirectoryLock.acquire(request.outputDirectory())) {
             Extract extract = new Extract(lock.getDirectory(), tradeDate);
             DateCloser closer = new DateCloser(context, lock.getDirectory(), tradeDate);
+            extract.checkCluster(context, request);
             closer.waitUntilIdle(request.hasOption(Option.CONFIRM));
             CutInfo pinnedCut = pinCut();
             EndOfDay endOfDay = getEndOfDay(pinnedCut);
             Manifest manifest;
-            try (Cut cut = context.downloadCut(pinnedCut.position())) {
+            try (Cut cut = extract.findIntactCut(pinnedCut).orElseGet(() -> downloadCut(pinnedCut))) {
                 manifest = extract.writeCut(context, cut, endOfDay);
             }
             Result closing = closer.closeEarlierDates(request.hasOption(Option.CONFIRM));
             requireSuccess(closing, "close the dates before " + tradeDate);
             closer.addArchives(manifest, closing.position());
-            LedgerSummary summary = context.readSummary();
-            if (!tradeDate.isBefore(summary.firstOpenDate())) {
-                retireRows(manifest);
-                describeOpenItems(manifest, summary, endOfDay);
-            }
-            extract.writeManifest(manifest);
             if (closer.hasArchivedDates()) {
                 requestCheckpoint();
             }
+            LedgerSummary summary = context.readSummary();
+            if (!tradeDate.isBefore(summary.firstOpenDate())) {
+                tryRetireRows(manifest);
+                describeOpenItems(manifest, summary, endOfDay);
+            }
+            extract.writeManifest(manifest);
             return manifest;
         }
     }
@@ -80,7 +80,7 @@ public final class EndOfDayJob {
                 request.hasOption(Option.RESTATE),
                 request.hasOption(Option.CONFIRM)));
         requireSuccess(result, "pin the cut of " + tradeDate);
-        CutInfo pinnedCut = findCut(result.position())
+        CutInfo pinnedCut = context.findCut(result.position())
                 .orElseThrow(() -> new EndOfDayException("the pinned cut " + result.position() + " was released"));
         if (!request.marksVersion().isEmpty() && !request.marksVersion().equals(pinnedCut.marksVersion())) {
             throw new EndOfDayException("the cut of " + tradeDate + " is already pinned with marks version '"
@@ -89,20 +89,15 @@ public final class EndOfDayJob {
         return pinnedCut;
     }
 
-    /** The summary lacks old dates, and a revision that another run has just superseded. */
-    private Optional<CutInfo> findCut(long position) {
-        Predicate<CutInfo> isAtPosition = cut -> cut.position() == position;
-        return context.readSummary().endOfDayCuts().stream()
-                .filter(isAtPosition)
-                .findAny()
-                .or(() -> {
-                    byte[] page = context.awaiter()
-                            .await(context.client().query(new Query.Cuts(position, 1, false)))
-                            .value();
-                    return CutPage.decode(new ByteReader(page)).cuts().stream()
-                            .filter(isAtPosition)
-                            .findAny();
-                });
+    private Cut downloadCut(CutInfo pinnedCut) {
+        try {
+            return context.downloadCut(pinnedCut.position());
+        } catch (CompletionException e) {
+            JobContext.requireErrorCode(e, ErrorCode.MEMORY_FULL);
+            throw new EndOfDayException("cannot download the pinned cut: "
+                    + RequestFailedException.fromCause(e).getMessage()
+                    + "; pass --restate to pin a new cut, which needs no rebuild");
+        }
     }
 
     private static EndOfDay getEndOfDay(CutInfo pinnedCut) {
@@ -127,6 +122,18 @@ public final class EndOfDayJob {
         return earlierVersion.orElse("");
     }
 
+    /** Retirements are bookings, which a cluster at its disk or heap limit refuses. The next end of day repeats them. */
+    private void tryRetireRows(Manifest manifest) {
+        try {
+            retireRows(manifest);
+        } catch (RequestFailedException e) {
+            if (e.getCode() != ErrorCode.DISK_FULL && e.getCode() != ErrorCode.MEMORY_FULL) {
+                throw e;
+            }
+            context.onWarning().accept(e.getMessage() + "; run eod again when the cluster accepts bookings");
+        }
+    }
+
     private void retireRows(Manifest manifest) {
         RetirementClient retirements = new RetirementClient(context.client(), context.awaiter());
         if (!request.hasOption(Option.KEEP_EXPIRED)) {
@@ -141,10 +148,7 @@ public final class EndOfDayJob {
     }
 
     private void describeOpenItems(Manifest manifest, LedgerSummary summary, EndOfDay endOfDay) {
-        long lateCount = OpenDate.groupSources(summary.sources(), tradeDate::equals).stream()
-                        .mapToLong(OpenDate::getFillCount)
-                        .sum()
-                - endOfDay.fillCount();
+        long lateCount = OpenDate.countFills(summary.sources(), tradeDate) - endOfDay.fillCount();
         if (lateCount > 0) {
             context.onWarning()
                     .accept("fills for " + tradeDate + " after its pinned cut: " + lateCount

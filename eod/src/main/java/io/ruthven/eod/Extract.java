@@ -1,10 +1,14 @@
 package io.ruthven.eod;
 
 import io.ruthven.client.file.OutputFile;
+import io.ruthven.eod.EndOfDayRequest.Option;
 import io.ruthven.eod.history.HistoryCsv;
 import io.ruthven.export.CsvExporter;
 import io.ruthven.export.ParquetExporter;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.EndOfDay;
+import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
 import io.ruthven.protocol.history.HistoryFilter;
@@ -19,6 +23,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +95,50 @@ public final class Extract {
         return cut;
     }
 
+    /**
+     * Refuses to replace another cluster's extract by accident, or to close a date for which that extract shows more
+     * bookings than this cluster has, as after a restore whose resend is incomplete.
+     */
+    void checkCluster(JobContext context, EndOfDayRequest request) {
+        if (existing == null) {
+            return;
+        }
+        LedgerSummary summary = context.readSummary();
+        if (belongsToCluster(existing, context)) {
+            return;
+        }
+        if (!request.hasOption(Option.RESTATE)) {
+            throw new EndOfDayException(
+                    "the output directory " + directory + " holds the extract of the cluster " + existing.getClusterId()
+                            + "; after a restore, resend the fills of the open dates and pass --restate");
+        }
+        existing.getOpenDateFillCounts().forEach((date, expectedCount) -> {
+            long fillCount = OpenDate.countFills(summary.sources(), date);
+            if (date.isBefore(tradeDate)
+                    && !date.isBefore(summary.firstOpenDate())
+                    && fillCount < expectedCount
+                    && !request.hasOption(Option.CONFIRM)) {
+                throw new EndOfDayException("the extract of another cluster in " + directory + " has " + expectedCount
+                        + " bookings of " + date + ", but this cluster has " + fillCount
+                        + "; resend them, or pass --confirm to close that date without them");
+            }
+        });
+    }
+
+    /** Returns the cut file of an earlier run if it is {@code pinnedCut}, which a replica may be unable to rebuild. */
+    Optional<Cut> findIntactCut(CutInfo pinnedCut) throws IOException {
+        Path cutFile = directory.resolve(CUT_STEM + ".cut");
+        if (existing == null || !existing.getChecksum().equals(pinnedCut.checksum()) || !Files.isRegularFile(cutFile)) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(CutFile.readCut(cutFile))
+                    .filter(cut -> cut.getChecksum().equals(pinnedCut.checksum()));
+        } catch (MalformedDataException e) {
+            return Optional.empty();
+        }
+    }
+
     /** Writes the missing files that depend on the cut alone, and returns a manifest that lists them. */
     Manifest writeCut(JobContext context, Cut cut, EndOfDay endOfDay) throws IOException {
         Manifest manifest = existing != null && existing.getChecksum().equals(cut.getChecksum())
@@ -113,7 +162,7 @@ public final class Extract {
                             output,
                             context.startProgress("later-dated changes exported")));
             manifest.setLaterChangesName(LATER_CHANGES_NAME);
-            writeExports(manifest, VIEW_STEM, TradeDateView.computeView(cut, tradeDate, context.openHistory()));
+            writeExports(manifest, VIEW_STEM, TradeDateView.computeView(cut, tradeDate, context));
         } catch (CompletionException e) {
             JobContext.requireErrorCode(e, ErrorCode.NOT_FOUND);
             context.onWarning()
@@ -128,19 +177,27 @@ public final class Extract {
         Files.deleteIfExists(incompleteManifestFile);
     }
 
+    /** A restored cluster has a new ID, and keeps the cuts of its backup. */
+    private static boolean belongsToCluster(Manifest manifest, JobContext context) {
+        return manifest.getClusterId().equals(String.valueOf(context.client().getClusterId()))
+                || context.findCut(manifest.getPosition())
+                        .filter(cut -> cut.clusterId().toString().equals(manifest.getClusterId()))
+                        .isPresent();
+    }
+
     private Manifest startRevision(JobContext context, Cut cut, EndOfDay endOfDay) throws IOException {
         if (existing == null) {
             requireNoForeignFiles(cut);
+        } else if (!belongsToCluster(existing, context)) {
+            String name = "cluster-" + existing.getClusterId();
+            context.onWarning().accept("moving the extract of another cluster to " + directory.resolve(name));
+            moveToSubdirectory(existing, name, listClusterFileNames());
         } else if (existing.getRevision() < endOfDay.revision()) {
             // The new manifest takes the archives' checksums from the files.
             for (LocalDate date : existing.getClosedDates()) {
                 existing.requireIntactArchive(FillArchive.resolveFile(directory, date));
             }
             moveToSubdirectory(existing, "revision-" + existing.getRevision(), REVISION_FILE_NAMES);
-        } else if (!existing.getClusterId().equals(cut.getHeader().clusterId().toString())) {
-            String name = "cluster-" + existing.getClusterId();
-            context.onWarning().accept("moving the extract of another cluster to " + directory.resolve(name));
-            moveToSubdirectory(existing, name, listClusterFileNames());
         } else {
             throw describeConflict("revision " + existing.getRevision() + " with the cut " + existing.getChecksum()
                     + ", but the cluster's revision " + endOfDay.revision() + " is " + cut.getChecksum());

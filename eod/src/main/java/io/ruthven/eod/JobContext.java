@@ -3,13 +3,18 @@ package io.ruthven.eod;
 import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.history.HistoryClient;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -19,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
 /**
  * What blocking code needs to work with a cluster.
@@ -87,6 +93,21 @@ public record JobContext(
 
     Result submitCommand(Command command) {
         return awaiter.await(client.submit(command));
+    }
+
+    /** The summary lacks old dates, and a revision that another run has just superseded. */
+    Optional<CutInfo> findCut(long position) {
+        Predicate<CutInfo> isAtPosition = cut -> cut.position() == position;
+        return readSummary().endOfDayCuts().stream()
+                .filter(isAtPosition)
+                .findAny()
+                .or(() -> {
+                    byte[] page = awaiter.await(client.query(new Query.Cuts(position, 1, false)))
+                            .value();
+                    return CutPage.decode(new ByteReader(page)).cuts().stream()
+                            .filter(isAtPosition)
+                            .findAny();
+                });
     }
 
     Cut downloadCut(long position) {

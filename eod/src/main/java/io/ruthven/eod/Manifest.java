@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -95,6 +96,16 @@ public final class Manifest {
                 .valueStream()
                 .map(date -> LocalDate.parse(date.asString()))
                 .toList();
+    }
+
+    /** Returns the number of bookings of each date that was open at the cut. */
+    Map<LocalDate, Long> getOpenDateFillCounts() {
+        Map<LocalDate, Long> counts = new TreeMap<>();
+        json.path("open_dates")
+                .forEach(date -> counts.put(
+                        LocalDate.parse(date.path("trade_date").asString()),
+                        date.path("fill_count").asLong()));
+        return counts;
     }
 
     String getClusterId() {

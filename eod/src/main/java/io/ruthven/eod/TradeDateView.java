@@ -1,6 +1,5 @@
 package io.ruthven.eod;
 
-import io.ruthven.client.history.HistoryClient;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.Instrument;
@@ -21,23 +20,24 @@ public final class TradeDateView {
     private TradeDateView() {}
 
     /** Blocks while it reads the history. The view may be {@code cut} itself, so it is valid until that is closed. */
-    public static Cut computeView(Cut cut, LocalDate tradeDate, HistoryClient history) {
+    public static Cut computeView(Cut cut, LocalDate tradeDate, JobContext context) {
         List<SourceStatistics> sources = cut.decodeSources();
         List<OpenDate> laterDates = OpenDate.groupSources(sources, tradeDate::isBefore);
         if (laterDates.isEmpty()) {
             return cut;
         }
         RowTable rows = new RowTable(cut);
-        MarkConverter marks = new MarkConverter(history, sources);
-        history.scanRange(
-                OpenDate.findFirstPosition(laterDates),
-                OpenDate.findLastPosition(laterDates),
-                HistoryFilter.ofDatesAfter(tradeDate),
-                Function.identity(),
-                entries -> entries.forEach(entry -> {
-                    entry.changes().forEach(rows::subtractChange);
-                    marks.undoEntry(entry);
-                }));
+        MarkConverter marks = new MarkConverter(context);
+        context.openHistory()
+                .scanRange(
+                        OpenDate.findFirstPosition(laterDates),
+                        OpenDate.findLastPosition(laterDates),
+                        HistoryFilter.ofDatesAfter(tradeDate),
+                        Function.identity(),
+                        entries -> entries.forEach(entry -> {
+                            entry.changes().forEach(rows::subtractChange);
+                            marks.undoEntry(entry);
+                        }));
 
         CutBuilder builder = new CutBuilder();
         builder.addSection(

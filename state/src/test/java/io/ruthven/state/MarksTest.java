@@ -95,7 +95,10 @@ class MarksTest {
     void splitConvertsEachMarkByItsOwnOriginInEitherArrivalOrder() {
         loadMarks("close", "", CLOSE, createMark(0, "100"), createMark(1, "100"), createMark(2, "100"));
         loadMarks("open", "close", CLOSE.plusHours(11), createMark(1, "26"));
+        setLogTime(CLOSE.minusHours(6));
+        state.requireApplied(new ResetLogTime());
         loadMarks("undated", "", null, createMark(0, "104"));
+        setLogTime(CLOSE.plusHours(12));
         bookSplit(0, 4);
         bookSplit(1, 4);
         bookSplit(2, 3);
@@ -103,9 +106,37 @@ class MarksTest {
         loadMarks("late-close", "", CLOSE, createMark(0, "108"), createMark(2, "99"));
         loadMarks("after", "undated", null, createMark(1, "28"));
 
-        assertThat(takeCut("open")).containsExactly(createMark(0, "25"), createMark(1, "26"));
+        assertThat(takeCut("open"))
+                .containsExactly(createMark(0, "25"), createMark(1, "26"), createMark(2, "33.3333333333"));
         assertThat(takeCut("late-close")).containsExactly(createMark(0, "27"), createMark(2, "33"));
         assertThat(takeCut("")).containsExactly(createMark(0, "26"), createMark(1, "28"));
+    }
+
+    @Test
+    void undatedMarksBeforeTheExDateHaveTheOldUnitsAfterTheSplitIsBooked() {
+        setLogTime(CLOSE.minusHours(6));
+        state.requireApplied(new ResetLogTime());
+        bookSplit(0, 4);
+        loadMarks("close", "", null, createMark(0, "100"));
+        state.restartMachine(1);
+        assertThat(takeCut("")).containsExactly(createMark(0, "25"));
+    }
+
+    @Test
+    void undatedMarksOfTheExDateHaveNoUnitsIfTheSplitIsBookedAfterThem() {
+        loadMarks("intraday", "", null, createMark(0, "25"), createMark(1, "7"));
+        bookSplit(0, 4);
+        state.restartMachine(1);
+        assertThat(takeCut("")).containsExactly(createMark(1, "7"));
+        loadMarks("next", "intraday", null, createMark(0, "26"));
+        assertThat(takeCut("")).containsExactly(createMark(0, "26"), createMark(1, "7"));
+    }
+
+    @Test
+    void marksFromAFastClockSupersedeAMistypedYear() {
+        loadMarks("mistyped", "", CLOSE.plusYears(10), createMark(0, "1"));
+        loadMarks("current", "", CLOSE.plusHours(12).plusSeconds(5), createMark(0, "2"));
+        assertThat(takeCut("")).containsExactly(createMark(0, "2"));
     }
 
     @Test

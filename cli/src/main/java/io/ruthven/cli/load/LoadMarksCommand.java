@@ -9,11 +9,13 @@ import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.protocol.command.IdBlock;
+import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -57,14 +59,18 @@ final class LoadMarksCommand extends ClientCommand {
     @Override
     protected ExitStatus runWithClient(RuthvenClient client) {
         CsvOptions options = formatOptions.toCsvOptions();
+        MarksDateCheck dateCheck = new MarksDateCheck(asOf, OffsetDateTime.now(ZoneId.systemDefault()));
+        List<Mark> marks = MarksFiles.readMarks(
+                file,
+                options,
+                ClusterReferences.indexInstruments(client),
+                readRetiredIds(client),
+                !baseVersion.isEmpty(),
+                dateCheck);
+        dateCheck.checkMarks(marks, () -> client.listSplits().join().value());
         MarksVersion version = MarksVersion.of(
                 versionName,
-                MarksFiles.readMarks(
-                        file,
-                        options,
-                        ClusterReferences.indexInstruments(client),
-                        readRetiredIds(client),
-                        !baseVersion.isEmpty()),
+                marks,
                 exchangeRatesFile == null ? List.of() : MarksFiles.readExchangeRates(exchangeRatesFile, options));
         Result result = ReferenceDataLoader.loadMarks(client, version, baseVersion, asOf)
                 .join();

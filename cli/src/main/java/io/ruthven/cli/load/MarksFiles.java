@@ -29,11 +29,17 @@ final class MarksFiles {
 
     /** Skips and lists the rows of retired instruments. */
     static List<Mark> readMarks(
-            Path file, CsvOptions options, ReferenceIndex instruments, IntPredicate isRetired, boolean hasBase) {
+            Path file,
+            CsvOptions options,
+            ReferenceIndex instruments,
+            IntPredicate isRetired,
+            boolean hasBase,
+            MarksDateCheck dateCheck) {
         try (CsvInput input = CsvInput.open(file, options, List.of(INSTRUMENT_COLUMN, MARK))) {
             CsvField instrument = input.getField(INSTRUMENT_COLUMN);
             CsvField price = input.getField(MARK);
             ColumnChecks.checkInstrument(input, instrument, instruments);
+            dateCheck.observeRows(input);
             List<Integer> retiredIds = new ArrayList<>();
             KeyedRows<Integer, Mark> marks = new KeyedRows<>(instrument);
             while (input.nextRow()) {

@@ -2,6 +2,7 @@ package io.ruthven.cli.risk;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.history.HistoryClient;
+import io.ruthven.eod.JobContext;
 import io.ruthven.eod.TradeDateView;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.FillId;
@@ -54,7 +55,10 @@ final class BaselineTracker {
                         new MissingDataException("the end-of-day cut " + endOfDayCut.getPosition() + " was released"))
                 .tradeDate();
         return new BaselineTracker(
-                TradeDateView.computeView(endOfDayCut, tradeDate, openHistory(client)), tradeDate, currency);
+                TradeDateView.computeView(
+                        endOfDayCut, tradeDate, JobContext.of(client, unit -> count -> {}, warning -> {})),
+                tradeDate,
+                currency);
     }
 
     boolean matchesReport(RiskReport report) {

@@ -14,6 +14,7 @@ import io.ruthven.cli.framework.Polling;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.eod.EndOfDayJob;
 import io.ruthven.eod.EndOfDayRequest;
@@ -22,6 +23,7 @@ import io.ruthven.eod.Extract;
 import io.ruthven.eod.JobContext;
 import io.ruthven.eod.Manifest;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
@@ -31,9 +33,13 @@ import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -41,7 +47,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -344,16 +352,90 @@ class EndOfDayJobTest {
     @Test
     void keepsTheExtractAndArchiveOfAnotherCluster() throws IOException {
         startCluster(2);
-        applyCommands(client, createFill(1, "first", 1), createFill(2, "b", 1));
+        applyCommands(client, createFill(1, "first", 1), createFill(1, "lost", 1), createFill(2, "b", 1));
         String subdirectory = "out/cluster-" + runJob(2, "out").toMap().get("cluster_id");
         stopCluster();
         startCluster(2);
         applyCommands(client, createFill(1, "second", 1), createFill(2, "b", 1));
-        runJob(2, "out");
+        assertThatThrownBy(() -> runJob(2, "out")).hasMessageContaining("--restate");
+        assertThatThrownBy(() -> runJob(2, "out", Option.RESTATE))
+                .hasMessageContaining("2 bookings of 2026-03-01, but this cluster has 1");
+        applyCommands(client, createFill(1, "lost", 1));
+        runJob(2, "out", Option.RESTATE);
 
-        assertThat(readArchive("out", 1)).containsExactly("second");
-        assertThat(readArchive(subdirectory, 1)).containsExactly("first");
+        assertThat(readArchive("out", 1)).containsExactly("second", "lost");
+        assertThat(readArchive(subdirectory, 1)).containsExactly("first", "lost");
         assertThat(directory.resolve(subdirectory + "/manifest.json")).exists();
+    }
+
+    @Test
+    void repeatsAnInterruptedRunWithoutDownloadingItsCut() throws IOException {
+        startCluster(3);
+        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 1));
+        assertThatThrownBy(() -> runJob(2, "out", () -> {
+                    throw new IllegalStateException("interrupted");
+                }))
+                .hasMessage("interrupted");
+        JobContext context = createContext(position -> CompletableFuture.failedFuture(
+                new RequestFailedException(ErrorCode.MEMORY_FULL, "no heap for a rebuild")));
+
+        assertThatThrownBy(() -> runJob(context, 2, "empty")).hasMessageContaining("--restate");
+        assertThat(runJob(context, 2, "out").getClosedDates()).containsExactly(getDate(1));
+    }
+
+    @Test
+    void completesOnAFullDiskAlthoughRetirementsAreRefused() throws IOException {
+        startCluster(3);
+        applyCommands(
+                client,
+                createFill(1, "a", 1),
+                new Expiry(FillId.ofBackOffice(getDate(1), "expiry"), 1, ONE, "expiry"),
+                Fill.of(createId(2, "b"), 1, 2, ONE, TEN));
+        cluster.getCluster().kill();
+        Files.writeString(
+                cluster.getCluster().getConfigFile(),
+                "\nserver.disk_reserve_mb=100000000\n",
+                StandardOpenOption.APPEND);
+        cluster.getCluster().getReplica(1).start();
+        cluster.getCluster().waitForLeader();
+
+        assertThat(cluster.runCommand(
+                                "eod",
+                                "--trade-date",
+                                getDate(2),
+                                "--output-directory",
+                                directory.resolve("out"),
+                                "--timeout=10s")
+                        .assertExitStatus(0)
+                        .err())
+                .contains("a retirement failed", "disk");
+        assertThat(directory.resolve("out/manifest.json")).exists();
+    }
+
+    @Test
+    void readsNoHistoryOfTheDatesOfReversedAdjustments() throws IOException {
+        startCluster(3);
+        int reversalCount = 200;
+        for (int index = 0; index < reversalCount; index++) {
+            FillId id = FillId.ofBackOffice(getDate(1), "fee-" + index);
+            applyCommands(
+                    client,
+                    new Adjustment(id, 1, 1, ONE, ONE, "fee"),
+                    new Reversal(FillId.ofBackOffice(getDate(2), id.text()), id, "error"));
+        }
+        AtomicInteger pageCount = new AtomicInteger();
+        JobContext context = new JobContext(
+                client,
+                client.getCutClient()::getCut,
+                task -> {
+                    pageCount.incrementAndGet();
+                    task.run();
+                },
+                Awaiter.BLOCKING,
+                unit -> count -> {},
+                warning -> {});
+        runJob(context, 1, "out");
+        assertThat(pageCount).hasValueLessThan(reversalCount / 4);
     }
 
     @Test
@@ -401,6 +483,16 @@ class EndOfDayJobTest {
                 warning -> {});
         return new EndOfDayJob(
                         context, new EndOfDayRequest(getDate(day), directory.resolve(outputName), "", Set.of(options)))
+                .run();
+    }
+
+    private JobContext createContext(LongFunction<CompletableFuture<Cut>> cutReader) {
+        return new JobContext(
+                client, cutReader, Runnable::run, Awaiter.BLOCKING, unit -> count -> {}, warning -> {}, duration -> {});
+    }
+
+    private Manifest runJob(JobContext context, int day, String outputName) throws IOException {
+        return new EndOfDayJob(context, new EndOfDayRequest(getDate(day), directory.resolve(outputName), "", Set.of()))
                 .run();
     }
 

@@ -20,12 +20,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class RiskCommandTest {
+    private static final String CLOSE_TIME_OPTION = "--as-of=2024-01-31T21:00:00Z";
     private static final String FILL_HEADER = "trade_date,source,fill_id,account_id,instrument_id,quantity,price\n";
 
     @TempDir
@@ -82,13 +84,18 @@ class RiskCommandTest {
                     client, cuts, files, RiskSettings.DEFAULT, new ReportDirectory(output, 1), Duration.ZERO);
             CutSupplier cutSupplier =
                     () -> cuts.createCut(UUID.randomUUID().toString(), "").join();
-            bookFirstDay(cluster);
+            bookFirstDay(cluster, CLOSE_TIME_OPTION);
             assertThat(watcher.runReport(cutSupplier).status()).isEqualTo(RiskRun.Status.LATE);
 
             cluster.getCluster()
                     .getReplica(cluster.getCluster().waitForLeader())
                     .kill();
-            cluster.loadCsv("marks", "instrument_id,mark\n1,7\n", "--marks-version", "noon")
+            cluster.loadCsv(
+                            "marks",
+                            "instrument_id,mark\n1,7\n",
+                            "--marks-version",
+                            "noon",
+                            "--as-of=2024-02-01T12:00:00Z")
                     .assertExitStatus(0);
             watcher.runReport(cutSupplier);
             assertThat(output.toFile().list())
@@ -164,7 +171,7 @@ class RiskCommandTest {
     void cutWithoutItsSplitsFileUsesTheClusterOrHasNoFigure() throws IOException {
         try (ClusterFixture cluster =
                 ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1))) {
-            Object[] arguments = prepareReportAfterSplit(cluster);
+            Object[] arguments = prepareReportAfterSplit(cluster, CLOSE_TIME_OPTION);
             Files.delete(SplitHistory.getSidecarFile(directory.resolve("book.cut")));
 
             JsonNode online = cluster.runCommand(arguments).assertExitStatus(0).getJson();
@@ -205,8 +212,8 @@ class RiskCommandTest {
     }
 
     /** Returns the arguments of a report on unadjusted prices across a 5-for-4 split. */
-    private Object[] prepareReportAfterSplit(ClusterFixture cluster) {
-        bookFirstDay(cluster);
+    private Object[] prepareReportAfterSplit(ClusterFixture cluster, String... marksOptions) {
+        bookFirstDay(cluster, marksOptions);
         cluster.loadCsv(
                         "splits",
                         "trade_date,booking_id,instrument_id,numerator,denominator,reason\n2024-02-01,s,1,5,4,split\n")
@@ -217,11 +224,15 @@ class RiskCommandTest {
         return new Object[] {"risk", "var", "--json", "--window=2", "--prices=" + prices, "--cut=" + cutFile};
     }
 
-    private void bookFirstDay(ClusterFixture cluster) {
+    private void bookFirstDay(ClusterFixture cluster, String... marksOptions) {
         cluster.loadCsv("instruments", "instrument_id,symbol,multiplier,quantity_scale\n1,ACME,1,1\n2,UNMARKED,1,0\n")
                 .assertExitStatus(0);
         cluster.loadCsv("accounts", "account_id,name,desk\n1,one,equities\n").assertExitStatus(0);
-        cluster.loadCsv("marks", "instrument_id,mark\n1,5\n", "--marks-version", "close")
+        cluster.loadCsv(
+                        "marks",
+                        "instrument_id,mark\n1,5\n",
+                        Stream.concat(Stream.of("--marks-version=close"), Stream.of(marksOptions))
+                                .toArray())
                 .assertExitStatus(0);
         cluster.loadCsv("fills", FILL_HEADER + "2024-01-31,1,a,1,1,10,4\n").assertExitStatus(0);
         cluster.runJson("eod", "--trade-date", "2024-01-31", "--output-directory", directory.resolve("eod"));

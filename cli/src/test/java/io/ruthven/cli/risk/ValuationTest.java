@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -82,32 +83,62 @@ class ValuationTest {
     }
 
     @Test
-    @Tag("known-issue")
     void inexactSplitKeepsTheProfit() {
         endFirstDate();
         loadSplit("2026-03-03", 3);
 
-        assertKnownIssue(getFirmFigure("profit"), "0", "null");
+        assertThat(getFirmFigure("profit")).as("300 x 33.3333333333 - 10,000").isEqualTo("-0.00000001");
     }
 
     @Test
-    @Tag("known-issue")
     void undatedMarksPrecedeAFutureExDate() {
         loadSplit(LocalDate.now(ZoneOffset.UTC).plusDays(2).toString(), 4);
         loadCsv("marks", "instrument_id,mark\n1,100\n", "--marks-version=close");
 
-        assertKnownIssue(getFirmFigure("profit"), "0", "30000");
+        assertThat(getFirmFigure("profit")).isEqualTo("0");
     }
 
     @Test
-    @Tag("known-issue")
     void rebookedSplitKeepsUndatedMarks() {
         loadSplit("2026-03-03", 4);
         loadCsv("marks", "instrument_id,mark\n1,50\n", "--marks-version=intraday");
         loadCsv("reversals", "trade_date,booking_id,original_booking_id,reason\n2026-03-03,R1,S4,ratio\n");
         loadSplit("2026-03-03", 2);
 
-        assertKnownIssue(getFirmFigure("profit"), "0", "-5000");
+        assertThat(getFirmFigure("profit")).isEqualTo("0");
+    }
+
+    @Test
+    void eveningSplitKeepsTheExactCloseByTradeDate() {
+        loadSplit("2026-03-03", 3);
+        endFirstDate();
+        loadCsv("marks", "instrument_id,mark\n1,34\n", "--marks-version=open", "--as-of=2026-03-03T15:00:00Z");
+        assertThat(directory.resolve("eod/trade-date-positions.csv")).content().contains(",100,-10000,100,0,");
+        assertThat(getFirmFigure("profit_since_eod", "--eod=" + directory.resolve("eod")))
+                .isEqualTo("200");
+    }
+
+    @Test
+    void marksOfAnEarlierDateNeedTheirTime() {
+        for (String date : List.of("2026-03-02", "2026-03-02T21:00:00Z", "2026-03-02 16:00", "2-Mar-26")) {
+            assertThat(cluster.loadCsv("marks", "date,instrument_id,mark\n" + date + ",1,101\n", "--marks-version=old")
+                            .assertExitStatus(2)
+                            .err())
+                    .contains("--as-of");
+        }
+        assertThat(cluster.loadCsv(
+                                "marks",
+                                "instrument_id,mark\n1,101\n",
+                                "--marks-version=old",
+                                "--as-of=2140-03-02T21:00:00Z")
+                        .assertExitStatus(2)
+                        .err())
+                .contains("in the future");
+        loadCsv(
+                "marks",
+                "date,instrument_id,mark\n2026-03-02,1,101\n",
+                "--marks-version=old",
+                "--as-of=2026-03-02T21:00:00Z");
     }
 
     @Test

@@ -3,11 +3,10 @@ package io.ruthven.state.catalog;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.BookedAction;
-import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.Split;
-import java.math.BigDecimal;
+import io.ruthven.protocol.command.UnitRatio;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -17,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class MarkBlock {
     record Entry(Mark mark, MarkOrigin origin) {}
 
-    /** The result of {@link #convertUnits}, valid while the reference data has these two objects. */
-    private record Conversion(ActionCatalog actions, Object retiredIds, Optional<MarksVersion.Chunk> chunk) {}
+    /** The result of {@link #convertUnits}, valid while the reference data has these two objects and the state machine this version. */
+    private record Conversion(
+            ActionCatalog actions, Object retiredIds, int version, Optional<MarksVersion.Chunk> chunk) {}
 
     private final MarksVersion.Chunk chunk;
 
@@ -50,18 +50,20 @@ final class MarkBlock {
     }
 
     /** Does {@link MarkSet#convertUnits} for this block. The result is empty if no mark remains. */
-    Optional<MarksVersion.Chunk> convertUnits(ReferenceCatalog reference) {
+    Optional<MarksVersion.Chunk> convertUnits(ReferenceCatalog reference, int version) {
         Object retiredIds = reference.getRetiredIds();
         if (conversion == null
                 || conversion.actions() != reference.getActions()
-                || conversion.retiredIds() != retiredIds) {
+                || conversion.retiredIds() != retiredIds
+                || conversion.version() != version) {
             List<Mark> marks = decodeEntries().stream()
                     .filter(entry -> !reference.isRetired(entry.mark().instrumentId()))
-                    .flatMap(entry -> convertMark(entry, reference.getActions()).stream())
+                    .flatMap(entry -> convertMark(entry, reference.getActions(), version).stream())
                     .toList();
             conversion = new Conversion(
                     reference.getActions(),
                     retiredIds,
+                    version,
                     marks.isEmpty() ? Optional.empty() : Optional.of(MarksVersion.Chunk.of(marks)));
         }
         return conversion.chunk();
@@ -69,31 +71,25 @@ final class MarkBlock {
 
     void encode(ByteWriter writer) {
         chunk.encode(writer);
-        writer.writeList(origins, MarkOrigin::encode);
+        MarkOrigin.encodeList(origins, writer);
     }
 
     static MarkBlock decode(ByteReader reader) {
-        return new MarkBlock(MarksVersion.Chunk.decode(reader), reader.readList(MarkOrigin::decode));
+        return new MarkBlock(MarksVersion.Chunk.decode(reader), MarkOrigin.decodeList(reader));
     }
 
-    private static Optional<Mark> convertMark(Entry entry, ActionCatalog actions) {
+    private static Optional<Mark> convertMark(Entry entry, ActionCatalog actions, int version) {
         Mark mark = entry.mark();
-        BigDecimal oldUnits = BigDecimal.ONE;
-        BigDecimal newUnits = BigDecimal.ONE;
+        UnitRatio ratio = UnitRatio.IDENTITY;
         for (BookedAction<Split> split : actions.getSplits(mark.instrumentId())) {
-            if (entry.origin().precedesSplit(split)) {
-                oldUnits = oldUnits.multiply(BigDecimal.valueOf(split.action().denominator()));
-                newUnits = newUnits.multiply(BigDecimal.valueOf(split.action().numerator()));
+            MarkOrigin.Units units = entry.origin().findUnits(split, actions);
+            if (units == MarkOrigin.Units.UNKNOWN) {
+                return Optional.empty();
+            }
+            if (units == MarkOrigin.Units.OLD) {
+                ratio = ratio.withSplit(split.action());
             }
         }
-        if (oldUnits.compareTo(newUnits) == 0) {
-            return Optional.of(mark);
-        }
-        try {
-            return Optional.of(new Mark(
-                    mark.instrumentId(), mark.price().multiply(oldUnits).divide(newUnits)));
-        } catch (ArithmeticException | InvalidCommandException e) {
-            return Optional.empty(); // The quotient does not terminate, or has too many digits for a mark.
-        }
+        return version >= 3 ? ratio.convertMark(mark) : ratio.convertExactly(mark);
     }
 }

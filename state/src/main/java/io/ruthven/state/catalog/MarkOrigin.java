@@ -5,26 +5,98 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Split;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** What tells the units of a mark: its as-of date or, if it has none, the log position of its load. */
-record MarkOrigin(boolean isDated, long epochDayOrPosition) {
-    static MarkOrigin of(@Nullable OffsetDateTime asOf, long position) {
-        return asOf == null
-                ? new MarkOrigin(false, position)
-                : new MarkOrigin(true, asOf.toLocalDate().toEpochDay());
+/**
+ * What tells the units of a mark.
+ *
+ * @param epochDay the date of its as-of time or else, from version 3 on, the UTC date of its load; otherwise {@link #ABSENT}
+ * @param position the log position of its load if it has no as-of time; otherwise {@link #ABSENT}
+ */
+record MarkOrigin(long epochDay, long position) {
+    private static final long ABSENT = -1;
+    private static final int POSITION_TAG = 0;
+    private static final int DATE_TAG = 1;
+    private static final int DATE_AND_POSITION_TAG = 2;
+    private static final int SAME_DATE_AND_POSITION_TAG = 3;
+
+    /** The units of a mark, relative to one split. */
+    enum Units {
+        OLD,
+        NEW,
+        UNKNOWN
     }
 
-    /** Returns whether a mark of this origin is in the units before {@code split}. */
-    boolean precedesSplit(BookedAction<Split> split) {
-        return epochDayOrPosition < (isDated ? split.getEpochDay() : split.position());
+    static MarkOrigin ofPosition(long position) {
+        return new MarkOrigin(ABSENT, position);
     }
 
-    void encode(ByteWriter writer) {
-        writer.writeBoolean(isDated).writeVarLong(epochDayOrPosition);
+    /** Returns the origin of the marks that the current command of {@code log} commits. */
+    static MarkOrigin of(@Nullable OffsetDateTime asOf, LogState log) {
+        if (asOf != null) {
+            return new MarkOrigin(asOf.toLocalDate().toEpochDay(), ABSENT);
+        }
+        return log.getVersion() >= 3
+                ? new MarkOrigin(TimeUnit.MICROSECONDS.toDays(log.getTimestampMicros()), log.getPosition())
+                : ofPosition(log.getPosition());
     }
 
-    static MarkOrigin decode(ByteReader reader) {
-        return new MarkOrigin(reader.readBoolean(), reader.readVarLong());
+    /**
+     * A mark that was loaded without a time on or after the ex-date, while no split of that date was booked yet, may be
+     * either the previous close or a price of that day.
+     */
+    Units findUnits(BookedAction<Split> split, ActionCatalog actions) {
+        if (epochDay == ABSENT) {
+            return position < split.position() ? Units.OLD : Units.NEW;
+        }
+        if (epochDay < split.getEpochDay()) {
+            return Units.OLD;
+        }
+        return position == ABSENT || position > split.position() || followsReversedSplit(split, actions)
+                ? Units.NEW
+                : Units.UNKNOWN;
+    }
+
+    static void encodeList(List<MarkOrigin> origins, ByteWriter writer) {
+        writer.writeVarLong(origins.size());
+        long previousEpochDay = ABSENT;
+        for (MarkOrigin origin : origins) {
+            if (origin.epochDay == ABSENT) {
+                writer.writeByte(POSITION_TAG).writeVarLong(origin.position);
+            } else if (origin.position == ABSENT) {
+                writer.writeByte(DATE_TAG).writeVarLong(origin.epochDay);
+            } else if (origin.epochDay == previousEpochDay) {
+                writer.writeByte(SAME_DATE_AND_POSITION_TAG).writeVarLong(origin.position);
+            } else {
+                writer.writeByte(DATE_AND_POSITION_TAG)
+                        .writeVarLong(origin.epochDay)
+                        .writeVarLong(origin.position);
+            }
+            previousEpochDay = origin.epochDay;
+        }
+    }
+
+    static List<MarkOrigin> decodeList(ByteReader reader) {
+        List<MarkOrigin> origins = new ArrayList<>();
+        long epochDay = ABSENT;
+        for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
+            int tag = reader.readVarInt(SAME_DATE_AND_POSITION_TAG);
+            if (tag != SAME_DATE_AND_POSITION_TAG) {
+                epochDay = tag == POSITION_TAG ? ABSENT : reader.readVarLong();
+            }
+            origins.add(new MarkOrigin(epochDay, tag == DATE_TAG ? ABSENT : reader.readVarLong()));
+        }
+        return origins;
+    }
+
+    /** Returns whether {@code split} corrects one of the same ex-date that was booked before this mark was loaded. */
+    private boolean followsReversedSplit(BookedAction<Split> split, ActionCatalog actions) {
+        return actions.getRemovedSplits().stream()
+                .anyMatch(removed -> removed.position() < position
+                        && removed.getEpochDay() == split.getEpochDay()
+                        && removed.action().instrumentId() == split.action().instrumentId());
     }
 }

@@ -43,16 +43,16 @@ final class MarkSet {
 
     /**
      * Returns the marks in the units of the positions, which are those after every booked split. It omits retired
-     * instruments, and a mark that has no exact value in those units. The result is the same object while it is
+     * instruments, and a mark of unknown units or, before version 3, without an exact value. The result is the same object while it is
      * unchanged, so that cuts reuse its encoding. Only the owner of the state may call this.
      */
-    MarksVersion convertUnits(ReferenceCatalog reference) {
+    MarksVersion convertUnits(ReferenceCatalog reference, int version) {
         if (reference.getRetiredIds().isEmpty()
                 && reference.getActions().getAllSplits().isEmpty()) {
             return loaded;
         }
         List<MarksVersion.Chunk> chunks = blocks.stream()
-                .flatMap(block -> block.convertUnits(reference).stream())
+                .flatMap(block -> block.convertUnits(reference, version).stream())
                 .toList();
         if (!chunks.equals(converted.chunks())) {
             converted = MarksVersion.ofChunks(loaded.name(), chunks, loaded.exchangeRates());

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ public final class MarksCatalog {
     /** Beyond this count the least recently used version is unloaded. Version 1 has no limit. */
     private static final int MAX_LOADED_COUNT = 16;
 
+    /** How far a feed's clock or UTC offset may put the time of current marks after the log time. */
+    private static final long MAX_CLOCK_ERROR_MICROS = TimeUnit.DAYS.toMicros(1);
+
     private record LoadedVersion(MarkSet contents, long lastUsePosition) {
         String getName() {
             return contents.getLoadedMarks().name();
@@ -35,9 +39,10 @@ public final class MarksCatalog {
     /** The version that a cut gets by default. */
     private record LiveVersion(String name, long asOfMicros, long loadMicros) {
         /** Marks observed since this version was loaded also supersede it, so a future time cannot keep it live. */
-        boolean isSupersededBy(LiveVersion other) {
+        boolean isSupersededBy(LiveVersion other, int version) {
+            long toleranceMicros = version >= 3 ? MAX_CLOCK_ERROR_MICROS : 0;
             return other.asOfMicros >= asOfMicros
-                    || (other.asOfMicros >= loadMicros && other.asOfMicros <= other.loadMicros);
+                    || (other.asOfMicros >= loadMicros && other.asOfMicros <= other.loadMicros + toleranceMicros);
         }
     }
 
@@ -80,7 +85,7 @@ public final class MarksCatalog {
         }
         return log.getVersion() == 1
                 ? version.contents().getLoadedMarks()
-                : version.contents().convertUnits(reference);
+                : version.contents().convertUnits(reference, log.getVersion());
     }
 
     /** Returns the names of the loaded versions in order of use, except that the live one is last. */
@@ -148,15 +153,14 @@ public final class MarksCatalog {
 
     public void commitVersion(CommitDatedMarks command, ReferenceCatalog reference) {
         CommitMarks commit = command.commit();
-        MarkSet changes = MarkSet.of(
-                Objects.requireNonNull(uploads.assembleVersion(commit)),
-                MarkOrigin.of(command.asOf(), log.getPosition()));
+        MarkSet changes =
+                MarkSet.of(Objects.requireNonNull(uploads.assembleVersion(commit)), MarkOrigin.of(command.asOf(), log));
         uploads = uploads.withoutUpload(commit);
         long nowMicros = log.getTimestampMicros();
         long asOfMicros = putCommit(command, log.getPosition()).asOfMicros();
         LiveVersion candidate = new LiveVersion(
                 commit.version(), asOfMicros == MarksCommit.UNDATED ? nowMicros : asOfMicros, nowMicros);
-        if (live.isSupersededBy(candidate)) {
+        if (live.isSupersededBy(candidate, log.getVersion())) {
             live = candidate;
         }
         LoadedVersion base = loadedVersions.get(command.baseVersion());
@@ -306,7 +310,7 @@ public final class MarksCatalog {
         long position = reader.readVarLong();
         putCommit(new CommitDatedMarks(commit, "", null), position);
         if (reader.readBoolean()) {
-            loadVersion(MarkSet.of(MarksVersion.decode(reader), MarkOrigin.of(null, position)), position);
+            loadVersion(MarkSet.of(MarksVersion.decode(reader), MarkOrigin.ofPosition(position)), position);
         }
     }
 
