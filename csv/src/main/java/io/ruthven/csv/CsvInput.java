@@ -88,7 +88,15 @@ public final class CsvInput implements AutoCloseable {
 
     /** Opens {@code path} and finds the header, which must have each of the required {@code columns}. */
     public static CsvInput open(Path path, CsvOptions options, List<CsvColumn> columns) {
-        SourceFile file = new SourceFile(path);
+        return openFile(new SourceFile(path), options, columns);
+    }
+
+    /** Like {@link #open}, but reads {@code copy} and names {@code path} in messages. */
+    public static CsvInput openCopy(Path path, Path copy, CsvOptions options, List<CsvColumn> columns) {
+        return openFile(new SourceFile(path, copy), options, columns);
+    }
+
+    private static CsvInput openFile(SourceFile file, CsvOptions options, List<CsvColumn> columns) {
         try {
             return new CsvInput(file, options, columns);
         } catch (CsvException e) {

@@ -16,11 +16,20 @@ import java.nio.file.attribute.BasicFileAttributes;
 /** An input that can be read repeatedly. A pipe is copied to a private temporary file, which {@link #close} deletes. */
 final class SourceFile implements AutoCloseable {
     private final Path path;
+    private final boolean ownsCopy;
     private Path readablePath;
+
+    /** Reads {@code copy}, which stays the caller's, but names {@code path} in messages. */
+    SourceFile(Path path, Path copy) {
+        this.path = path;
+        this.readablePath = copy;
+        this.ownsCopy = false;
+    }
 
     SourceFile(Path path) {
         this.path = path;
         this.readablePath = path;
+        this.ownsCopy = true;
         try {
             if (Files.readAttributes(path, BasicFileAttributes.class).isOther()) {
                 readablePath = createTemporaryFile();
@@ -63,7 +72,7 @@ final class SourceFile implements AutoCloseable {
 
     @Override
     public void close() {
-        if (!readablePath.equals(path)) {
+        if (ownsCopy && !readablePath.equals(path)) {
             try {
                 Files.deleteIfExists(readablePath);
             } catch (IOException e) {

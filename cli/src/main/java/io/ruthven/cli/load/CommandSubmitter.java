@@ -43,7 +43,12 @@ final class CommandSubmitter implements CommandSpool.Visitor, ResultListener {
     @Override
     public void onRejection(long lineNumber, int rowCount, Reason reason, String description) {
         report.describeRejection(lineNumber, reason, description);
-        window.completeSlot(window.reserveSlot(lineNumber, rowCount), Result.ofRejected(reason));
+        onKnownResult(lineNumber, rowCount, Result.ofRejected(reason));
+    }
+
+    /** Reports {@code result} in input order, and sends nothing. */
+    void onKnownResult(long lineNumber, int rowCount, Result result) {
+        window.completeSlot(window.reserveSlot(lineNumber, rowCount), result);
     }
 
     @Override

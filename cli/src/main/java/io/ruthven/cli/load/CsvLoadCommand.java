@@ -70,6 +70,12 @@ abstract class CsvLoadCommand extends BaseCommand {
         return false;
     }
 
+    /** Returns the receiver of the commands of {@code input}, which passes them on to {@code submitter}. */
+    CommandSpool.Visitor wrapSubmitter(CommandSubmitter submitter, CheckedInput input, String locationPrefix)
+            throws IOException {
+        return submitter;
+    }
+
     @Override
     protected final ExitStatus runCommand() throws IOException {
         checkOptions();
@@ -181,7 +187,7 @@ abstract class CsvLoadCommand extends BaseCommand {
             throws IOException {
         return reportRows(clients, locationPrefix, report -> {
             CommandSubmitter submitter = new CommandSubmitter(clients, new RateLimiter(rowsPerSecond), report);
-            input.replayCommands(submitter);
+            input.replayCommands(wrapSubmitter(submitter, input, locationPrefix));
             submitter.waitForResults();
             report.checkRebookings(input);
         });

@@ -6,11 +6,13 @@ import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.csv.booking.FillParser;
+import io.ruthven.eod.JobContext;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code ruthven load fills}. */
 @Command(
@@ -21,6 +23,11 @@ import picocli.CommandLine.Command;
                     + " execution_time, action, original_fill_id, original_trade_date, group_id."
         })
 final class LoadFillsCommand extends CsvLoadCommand {
+    @Option(
+            names = "--rebook-closed-dates",
+            description = "Book the rows of closed dates that the history lacks under the first open date, once.")
+    private boolean rebooksClosedDates;
+
     private @Nullable RuthvenClient client;
     private int stateMachineVersion;
 
@@ -38,6 +45,17 @@ final class LoadFillsCommand extends CsvLoadCommand {
     @Override
     RowParser createParser(CsvInput input, FieldResolver resolver) {
         return new FillRowParser(input, resolver, this::fetchStateMachineVersion);
+    }
+
+    @Override
+    CommandSpool.Visitor wrapSubmitter(CommandSubmitter submitter, CheckedInput input, String locationPrefix)
+            throws IOException {
+        if (!rebooksClosedDates) {
+            return submitter;
+        }
+        JobContext context = JobContext.of(
+                Objects.requireNonNull(client), unit -> startProgress(unit)::reportCount, this::printMessage);
+        return new ClosedDateRebooker(context, input, submitter, locationPrefix);
     }
 
     /** In doubt an amendment keeps its checks: a rejection is visible, and a dropped check is not. */

@@ -39,6 +39,7 @@ final class LoadReport implements ResultWindow.Listener {
     private final RebookingCheck rebookingCheck = new RebookingCheck();
     private long pendingCount;
     private long cancelledCount;
+    private long closedDateCount;
     private long rebookedCount;
     private long retiredCount;
 
@@ -67,6 +68,8 @@ final class LoadReport implements ResultWindow.Listener {
             pendingCount += rowCount;
         } else if (result.reason() == Reason.CANCELLED) {
             cancelledCount += rowCount;
+        } else if (result.reason() == Reason.DATE_CLOSED && result.status() == Status.UNKNOWN) {
+            closedDateCount += rowCount;
         }
         if (result.reason() == Reason.INSTRUMENT_RETIRED) {
             retiredCount += rowCount;
@@ -138,6 +141,11 @@ final class LoadReport implements ResultWindow.Listener {
         }
         if (cancelledCount > 0) {
             messagePrinter.accept(cancelledCount + " rows belong to a cancelled fill and changed no position");
+        }
+        if (closedDateCount > 0) {
+            messagePrinter.accept(
+                    closedDateCount
+                            + " rows have a closed trade date; 'load fills --rebook-closed-dates' books the fills that are missing");
         }
         if (getFailedRowCount() > 0) {
             messagePrinter.accept(getFailedRowCount() + " of " + rowNumber

@@ -22,6 +22,11 @@ public record Cancel(FillId id, FillId originalId, int accountId, int instrument
         this(id, originalId, 0, 0, false);
     }
 
+    /** Returns this cancel with the same checks under other identities. */
+    public Cancel withIds(FillId newId, FillId newOriginalId) {
+        return new Cancel(newId, newOriginalId, accountId, instrumentId, isOriginalDateAssumed);
+    }
+
     /** Returns whether {@code execution} has the account and the instrument that this cancel states. */
     public boolean matchesExecution(Execution execution) {
         return (accountId == 0 || accountId == execution.accountId())

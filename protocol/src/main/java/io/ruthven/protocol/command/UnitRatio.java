@@ -42,7 +42,7 @@ public record UnitRatio(BigDecimal oldUnits, BigDecimal newUnits) {
 
     /** Inverts {@link #convertMark}: returns the mark with the fewest decimals that converts to {@code converted}. */
     public Optional<Mark> restoreMark(Mark converted) {
-        UnitRatio inverse = new UnitRatio(newUnits, oldUnits);
+        UnitRatio inverse = new UnitRatio(/* oldUnits= */ newUnits, /* newUnits= */ oldUnits);
         return IntStream.rangeClosed(0, Decimals.MAX_SCALE)
                 .mapToObj(scale -> inverse.convertAtScale(converted, scale))
                 .flatMap(Optional::stream)

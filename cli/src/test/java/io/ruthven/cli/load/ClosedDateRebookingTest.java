@@ -1,0 +1,104 @@
+package io.ruthven.cli.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.cli.testing.ClusterFixture;
+import io.ruthven.cli.testing.CommandResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** A source's backlog of March 2 arrives after that date was closed. */
+class ClosedDateRebookingTest {
+    private static final String OPTION = "--rebook-closed-dates";
+    private static final String HEADER =
+            "trade_date,source,fill_id,account_id,instrument_id,quantity,price,action,original_fill_id,group_id\n";
+    private static final String SENT_ROWS = "2026-03-02,1,sent,1,1,1,10,,,\n2026-03-03,1,sent,1,1,2,10,,,\n";
+
+    @TempDir
+    Path directory;
+
+    private ClusterFixture cluster;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1));
+        cluster.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,ACME,1\n2,OIL,1\n")
+                .assertExitStatus(0);
+        cluster.loadCsv("accounts", "account_id,name\n1,alpha\n").assertExitStatus(0);
+        loadFills(SENT_ROWS).assertExitStatus(0);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void booksEachMissingTradeOnceAlthoughFurtherDatesClose() {
+        String rows = SENT_ROWS
+                + "2026-03-02,1,late,1,1,4,10,,,\n2026-03-02,1,late,1,1,4,10,,,\n2026-03-02,2,sent,1,1,8,10,,,\n"
+                + "2026-03-02,1," + "x".repeat(64) + ",1,1,16,10,,,\n"
+                + "2026-03-02,1,leg-1,1,1,32,10,,,g\n2026-03-02,1,leg-2,1,1,64,10,,,g\n"
+                + "2026-03-02,1,bust,,,,,cancel,busted,\n2026-03-02,1,busted,1,1,1000,10,,,\n"
+                + "2026-03-02,1,wrong,1,1,2000,10,,,\n2026-03-02,1,fix,1,1,128,10,correct,wrong,\n";
+        runEndOfDay("2026-03-03");
+        assertThat(loadFills(rows).assertExitStatus(1).err()).contains("date_closed", OPTION);
+        assertThat(getQuantity()).isEqualTo("3");
+
+        for (int run = 0; run < 2; run++) {
+            loadFills(rows, OPTION).assertExitStatus(0);
+            assertThat(getQuantity()).isEqualTo("255");
+        }
+        loadFills("2026-03-04,1,next,1,1,256,10,,,\n").assertExitStatus(0);
+        runEndOfDay("2026-03-04");
+        JsonNode counts = loadFills(rows, OPTION, "--json").assertExitStatus(0).getJson();
+
+        assertThat(counts.get("duplicate").asInt()).isEqualTo(12);
+        assertThat(getQuantity()).isEqualTo("511");
+    }
+
+    @Test
+    void refusesRowsThatWouldHaveAnotherEffect() {
+        loadFills("2026-03-02,1,early-bust,,,,,cancel,busted,\n").assertExitStatus(0);
+        cluster.loadCsv(
+                        "splits",
+                        "trade_date,booking_id,instrument_id,numerator,denominator,reason\n2026-03-03,s,2,2,1,ratio\n")
+                .assertExitStatus(0);
+        runEndOfDay("2026-03-03");
+
+        String errors = loadFills("""
+2026-03-02,1,sent,1,1,5,10,,,
+2026-03-02,1,busted,1,1,4,10,,,
+2026-03-02,1,old-units,1,2,8,10,,,
+2026-03-02,1,late-bust,,,,,cancel,sent,
+""", OPTION).assertExitStatus(1).err();
+
+        assertThat(errors)
+                .contains(
+                        "contents_differ",
+                        "a pending amendment names it",
+                        "a split has changed its units",
+                        "original_date_closed");
+        assertThat(getQuantity()).isEqualTo("3");
+    }
+
+    private CommandResult loadFills(String rows, Object... options) {
+        return cluster.loadCsv("fills", HEADER + rows, options);
+    }
+
+    private void runEndOfDay(String date) {
+        cluster.runJson("eod", "--trade-date", date, "--output-directory", directory.resolve(date));
+    }
+
+    private String getQuantity() {
+        JsonNode rows = cluster.runJson("positions", "--account=1").get("rows");
+        assertThat(rows).hasSize(1);
+        return rows.get(0).get("quantity").asString();
+    }
+}
