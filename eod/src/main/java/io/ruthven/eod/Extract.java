@@ -40,11 +40,13 @@ public final class Extract {
     private static final String SPLITS_NAME =
             SplitHistory.getSidecarFile(Path.of(CUT_STEM + ".cut")).toString();
     private static final String VIEW_STEM = "trade-date-positions";
+    private static final String VIEW_SPLITS_NAME =
+            SplitHistory.getSidecarFile(Path.of(VIEW_STEM + ".cut")).toString();
     private static final List<String> REVISION_FILE_NAMES = Stream.concat(
                     Stream.of(CUT_STEM, VIEW_STEM)
                             .flatMap(stem ->
                                     Stream.of(".cut", ".csv", ".parquet").map(stem::concat)),
-                    Stream.of(LATER_CHANGES_NAME, SPLITS_NAME))
+                    Stream.of(LATER_CHANGES_NAME, SPLITS_NAME, VIEW_SPLITS_NAME))
             .toList();
 
     private final Path directory;
@@ -162,7 +164,14 @@ public final class Extract {
                             output,
                             context.startProgress("later-dated changes exported")));
             manifest.setLaterChangesName(LATER_CHANGES_NAME);
-            writeExports(manifest, VIEW_STEM, TradeDateView.computeView(cut, tradeDate, context));
+            Cut view = TradeDateView.computeView(cut, tradeDate, context);
+            writeExports(manifest, VIEW_STEM, view);
+            if (splits.isKnown()) {
+                writeFile(
+                        manifest,
+                        VIEW_SPLITS_NAME,
+                        output -> splits.forTradeDate(tradeDate).writeSidecar(view, output));
+            }
         } catch (CompletionException e) {
             JobContext.requireErrorCode(e, ErrorCode.NOT_FOUND);
             context.onWarning()

@@ -4,6 +4,7 @@ import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.RetiredSplit;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -12,10 +13,13 @@ import io.ruthven.protocol.wire.UnlistedAction;
 import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 
 /** Saves the splits that precede a cut beside its file, so that an offline risk report can convert price histories. */
 public final class SplitSidecar {
@@ -29,10 +33,40 @@ public final class SplitSidecar {
                     awaiter.await(client.findUnlistedActions()).value();
             Map<Long, BookedAction<Split>> splits = new TreeMap<>();
             awaiter.await(client.listSplits()).value().forEach(split -> splits.put(split.position(), split));
-            awaiter.await(client.listRemovedSplits()).value().stream()
-                    .filter(split -> split.lastPosition() > cut.getPosition())
-                    .forEach(split -> splits.put(split.position(), split));
-            return SplitHistory.of(List.copyOf(splits.values()), unlisted, cut.getPosition());
+            List<BookedAction<Split>> removedEarlier = new ArrayList<>();
+            for (BookedAction<Split> split :
+                    awaiter.await(client.listRemovedSplits()).value()) {
+                if (split.lastPosition() > cut.getPosition()) {
+                    splits.put(split.position(), split);
+                } else {
+                    removedEarlier.add(split);
+                }
+            }
+            Map<Integer, String> retiredSymbols = findRetiredSymbols(removedEarlier, cut);
+            for (BookedAction<Split> split : removedEarlier) {
+                if (RetiredSplit.findSymbol(split.action())
+                        .orElse("")
+                        .equals(retiredSymbols.get(split.action().instrumentId()))) {
+                    splits.put(split.position(), split);
+                }
+            }
+            return new SplitHistory(
+                            true,
+                            splits.values().stream()
+                                    .filter(booked -> booked.position() <= cut.getPosition())
+                                    .map(BookedAction::action)
+                                    .map(split -> new SplitHistory.Entry(
+                                            split.instrumentId(),
+                                            split.id().tradeDate(),
+                                            split.numerator(),
+                                            split.denominator()))
+                                    .toList(),
+                            unlisted.stream()
+                                    .filter(action -> action.position() <= cut.getPosition())
+                                    .map(UnlistedAction::instrumentId)
+                                    .collect(Collectors.toSet()),
+                            retiredSymbols)
+                    .forCut(cut);
         } catch (CompletionException e) {
             if (RequestFailedException.fromCause(e).getCode() != ErrorCode.MALFORMED_REQUEST) {
                 throw e;
@@ -50,5 +84,20 @@ public final class SplitSidecar {
         if (splits.isKnown()) {
             OutputFile.writeFile(SplitHistory.getSidecarFile(cutFile), output -> splits.writeSidecar(cut, output));
         }
+    }
+
+    /** Before state machine version 3, a retirement kept no symbol, and its splits cannot be told from reversed ones. */
+    private static Map<Integer, String> findRetiredSymbols(List<BookedAction<Split>> removedSplits, Cut cut) {
+        Map<Integer, String> symbols = new HashMap<>();
+        for (BookedAction<Split> split : removedSplits) {
+            symbols.merge(
+                    split.action().instrumentId(),
+                    RetiredSplit.findSymbol(split.action()).orElse(""),
+                    (earlier, later) -> later.isEmpty() ? earlier : later);
+        }
+        if (!symbols.isEmpty()) {
+            cut.decodeInstruments().forEach(instrument -> symbols.remove(instrument.id()));
+        }
+        return symbols;
     }
 }

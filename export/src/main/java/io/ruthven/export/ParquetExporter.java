@@ -4,6 +4,7 @@ import io.ruthven.export.DictionaryEncoder.Values;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.number.Decimals;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the rows of a cut as Parquet, with the columns of the CSV export. A query over several files converts them to
- * the first one's types, so the types are fixed. A first pass finds the rare values that need a wider one.
+ * the first one's types, so the types are fixed, and that of quantities follows from the reference data. A first pass finds the rare values that need a wider one.
  */
 public final class ParquetExporter {
     /** Each row group repeats the dictionaries, but is also the unit of parallelism. */
@@ -39,6 +40,10 @@ public final class ParquetExporter {
     private ParquetExporter(Cut cut) {
         this.cut = cut;
         valuation = new Valuation(cut);
+        valuation
+                .getInstruments()
+                .forEach(instrument -> widths.quantity.includeDigits(
+                        0, instrument.quantityScale() > QUANTITY.scale() ? Decimals.MAX_SCALE : 0));
         accountIds = Values.ofIds("account_id", valuation.getAccounts(), Account::id);
         accountNames = Values.ofTexts("account_name", valuation.getAccounts(), Account::name);
         desks = Values.ofTexts("desk", valuation.getAccounts(), Account::desk);

@@ -1,6 +1,7 @@
 package io.ruthven.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.number.Decimals;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,6 +140,27 @@ class ExportTest {
     void unionByNameKeepsTheDigitsOfAWidenedColumn() throws Exception {
         assertThat(queryQuantitiesOfTwoExports("0.123456789012", ", union_by_name = true"))
                 .containsExactly("0.123456789012", "7");
+    }
+
+    @Test
+    void quantitiesOfOneReferenceDataHaveOneType() throws Exception {
+        int account = book.addAccount("");
+        Instrument coin = book.addInstrument("COIN", "USD", "1", 12, "1");
+        book.addRow(account, coin, "1", "0");
+        exportParquet("1.parquet");
+        book.addRow(account, coin, "0.000000000499", "0");
+        exportParquet("2.parquet");
+        assertThat(queryWithDuckDb("SELECT quantity FROM read_parquet(?) ORDER BY 1"))
+                .containsExactly("1", "1.000000000499");
+    }
+
+    @Test
+    @Tag("known-issue")
+    void quantityOfANewFinerInstrumentKeepsItsDigitsInAQueryWithAnEarlierExport() throws Exception {
+        List<String> quantities = queryQuantitiesOfTwoExports("0.123456789012", "");
+        assertThatThrownBy(() -> assertThat(quantities.get(0)).isEqualTo("0.123456789012"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("\"0.123456789\"");
     }
 
     private List<String> queryQuantitiesOfTwoExports(String laterQuantity, String readerOptions) throws Exception {

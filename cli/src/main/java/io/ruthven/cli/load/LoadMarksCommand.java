@@ -8,7 +8,7 @@ import io.ruthven.cli.query.ClusterReferences;
 import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.CsvOptions;
-import io.ruthven.protocol.command.IdBlock;
+import io.ruthven.eod.RetiredInstrumentFinder;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.Result;
@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,16 +61,18 @@ final class LoadMarksCommand extends ClientCommand {
         MarksDateCheck dateCheck = new MarksDateCheck(asOf, OffsetDateTime.now(ZoneId.systemDefault()));
         List<Mark> marks = MarksFiles.readMarks(
                 file,
-                options,
+                exchangeRatesFile == null ? options : MarksFiles.selectOverrides(options, false),
                 ClusterReferences.indexInstruments(client),
-                readRetiredIds(client),
+                new RetiredInstrumentFinder(client),
                 !baseVersion.isEmpty(),
                 dateCheck);
         dateCheck.checkMarks(marks, () -> client.listSplits().join().value());
         MarksVersion version = MarksVersion.of(
                 versionName,
                 marks,
-                exchangeRatesFile == null ? List.of() : MarksFiles.readExchangeRates(exchangeRatesFile, options));
+                exchangeRatesFile == null
+                        ? List.of()
+                        : MarksFiles.readExchangeRates(exchangeRatesFile, MarksFiles.selectOverrides(options, true)));
         Result result = ReferenceDataLoader.loadMarks(client, version, baseVersion, asOf)
                 .join();
         if (result.status() == Status.CONFLICT) {
@@ -86,9 +87,5 @@ final class LoadMarksCommand extends ClientCommand {
             details.put("live_marks_version", names.get(names.size() - 1));
         }
         return printCommandResult(details, result);
-    }
-
-    private static IntPredicate readRetiredIds(RuthvenClient client) {
-        return IdBlock.toPredicate(client.listRetiredInstruments().join().value());
     }
 }

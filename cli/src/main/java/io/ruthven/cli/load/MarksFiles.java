@@ -2,6 +2,7 @@ package io.ruthven.cli.load;
 
 import static io.ruthven.csv.booking.ReferenceIndex.INSTRUMENT_COLUMN;
 
+import io.ruthven.csv.ColumnOverrides;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
@@ -13,10 +14,15 @@ import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.Mark;
+import io.ruthven.risk.scenario.RetiredInstruments;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads the two files of a marks version. A version is all or nothing, so any invalid row is an input error. */
 final class MarksFiles {
@@ -27,12 +33,31 @@ final class MarksFiles {
 
     private MarksFiles() {}
 
+    /** Returns {@code options} with the overrides of the columns of exchange rates, or else with all others. */
+    static CsvOptions selectOverrides(CsvOptions options, boolean forExchangeRates) {
+        Set<String> rateNames = Stream.of(FROM_CURRENCY, TO_CURRENCY, RATE)
+                .flatMap(column -> column.names().stream())
+                .map(CsvColumn::normalizeName)
+                .collect(Collectors.toSet());
+        Map<String, String> headers = new HashMap<>(options.overrides().headers());
+        Map<String, String> values = new HashMap<>(options.overrides().values());
+        Stream.of(headers, values)
+                .forEach(entries -> entries.keySet()
+                        .removeIf(name -> rateNames.contains(CsvColumn.normalizeName(name)) != forExchangeRates));
+        return new CsvOptions(
+                options.decimalSeparator(),
+                options.dateOrder(),
+                new ColumnOverrides(headers, values, options.overrides().ignoredHeaders()),
+                options.exactIds(),
+                options.notices());
+    }
+
     /** Skips and lists the rows of retired instruments. */
     static List<Mark> readMarks(
             Path file,
             CsvOptions options,
             ReferenceIndex instruments,
-            IntPredicate isRetired,
+            RetiredInstruments retired,
             boolean hasBase,
             MarksDateCheck dateCheck) {
         try (CsvInput input = CsvInput.open(file, options, List.of(INSTRUMENT_COLUMN, MARK))) {
@@ -40,14 +65,15 @@ final class MarksFiles {
             CsvField price = input.getField(MARK);
             ColumnChecks.checkInstrument(input, instrument, instruments);
             dateCheck.observeRows(input);
-            List<Integer> retiredIds = new ArrayList<>();
+            input.requireOverridesUsed();
+            List<String> retiredNames = new ArrayList<>();
             KeyedRows<Integer, Mark> marks = new KeyedRows<>(instrument);
             while (input.nextRow()) {
                 try {
-                    Mark mark = new Mark(instruments.getId(instrument), price.getDecimal());
-                    if (isRetired.test(mark.instrumentId())) {
-                        retiredIds.add(mark.instrumentId());
+                    if (isRetired(instrument, instruments, retired)) {
+                        retiredNames.add(instrument.getText());
                     } else {
+                        Mark mark = new Mark(instruments.getId(instrument), price.getDecimal());
                         marks.addRow(mark.instrumentId(), mark);
                     }
                 } catch (InvalidCommandException e) {
@@ -55,8 +81,8 @@ final class MarksFiles {
                 }
             }
             List<Mark> distinctMarks = List.copyOf(marks.toMap().values());
-            if (!retiredIds.isEmpty()) {
-                options.notices().accept(file + ": skipped the marks of the retired instruments " + retiredIds);
+            if (!retiredNames.isEmpty()) {
+                options.notices().accept(file + ": skipped the marks of the retired instruments " + retiredNames);
             }
             if (distinctMarks.isEmpty() && !hasBase) {
                 throw input.createHeaderError("no row follows the header; later cuts would have no marks");
@@ -83,5 +109,13 @@ final class MarksFiles {
             }
             return List.copyOf(rates.toMap().values());
         }
+    }
+
+    private static boolean isRetired(CsvField field, ReferenceIndex instruments, RetiredInstruments retired) {
+        if (field.isEmpty() || instruments.findInstrument(field).isPresent()) {
+            return false;
+        }
+        int id = instruments.findId(field);
+        return id == ReferenceIndex.UNKNOWN ? retired.containsSymbol(field.getText()) : retired.containsId(id);
     }
 }

@@ -1,7 +1,7 @@
 package io.ruthven.cli.risk;
 
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.client.history.HistoryClient;
+import io.ruthven.eod.DateLocator;
 import io.ruthven.eod.JobContext;
 import io.ruthven.eod.TradeDateView;
 import io.ruthven.protocol.command.CutInfo;
@@ -23,13 +23,24 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ForkJoinPool;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Keeps the baseline of {@code profit_since_eod} up to date for a sequence of reports at ascending positions. */
 final class BaselineTracker {
 
     private final EndOfDayProfits profits;
+    private final List<Opening> openings = new ArrayList<>();
+
+    /** By trade date, the identities of the opening positions of the closed dates that a reversal has named. */
+    private final Map<LocalDate, Set<FillId>> closedOpeningIds = new HashMap<>();
+
+    /** The first {@link #valuedCount} openings are in {@link #profits}, under these splits. */
+    private SplitHistory valuedSplits = SplitHistory.EMPTY;
+
+    private int valuedCount;
 
     /** By trade date, the back-office bookings whose opening positions the baseline includes. */
     private final Map<LocalDate, SourceStatistics> includedBookings = new HashMap<>();
@@ -55,10 +66,7 @@ final class BaselineTracker {
                         new MissingDataException("the end-of-day cut " + endOfDayCut.getPosition() + " was released"))
                 .tradeDate();
         return new BaselineTracker(
-                TradeDateView.computeView(
-                        endOfDayCut, tradeDate, JobContext.of(client, unit -> count -> {}, warning -> {})),
-                tradeDate,
-                currency);
+                TradeDateView.computeView(endOfDayCut, tradeDate, createContext(client)), tradeDate, currency);
     }
 
     boolean matchesReport(RiskReport report) {
@@ -73,23 +81,18 @@ final class BaselineTracker {
 
     /** Reads the new back-office bookings. After a failure, the next call continues with the date that failed. */
     void addOpenings(RuthvenClient client, Cut cut, RiskReport report) {
-        if (!needsHistory(report)) {
-            return;
-        }
-        Map<Integer, Instrument> instruments =
-                cut.decodeInstruments().stream().collect(Collectors.toMap(Instrument::id, instrument -> instrument));
-        Map<Integer, List<SplitHistory.Entry>> splits = report.splits().groupByInstrumentId();
         for (SourceStatistics bookings :
                 report.sources().stream().filter(this::hasNewBookings).toList()) {
-            for (Opening opening : readOpenings(openHistory(client), bookings)) {
-                int instrumentId = opening.change().instrumentId();
-                profits.addOpening(
-                        opening.change(),
-                        instruments.get(instrumentId),
-                        opening.unitsDate(),
-                        splits.getOrDefault(instrumentId, List.of()));
-            }
+            openings.addAll(readOpenings(createContext(client), bookings));
             includedBookings.put(bookings.tradeDate(), bookings);
+        }
+        if (!report.splits().equals(valuedSplits)) {
+            profits.clearOpenings();
+            valuedCount = 0;
+            valuedSplits = report.splits();
+        }
+        if (valuedCount < openings.size()) {
+            valueOpenings(cut);
         }
     }
 
@@ -99,8 +102,23 @@ final class BaselineTracker {
 
     private record Opening(RowChange change, LocalDate unitsDate) {}
 
-    private static HistoryClient openHistory(RuthvenClient client) {
-        return new HistoryClient(client, ForkJoinPool.commonPool());
+    private static JobContext createContext(RuthvenClient client) {
+        return JobContext.of(client, unit -> count -> {}, warning -> {});
+    }
+
+    private void valueOpenings(Cut cut) {
+        Map<Integer, Instrument> instruments =
+                cut.decodeInstruments().stream().collect(Collectors.toMap(Instrument::id, instrument -> instrument));
+        Map<Integer, List<SplitHistory.Entry>> splits = valuedSplits.groupByInstrumentId();
+        for (; valuedCount < openings.size(); valuedCount++) {
+            Opening opening = openings.get(valuedCount);
+            int instrumentId = opening.change().instrumentId();
+            profits.addOpening(
+                    opening.change(),
+                    instruments.get(instrumentId),
+                    opening.unitsDate(),
+                    splits.getOrDefault(instrumentId, List.of()));
+        }
     }
 
     private boolean hasNewBookings(SourceStatistics bookings) {
@@ -109,33 +127,72 @@ final class BaselineTracker {
                 && bookings.fillCount() > (included == null ? 0 : included.fillCount());
     }
 
-    private List<Opening> readOpenings(HistoryClient history, SourceStatistics bookings) {
+    /** The end of day's cut shows where the back-office bookings of the dates that it closed begin. */
+    private long findFirstPosition(JobContext context, LocalDate date) {
+        SourceStatistics bookings = includedBookings.get(date);
+        return bookings != null ? bookings.firstPosition() : DateLocator.findFirstPosition(context, date);
+    }
+
+    private List<Opening> readOpenings(JobContext context, SourceStatistics bookings) {
         SourceStatistics included = includedBookings.get(bookings.tradeDate());
-        List<HistoryEntry> candidates = new ArrayList<>();
-        history.scanRange(
+        List<Opening> newOpenings = new ArrayList<>();
+        for (HistoryEntry entry : readCandidates(
+                context,
+                bookings.tradeDate(),
                 included == null ? bookings.firstPosition() : included.lastPosition() + 1,
-                bookings.lastPosition(),
-                HistoryFilter.ofDate(bookings.tradeDate()),
-                entries -> entries.stream()
-                        .filter(entry ->
-                                entry.command() instanceof OpeningPosition || entry.command() instanceof Reversal)
-                        .toList(),
-                candidates::addAll);
-        List<Opening> openings = new ArrayList<>();
-        for (HistoryEntry entry : candidates) {
-            HistoryEntry original = entry.command() instanceof Reversal reversal
-                    ? history.findFill(reversal.originalId())
-                            .join()
-                            .orElseThrow(() -> new MissingDataException("the reversal at position " + entry.position()
-                                    + " names a booking of a closed date"))
-                    : entry;
-            if (original.command() instanceof OpeningPosition opening) {
+                bookings.lastPosition())) {
+            FillId id = entry.command() instanceof Reversal reversal
+                    ? reversal.originalId()
+                    : ((OpeningPosition) entry.command()).id();
+            if (entry.command() instanceof OpeningPosition || isOpening(context, id)) {
                 // An opening position is the close of the previous day, and has that day's units.
                 entry.changes()
-                        .forEach(change -> openings.add(
-                                new Opening(change, opening.id().tradeDate().minusDays(1))));
+                        .forEach(change -> newOpenings.add(
+                                new Opening(change, id.tradeDate().minusDays(1))));
             }
         }
-        return openings;
+        return newOpenings;
+    }
+
+    /** The cluster finds a booking only while its date is open, so a closed date is scanned, once. */
+    private boolean isOpening(JobContext context, FillId id) {
+        if (!closedOpeningIds.containsKey(id.tradeDate())) {
+            Optional<HistoryEntry> original = context.openHistory().findFill(id).join();
+            if (original.isPresent()) {
+                return original.get().command() instanceof OpeningPosition;
+            }
+        }
+        return closedOpeningIds
+                .computeIfAbsent(
+                        id.tradeDate(),
+                        date ->
+                                readCandidates(
+                                                context,
+                                                date,
+                                                findFirstPosition(context, date),
+                                                context.readSummary().position())
+                                        .stream()
+                                        .flatMap(entry -> entry.command() instanceof OpeningPosition opening
+                                                ? Stream.of(opening.id())
+                                                : Stream.empty())
+                                        .collect(Collectors.toSet()))
+                .contains(id);
+    }
+
+    /** Returns the entries of the opening positions and reversals of {@code date}. */
+    private static List<HistoryEntry> readCandidates(
+            JobContext context, LocalDate date, long firstPosition, long lastPosition) {
+        List<HistoryEntry> candidates = new ArrayList<>();
+        context.openHistory()
+                .scanRange(
+                        firstPosition,
+                        lastPosition,
+                        HistoryFilter.ofDate(date),
+                        entries -> entries.stream()
+                                .filter(entry -> entry.command() instanceof OpeningPosition
+                                        || entry.command() instanceof Reversal)
+                                .toList(),
+                        candidates::addAll);
+        return candidates;
     }
 }

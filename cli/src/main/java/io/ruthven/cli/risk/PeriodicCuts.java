@@ -29,6 +29,7 @@ final class PeriodicCuts implements CutSupplier, AutoCloseable {
 
     synchronized CompletableFuture<Cut> requestCut(String requestIdPrefix) {
         String requestId = requestIdPrefix + UUID.randomUUID();
+        discardFailedBook();
         return book != null
                 ? book.createCut(requestId, marksVersion)
                 : client.getCutClient().createCut(requestId, marksVersion).thenApplyAsync(this::startBook);
@@ -38,6 +39,22 @@ final class PeriodicCuts implements CutSupplier, AutoCloseable {
     public synchronized void close() {
         if (book != null) {
             book.close();
+        }
+    }
+
+    synchronized @Nullable LiveBook getBook() {
+        return book;
+    }
+
+    /** A book that has failed stays so. The next downloaded cut starts another. */
+    private void discardFailedBook() {
+        try {
+            if (book != null) {
+                book.getPosition();
+            }
+        } catch (RequestFailedException e) {
+            close();
+            book = null;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.ruthven.cli.risk;
 
+import io.ruthven.risk.report.RiskReport;
 import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The output directory of {@code risk watch}.
@@ -40,32 +42,47 @@ public record ReportDirectory(Path path, long keptRunCount) {
         Files.deleteIfExists(path.resolve(LATEST_LINK_NAME));
     }
 
-    void linkLatest(Path reportFile) throws IOException {
+    /** Points {@code latest} at the report of {@code run}, and deletes the old files. */
+    void publishRun(RiskRun run) throws IOException {
+        linkLatest(run.reportFile());
+        deleteOldRuns(run);
+    }
+
+    private void linkLatest(Path reportFile) throws IOException {
         Path link = Files.createSymbolicLink(path.resolve("." + UUID.randomUUID()), reportFile.getFileName());
         Files.move(link, path.resolve(LATEST_LINK_NAME), StandardCopyOption.ATOMIC_MOVE);
     }
 
     /** Also deletes the files of earlier processes, but none with another name. */
-    void deleteOldRuns() throws IOException {
+    void deleteOldRuns(RiskRun newestRun) throws IOException {
         if (keptRunCount == KEEP_ALL) {
             return;
         }
-        for (Path report : listOldFiles(REPORT_NAME)) {
+        for (Path report : listOldFiles(REPORT_NAME, newestRun.reportFile())) {
             Files.deleteIfExists(report);
         }
-        for (Path cut : listOldFiles(CUT_NAME)) {
+        RiskReport newestReport = newestRun.report();
+        for (Path cut : listOldFiles(
+                CUT_NAME,
+                newestReport == null
+                        ? null
+                        : getCutFile(newestReport.cutHeader().position()))) {
             Files.deleteIfExists(SplitHistory.getSidecarFile(cut));
             Files.deleteIfExists(cut);
         }
     }
 
-    /** Orders by time, because positions start again after a restore. */
-    private List<Path> listOldFiles(Pattern namePattern) throws IOException {
+    /** Orders by time, because positions start again after a restore. The clock may go back, so {@code newestFile} is first. */
+    private List<Path> listOldFiles(Pattern namePattern, @Nullable Path newestFile) throws IOException {
         try (Stream<Path> files = Files.list(path)) {
             return files.filter(file -> namePattern
                             .matcher(String.valueOf(file.getFileName()))
                             .matches())
-                    .map(file -> Map.entry(file.toFile().lastModified(), file))
+                    .map(file -> Map.entry(
+                            file.equals(newestFile)
+                                    ? Long.MAX_VALUE
+                                    : file.toFile().lastModified(),
+                            file))
                     .sorted(Map.Entry.<Long, Path>comparingByKey()
                             .thenComparing(Map.Entry.comparingByValue())
                             .reversed())

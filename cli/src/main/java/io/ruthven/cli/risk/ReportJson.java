@@ -53,10 +53,11 @@ final class ReportJson {
 
     JsonObject toJson() {
         JsonObject json = new JsonObject()
-                .put("status", report.isComplete() ? RiskRun.Status.OK : RiskRun.Status.INCOMPLETE)
+                .put("status", RiskRun.Status.classifyReport(report))
                 .putAll(describeInputs(report, baseline))
                 .put("missing", describeMissingInputs(report.missingInputs()))
                 .put("overrides", describeOverrides(report))
+                .put("retired_overrides", report.retiredOverrides())
                 .put("sources", describeSources(report, Comparator.comparingInt(SourceStatistics::source)));
         if (previous != null) {
             json.put("previous_position", previous.cutHeader().position());
@@ -87,9 +88,7 @@ final class ReportJson {
                 .put("last_scenario_date", report.getLastScenarioDate())
                 .put("price_history_age_days", report.getHistoryAgeDays())
                 .put("price_history_stale", report.isHistoryStale())
-                .put(
-                        "split_count",
-                        report.splits().isKnown() ? report.splits().entries().size() : null)
+                .put("split_count", report.splits().isKnown() ? report.splits().countSplits() : null)
                 .put("constant_rates", new TreeSet<>(report.settings().constantRateCurrencies()))
                 .put("confidence", report.settings().confidence())
                 .put("es_confidence", report.settings().shortfallConfidence())

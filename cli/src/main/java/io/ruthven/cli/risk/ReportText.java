@@ -55,6 +55,13 @@ final class ReportText {
                 ReportJson.describeSources(report, Comparator.comparingLong(SourceStatistics::lastPosition)),
                 limit);
         printTable(out, "overrides", ReportJson.describeOverrides(report), limit);
+        printTable(
+                out,
+                "retired_overrides",
+                report.retiredOverrides().stream()
+                        .map(name -> new JsonObject().put("name", name))
+                        .toList(),
+                limit);
         TextPrinter.printObject(out, new JsonObject().put("inputs", ReportJson.describeInputs(report, baseline)));
     }
 

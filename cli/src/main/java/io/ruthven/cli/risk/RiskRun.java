@@ -31,9 +31,19 @@ public record RiskRun(
         OK,
         /** The figures are right, but the run took longer than the interval. */
         LATE,
+        /** The price history ends more than 5 days before both the cut and its latest trade date. */
+        STALE,
         /** Some accounts, their desks and the firm have no figures. */
         INCOMPLETE,
-        FAILED
+        FAILED;
+
+        /** Returns the status of {@code report}, however long it took. */
+        static Status classifyReport(RiskReport report) {
+            if (!report.isComplete()) {
+                return INCOMPLETE;
+            }
+            return report.isHistoryBehindBookings() ? STALE : OK;
+        }
     }
 
     /** Returns a summary without the desks and accounts. */

@@ -6,6 +6,7 @@ import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.file.OutputFile;
+import io.ruthven.eod.RetiredInstrumentFinder;
 import io.ruthven.eod.SplitSidecar;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.risk.report.MissingInput;
@@ -16,6 +17,7 @@ import io.ruthven.risk.report.RiskSettings;
 import io.ruthven.risk.scenario.MarketData;
 import io.ruthven.risk.scenario.MarketDataFiles;
 import io.ruthven.risk.scenario.MissingDataException;
+import io.ruthven.risk.scenario.RetiredInstruments;
 import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -28,9 +30,12 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +46,9 @@ public final class RiskWatcher {
 
     private static final int WARM_UP_ROUND_COUNT = 4;
 
+    /** A file that was rewritten in place counts as complete once it has been unchanged for this long. */
+    private static final long MIN_UNCHANGED_MS = 1000;
+
     /** Keeps blocking calls out of the common pool, which computes the report. */
     private static final Executor IO_EXECUTOR = task -> new Thread(task, "risk-io").start();
 
@@ -50,6 +58,7 @@ public final class RiskWatcher {
     private final RiskSettings settings;
     private final ReportDirectory directory;
     private final Duration interval;
+    private final RetiredInstruments retiredInstruments;
 
     private List<Map<String, Object>> marketDataVersions;
     private MarketData marketData;
@@ -71,6 +80,7 @@ public final class RiskWatcher {
         this.settings = settings;
         this.directory = directory;
         this.interval = interval;
+        retiredInstruments = new RetiredInstrumentFinder(client);
         marketDataVersions = readFileVersions(marketDataFiles);
         marketData = new MarketData(marketDataFiles);
     }
@@ -78,39 +88,56 @@ public final class RiskWatcher {
     /** Computes and discards reports on {@code cut}, so that the JVM has compiled the code of the first run. */
     void warmUp(Cut cut) {
         for (int round = 0; round < WARM_UP_ROUND_COUNT; round++) {
-            RiskReport report = RiskCalculator.computeReport(cut, SplitHistory.EMPTY, marketData, settings);
+            RiskReport report =
+                    RiskCalculator.computeReport(cut, SplitHistory.EMPTY, marketData, settings, retiredInstruments);
             new ReportJson(report, EndOfDayBaseline.NONE, round == 0 ? null : report)
                     .toJson()
                     .writeJson(OutputStream.nullOutputStream());
         }
     }
 
-    /** Takes a cut and reports on it. Throws only if the output directory cannot even record the failure. */
-    public RiskRun runReport(CutSupplier cutSupplier) throws IOException {
+    /** Takes a cut and reports on it. If the output directory cannot record the run, only the result describes it. */
+    public RiskRun runReport(CutSupplier cutSupplier) {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         long startNs = System.nanoTime();
-        RiskRun run;
         try {
             refreshMarketData();
+            RiskRun run;
             try (Cut cut = cutSupplier.takeCut()) {
                 run = saveCutAndReport(cut, startTime, startNs);
             }
+            directory.publishRun(run);
+            return run;
         } catch (IOException | RuntimeException e) {
-            directory.unlinkLatest();
-            run = new RiskRun(
-                    RiskRun.Status.FAILED,
-                    startTime,
-                    measureElapsed(startNs),
-                    directory.getReportFile(startTime),
-                    null,
-                    null,
-                    null,
-                    ErrorReporter.describeFailure(e));
-            run.toJson().writeFile(run.reportFile());
+            return recordFailure(startTime, startNs, ErrorReporter.describeFailure(e));
         }
-        directory.linkLatest(run.reportFile());
-        directory.deleteOldRuns();
-        return run;
+    }
+
+    private RiskRun recordFailure(Instant startTime, long startNs, String error) {
+        RiskRun run = describeFailure(startTime, startNs, error);
+        try {
+            directory.unlinkLatest();
+            // First, because the disk may be full.
+            directory.deleteOldRuns(run);
+            run.toJson().writeFile(run.reportFile());
+            directory.publishRun(run);
+            return run;
+        } catch (IOException | UncheckedIOException e) {
+            return describeFailure(
+                    startTime, startNs, error + "; cannot record the failure: " + ErrorReporter.describeFailure(e));
+        }
+    }
+
+    private RiskRun describeFailure(Instant startTime, long startNs, String error) {
+        return new RiskRun(
+                RiskRun.Status.FAILED,
+                startTime,
+                measureElapsed(startNs),
+                directory.getReportFile(startTime),
+                null,
+                null,
+                null,
+                error);
     }
 
     private RiskRun saveCutAndReport(Cut cut, Instant startTime, long startNs) throws IOException {
@@ -159,12 +186,13 @@ public final class RiskWatcher {
     /** Splits are rare, so the computation starts with those of the last report instead of waiting for the replicas. */
     private RiskReport computeReport(Cut cut, CompletableFuture<SplitHistory> splits) {
         if (previousReport != null) {
-            RiskReport report = RiskCalculator.computeReport(cut, previousReport.splits(), marketData, settings);
+            RiskReport report = RiskCalculator.computeReport(
+                    cut, previousReport.splits(), marketData, settings, retiredInstruments);
             if (report.splits().equals(splits.join())) {
                 return report;
             }
         }
-        return RiskCalculator.computeReport(cut, splits.join(), marketData, settings);
+        return RiskCalculator.computeReport(cut, splits.join(), marketData, settings, retiredInstruments);
     }
 
     private void saveCut(Cut cut, SplitHistory splits) {
@@ -200,17 +228,35 @@ public final class RiskWatcher {
 
     private void refreshMarketData() throws IOException {
         List<Map<String, Object>> versions = readFileVersions(marketDataFiles);
-        if (!versions.equals(marketDataVersions)) {
-            marketData = new MarketData(marketDataFiles);
-            marketDataVersions = versions;
+        if (versions.equals(marketDataVersions)) {
+            return;
         }
+        if (isAnyFileRewritten(marketDataVersions, versions)) {
+            new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, MIN_UNCHANGED_MS, TimeUnit.MILLISECONDS)
+                    .join();
+        }
+        MarketData changedData = new MarketData(marketDataFiles);
+        if (isAnyFileRewritten(versions, readFileVersions(marketDataFiles))) {
+            throw new MissingDataException(
+                    "a market data file is still being written; replace it by renaming a complete file");
+        }
+        marketData = changedData;
+        marketDataVersions = versions;
+    }
+
+    /** Returns whether a file has changed without being replaced. */
+    private static boolean isAnyFileRewritten(List<Map<String, Object>> earlier, List<Map<String, Object>> later) {
+        return IntStream.range(0, earlier.size())
+                .anyMatch(index -> !earlier.get(index).equals(later.get(index))
+                        && Objects.equals(
+                                earlier.get(index).get("fileKey"),
+                                later.get(index).get("fileKey")));
     }
 
     private RiskRun.Status classifyRun(RiskReport report, Duration elapsed) {
-        if (!report.isComplete()) {
-            return RiskRun.Status.INCOMPLETE;
-        }
-        return elapsed.compareTo(interval) > 0 ? RiskRun.Status.LATE : RiskRun.Status.OK;
+        RiskRun.Status status = RiskRun.Status.classifyReport(report);
+        return status == RiskRun.Status.OK && elapsed.compareTo(interval) > 0 ? RiskRun.Status.LATE : status;
     }
 
     private static Duration measureElapsed(long startNs) {

@@ -10,6 +10,7 @@ import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.eod.Extract;
+import io.ruthven.eod.RetiredInstrumentFinder;
 import io.ruthven.eod.SplitSidecar;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
@@ -35,7 +36,7 @@ import picocli.CommandLine.Option;
 /** {@code ruthven risk var}. */
 @Command(
         name = "var",
-        description = {"Report on one cut file, offline, by historical simulation.", ReportJson.MODEL_NOTE})
+        description = {"Report on one cut file, by historical simulation.", ReportJson.MODEL_NOTE})
 final class VarCommand extends BaseCommand {
     @Option(names = "--cut", required = true, paramLabel = "FILE", description = "The cut.")
     private Path cutFile;
@@ -78,7 +79,8 @@ final class VarCommand extends BaseCommand {
         SplitHistory splits = splitsFile == null
                 ? findSplits(cut)
                 : SplitHistory.readFile(splitsFile, marketDataFiles.options(), cut);
-        RiskReport report = RiskCalculator.computeReport(cut, splits, new MarketData(marketDataFiles), settings);
+        MarketData marketData = new MarketData(marketDataFiles, MarketData.findLastPriceDate(cut));
+        RiskReport report = computeReport(cut, splits, marketData, settings);
         EndOfDayBaseline baseline = readBaseline(cut, report);
         JsonObject json = new ReportJson(report, baseline, null).toJson();
         if (scenariosFile != null) {
@@ -95,6 +97,27 @@ final class VarCommand extends BaseCommand {
             printMessage("ruthven: the report is incomplete: " + MissingInput.summarizeInputs(report.missingInputs()));
         }
         return ExitStatus.fromSuccess(report.isComplete());
+    }
+
+    /** Asks the cluster only if the market data names an instrument that the cut lacks, which may be retired. */
+    private RiskReport computeReport(Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings)
+            throws IOException {
+        try {
+            return RiskCalculator.computeReport(cut, splits, marketData, settings);
+        } catch (MissingDataException failure) {
+            if (clientOptions.hasConfigFile() && cut.getHeader().previousEndOfDayPosition() > 0) {
+                try (RuthvenClient client = clientOptions.openClient()) {
+                    if (isCutOfCluster(cut, client)) {
+                        return RiskCalculator.computeReport(
+                                cut, splits, marketData, settings, new RetiredInstrumentFinder(client));
+                    }
+                } catch (CompletionException e) {
+                    printMessage("ruthven: cannot list the cluster's retired instruments: "
+                            + ErrorReporter.describeFailure(e));
+                }
+            }
+            throw failure;
+        }
     }
 
     /** Returns the splits from the file beside the cut, from the cut itself or from the cluster, and never assumes none. */

@@ -75,6 +75,7 @@ class EndOfDayTest {
                         "trade-date-positions.cut",
                         "trade-date-positions.csv",
                         "trade-date-positions.parquet",
+                        "trade-date-positions.cut.splits.csv",
                         "fills-2026-03-01.csv.gz");
         manifest.get("files")
                 .properties()

@@ -57,7 +57,7 @@ class ClosedDateRebookingTest {
         }
         loadFills("2026-03-04,1,next,1,1,256,10,,,\n").assertExitStatus(0);
         runEndOfDay("2026-03-04");
-        JsonNode counts = loadFills(rows, OPTION, "--json").assertExitStatus(0).getJson();
+        JsonNode counts = loadFills(rows, OPTION).assertExitStatus(0).getJson();
 
         assertThat(counts.get("duplicate").asInt()).isEqualTo(12);
         assertThat(getQuantity()).isEqualTo("511");

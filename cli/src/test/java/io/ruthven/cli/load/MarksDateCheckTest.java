@@ -10,6 +10,7 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.risk.scenario.RetiredInstruments;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -51,7 +52,7 @@ class MarksDateCheckTest {
                 Files.writeString(directory.resolve("marks.csv"), contents),
                 CsvOptions.DEFAULT,
                 instruments,
-                id -> false,
+                RetiredInstruments.NONE,
                 false,
                 check);
         check.checkMarks(marks, () -> List.of(new BookedAction<>(1, 1, SPLIT)));

@@ -1,12 +1,15 @@
 package io.ruthven.cli.risk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.OpeningPosition;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -16,7 +19,6 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -142,18 +144,93 @@ class ValuationTest {
     }
 
     @Test
-    @Tag("known-issue")
     void staleHistoryChangesTheStatus() {
         endFirstDate();
         assertThat(getFirmFigure("profit")).isEqualTo("0");
-
-        assertKnownIssue(runReport().get("status").asString(), "incomplete", "ok");
+        assertThat(runReport().get("status").asString()).isEqualTo("ok");
+        loadFill("2026-03-09", "next-week");
+        assertThat(getFirmFigure("profit")).isEqualTo("0");
+        assertThat(runReport().get("status").asString()).isEqualTo("stale");
     }
 
-    private static void assertKnownIssue(String actual, String expected, String faultyValue) {
-        assertThatThrownBy(() -> assertThat(actual).isEqualTo(expected))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining('"' + faultyValue + '"');
+    @Test
+    void positionsByTradeDateTakeNoLaterSplit() throws IOException {
+        loadSplit("2026-03-03", 4);
+        endFirstDate();
+        String model = "--model=" + cluster.writeCsv("model", "symbol,price_change,split_adjusted\nACME,absolute,no\n");
+        Files.copy(directory.resolve("eod/trade-date-positions.cut"), directory.resolve("book.cut"));
+        Path sidecar = Files.copy(
+                directory.resolve("eod/trade-date-positions.cut.splits.csv"), directory.resolve("book.cut.splits.csv"));
+        assertThat(runReport(model).at("/firm/var").doubleValue()).isEqualTo(100);
+        Files.delete(sidecar);
+        assertThat(runReport(model).at("/firm/var").doubleValue())
+                .as("with the cluster's splits")
+                .isEqualTo(100);
+    }
+
+    @Test
+    void reversalOfABookingOfAClosedDateCountsUnlessItIsAnOpening() {
+        loadCsv(
+                "adjustments",
+                "trade_date,booking_id,account_id,instrument_id,quantity,cash,reason\n2026-03-02,fee,1,1,0,-7,fee\n");
+        try (RuthvenClient client = RuthvenClient.connect(cluster.getCluster().getConfigFile())) {
+            FillId id = FillId.ofBackOffice(LocalDate.of(2026, 3, 2), "opening");
+            client.submit(new OpeningPosition(id, 2, 1, BigDecimal.TEN, BigDecimal.ZERO, "migration"))
+                    .join();
+        }
+        loadFill("2026-03-03", "next");
+        loadCsv(
+                "reversals",
+                "trade_date,booking_id,original_booking_id,original_trade_date,reason\n2026-03-04,R1,fee,2026-03-02,error\n"
+                        + "2026-03-04,R2,opening,2026-03-02,error\n");
+        loadCsv("marks", "instrument_id,mark\n1,100\n", "--marks-version=close");
+        runEndOfDay("2026-03-03").assertExitStatus(0);
+        assertThat(getFirmFigure("profit_since_eod", "--eod=" + directory.resolve("eod")))
+                .isEqualTo("7");
+    }
+
+    @Test
+    void retirementStopsNeitherReportsNorMarks() {
+        loadCsv("instruments", "instrument_id,symbol,multiplier\n2,OIL,1\n3,GAS,1\n");
+        loadCsv(
+                "expiries",
+                "trade_date,booking_id,instrument_id,settlement_price,reason\n2026-03-02,E2,2,1,expiry\n2026-03-02,E3,3,1,expiry\n");
+        loadFill("2026-03-03", "next");
+        runEndOfDay("2026-03-03").assertExitStatus(0);
+        String model = "--model="
+                + cluster.writeCsv("model", "instrument_id,symbol,price_change\n,OIL,absolute\n3,,absolute\n");
+
+        loadCsv("marks", "instrument_id,mark\nACME,100\nOIL,1\n3,1\n", "--marks-version=close");
+        assertThat(getFirmFigure("profit", model)).isEqualTo("0");
+        assertThat(runReport(model).get("retired_overrides").toString()).isEqualTo("[\"3\",\"OIL\"]");
+        cluster.runJson(
+                "risk",
+                "watch",
+                model,
+                "--window=2",
+                "--count=1",
+                "--prices=" + directory.resolve("prices.csv"),
+                "--output-directory=" + directory.resolve("reports"));
+
+        cluster.loadCsv("marks", "symbol,mark\nACME,100\nOLI,1\n", "--marks-version=typo")
+                .assertExitStatus(2);
+        assertThat(runReport("--model=" + cluster.writeCsv("typo", "symbol,price_change\nOLI,absolute\n"))
+                        .get("error")
+                        .asString())
+                .contains("OLI");
+    }
+
+    @Test
+    void marksLoaderRefusesAnUnusedColumnOption() {
+        cluster.loadCsv("marks", "symbol,price,close\nACME,1,2\n", "--marks-version=close", "--column=close=close")
+                .assertExitStatus(2);
+        loadCsv(
+                "marks",
+                "symbol,price,close\nACME,1,2\n",
+                "--marks-version=close",
+                "--column=mark=close",
+                "--column=rate=fx",
+                "--exchange-rates=" + cluster.writeCsv("rates", "from,to,fx\nEUR,USD,1.1\n"));
     }
 
     private void endFirstDate() {

@@ -4,6 +4,7 @@ import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.risk.scenario.SplitHistory;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +27,12 @@ final class AccountValuation {
     private final ExactFactors cashUnits;
 
     /** Adds absent marks and rates to {@code missing}. A null {@code requestedCurrency} is chosen by {@link #selectCurrency}. */
-    AccountValuation(Cut cut, Portfolio portfolio, @Nullable String requestedCurrency, MissingInputs missing) {
+    AccountValuation(
+            Cut cut,
+            Portfolio portfolio,
+            @Nullable String requestedCurrency,
+            SplitHistory splits,
+            MissingInputs missing) {
         this.portfolio = portfolio;
         String version = cut.getHeader().marksVersion();
         String subject = version.isEmpty()
@@ -44,12 +50,18 @@ final class AccountValuation {
         }
         ratesByCurrency.put(currency, BigDecimal.ONE);
 
+        Set<Integer> splitIds = splits.groupByInstrumentId().keySet();
         BigDecimal[] values = new BigDecimal[portfolio.instruments.size()];
         BigDecimal[] units = new BigDecimal[values.length];
         for (int index = 0; index < values.length; index++) {
             Instrument instrument = portfolio.instruments.get(index);
             if (portfolio.hasOpenPosition[index] && !hasMark(instrument)) {
-                missing.addMissingPrice(index, subject + " lacks the mark");
+                missing.addMissingPrice(
+                        index,
+                        subject + " lacks the mark"
+                                + (splitIds.contains(instrument.id())
+                                        ? ", or its units after a split are unknown; load one with --as-of"
+                                        : ""));
             }
             if (portfolio.hasBalance(index) && !hasRate(instrument)) {
                 missing.addMissingRate(

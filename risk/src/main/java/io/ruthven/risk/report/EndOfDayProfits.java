@@ -29,6 +29,7 @@ public final class EndOfDayProfits {
     private final AccountValuation valuation;
     private final Map<Integer, Instrument> instrumentsById = new HashMap<>();
     private final Map<Integer, BigDecimal> profitsByAccountId = new HashMap<>();
+    private final Map<Integer, BigDecimal> openingProfitsByAccountId = new HashMap<>();
     private final Set<Integer> unvaluedAccountIds = new HashSet<>();
     private final Set<MissingInput> missingInputs;
 
@@ -39,7 +40,7 @@ public final class EndOfDayProfits {
         Portfolio portfolio = Portfolio.decodeCut(view);
         portfolio.instruments.forEach(instrument -> instrumentsById.put(instrument.id(), instrument));
         MissingInputs missing = new MissingInputs(portfolio);
-        valuation = new AccountValuation(view, portfolio, currency, missing);
+        valuation = new AccountValuation(view, portfolio, currency, SplitHistory.EMPTY, missing);
         missingInputs = new LinkedHashSet<>(missing.listInputs());
         for (int account = 0; account < portfolio.accounts.size(); account++) {
             int accountId = portfolio.accounts.get(account).id();
@@ -100,10 +101,15 @@ public final class EndOfDayProfits {
         }
         BigDecimal converted = value.divide(divisor, value.scale() + Decimals.MAX_SCALE, RoundingMode.HALF_EVEN)
                 .stripTrailingZeros();
-        profitsByAccountId.merge(
+        openingProfitsByAccountId.merge(
                 change.accountId(),
                 converted.add(change.cash()).multiply(valuation.getRate(instrument)),
                 BigDecimal::add);
+    }
+
+    /** Removes the values of all openings, so that they can be added again under other splits. */
+    public void clearOpenings() {
+        openingProfitsByAccountId.clear();
     }
 
     /**
@@ -116,7 +122,8 @@ public final class EndOfDayProfits {
             if (unvaluedAccountIds.contains(account.id())) {
                 return null;
             }
-            sum = sum.add(profitsByAccountId.getOrDefault(account.id(), BigDecimal.ZERO));
+            sum = sum.add(profitsByAccountId.getOrDefault(account.id(), BigDecimal.ZERO))
+                    .add(openingProfitsByAccountId.getOrDefault(account.id(), BigDecimal.ZERO));
         }
         return sum;
     }

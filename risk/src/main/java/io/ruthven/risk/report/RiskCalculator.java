@@ -7,6 +7,7 @@ import io.ruthven.risk.report.RiskFigures.Contributor;
 import io.ruthven.risk.report.RiskReport.AccountRisk;
 import io.ruthven.risk.report.RiskReport.DeskRisk;
 import io.ruthven.risk.scenario.MarketData;
+import io.ruthven.risk.scenario.RetiredInstruments;
 import io.ruthven.risk.scenario.ScenarioSet;
 import io.ruthven.risk.scenario.SplitHistory;
 import java.util.ArrayList;
@@ -44,12 +45,18 @@ public final class RiskCalculator {
     private final LossTail.Size shortfallSize;
     private final AccountRisk[] accounts;
 
-    private RiskCalculator(Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings) {
+    private RiskCalculator(
+            Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings, RetiredInstruments retired) {
         portfolio = Portfolio.decodeCut(cut);
         missing = new MissingInputs(portfolio);
-        valuation = new AccountValuation(cut, portfolio, settings.currency(), missing);
-        scenarios =
-                new ScenarioSet(marketData, portfolio.instruments, index -> portfolio.hasOpenPosition[index], splits);
+        valuation = new AccountValuation(cut, portfolio, settings.currency(), splits, missing);
+        scenarios = new ScenarioSet(
+                marketData,
+                portfolio.instruments,
+                index -> portfolio.hasOpenPosition[index],
+                splits,
+                retired,
+                MarketData.findLastPriceDate(cut));
         currencies = new CurrencyScenarios(portfolio, valuation, scenarios, settings.constantRateCurrencies(), missing);
         matrix = new ScenarioMatrix(portfolio, valuation, scenarios, currencies, missing);
         scenarioCount = scenarios.getDates().size();
@@ -61,7 +68,13 @@ public final class RiskCalculator {
 
     /** No figure leaves a position out: one that would need a missing input is absent. */
     public static RiskReport computeReport(Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings) {
-        RiskCalculator calculator = new RiskCalculator(cut, splits, marketData, settings);
+        return computeReport(cut, splits, marketData, settings, RetiredInstruments.NONE);
+    }
+
+    /** Also accepts the overrides of {@code retired} instruments, and lists them. */
+    public static RiskReport computeReport(
+            Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings, RetiredInstruments retired) {
+        RiskCalculator calculator = new RiskCalculator(cut, splits, marketData, settings, retired);
         calculator.computeAccounts();
         List<DeskRisk> desks = calculator.computeDesks();
         return new RiskReport(
@@ -74,6 +87,7 @@ public final class RiskCalculator {
                 settings,
                 calculator.valuation.getCurrency(),
                 calculator.matrix.getOverrides(),
+                calculator.scenarios.getRetiredOverrides(),
                 calculator.missing.listInputs(),
                 calculator.computeFirm(desks),
                 desks.stream().filter(desk -> !desk.desk().equals(NO_DESK)).toList(),

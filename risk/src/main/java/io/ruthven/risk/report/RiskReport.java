@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param missingInputs what the accounts without figures lack; their desks and the firm have no figures either
  * @param overrides the instruments whose scenarios are not their own relative price changes
+ * @param retiredOverrides the IDs and symbols in the market data whose instruments are retired
  * @param desks in order of name; an account without a desk counts only for the firm
  * @param accounts every account, in order of ID
  */
@@ -30,6 +31,7 @@ public record RiskReport(
         RiskSettings settings,
         String currency,
         Map<Instrument, InstrumentScenarios> overrides,
+        List<String> retiredOverrides,
         List<MissingInput> missingInputs,
         @Nullable RiskFigures firm,
         List<DeskRisk> desks,
@@ -58,6 +60,15 @@ public record RiskReport(
 
     public boolean isHistoryStale() {
         return getHistoryAgeDays() > MAX_FRESH_HISTORY_DAYS;
+    }
+
+    /** Unlike {@link #isHistoryStale}, this is false for a book of past trade dates with the prices of those dates. */
+    public boolean isHistoryBehindBookings() {
+        LocalDate lastFreshDate = getLastScenarioDate().plusDays(MAX_FRESH_HISTORY_DAYS);
+        return isHistoryStale()
+                && (sources.isEmpty()
+                        || sources.stream()
+                                .anyMatch(source -> source.tradeDate().isAfter(lastFreshDate)));
     }
 
     public List<Account> listAccounts() {

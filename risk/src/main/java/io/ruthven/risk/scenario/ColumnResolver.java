@@ -4,6 +4,7 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.risk.scenario.InstrumentScenarios.Method;
 import io.ruthven.risk.scenario.MarketData.SeriesKey;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +33,14 @@ final class ColumnResolver {
 
     private final Set<String> symbolsIgnoringCase = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
+    /** The splits of the retired instruments whose column is not known. */
+    private final List<SplitHistory.Entry> unattributedSplits = new ArrayList<>();
+
+    private final List<String> retiredOverrides = new ArrayList<>();
+
     /** Throws {@link MissingDataException} if an override names no instrument, since a misspelt one has no effect. */
-    ColumnResolver(MarketData marketData, List<Instrument> instruments, SplitHistory splits) {
+    ColumnResolver(
+            MarketData marketData, List<Instrument> instruments, SplitHistory splits, RetiredInstruments retired) {
         this.marketData = marketData;
         instrumentsBySymbol = instruments.stream().collect(Collectors.groupingBy(Instrument::symbol));
         defaultSplits = splits.isKnown() ? SplitHistory.EMPTY : SplitHistory.UNKNOWN;
@@ -41,33 +49,35 @@ final class ColumnResolver {
         splits.unlistedIds().forEach(id -> splitsByInstrumentId.put(id, SplitHistory.UNKNOWN));
         marketData.models.bySymbol().keySet().forEach(symbol -> modelSymbolsIgnoringCase.put(symbol, symbol));
         symbolsIgnoringCase.addAll(instrumentsBySymbol.keySet());
+        symbolsIgnoringCase.addAll(splits.retiredSymbols().values());
         Set<Integer> undefinedIds =
                 new TreeSet<>(marketData.models.byInstrumentId().keySet());
         for (Instrument instrument : instruments) {
             undefinedIds.remove(instrument.id());
             SplitHistory history = splitsByInstrumentId.get(instrument.id());
             if (history != null) {
-                String columnName = hasSharedSymbol(instrument)
-                        ? getColumnName(instrument, findModel(instrument))
-                        : instrument.symbol();
-                findColumn(marketData.prices, columnName).ifPresent(column -> splitsByPriceColumn.put(column, history));
-                String proxy = findModel(instrument).proxy();
-                if (!proxy.isEmpty() && !symbolsIgnoringCase.contains(proxy)) {
-                    findColumn(marketData.prices, proxy)
-                            .ifPresent(column -> splitsByVendorColumn.putIfAbsent(column, history));
-                }
+                InstrumentModel model = findModel(instrument);
+                attributeSplits(
+                        history,
+                        hasSharedSymbol(instrument) ? getColumnName(instrument, model) : instrument.symbol(),
+                        model);
             }
         }
-        if (!undefinedIds.isEmpty()) {
-            throw new MissingDataException(
-                    "IDs in " + marketData.files.model() + " name no instrument of the cut",
-                    undefinedIds.stream().map(String::valueOf).toList());
-        }
+        new TreeMap<>(splits.retiredSymbols()).forEach(this::attributeRetiredSplits);
+        checkNamesRetired(
+                "IDs in " + marketData.files.model(),
+                undefinedIds,
+                id -> splits.retiredSymbols().containsKey(id) || retired.containsId(id));
         checkSymbolsDefined(
-                marketData.files.model(), marketData.models.bySymbol().keySet());
+                marketData.files.model(), marketData.models.bySymbol().keySet(), retired);
         if (marketData.scenarioProfits != null) {
-            checkSymbolsDefined(marketData.files.scenarioProfits(), marketData.scenarioProfits.listSymbols());
+            checkSymbolsDefined(marketData.files.scenarioProfits(), marketData.scenarioProfits.listSymbols(), retired);
         }
+    }
+
+    /** Returns the IDs and symbols in the market data that have no effect, because their instruments are retired. */
+    List<String> getRetiredOverrides() {
+        return retiredOverrides;
     }
 
     /** Throws {@link MissingDataException} if {@code instrument} has no column, or an ambiguous one. */
@@ -90,12 +100,39 @@ final class ColumnResolver {
                     Method.SUPPLIED,
                     profitsColumn.getAsInt(),
                     model,
-                    splitsByInstrumentId.getOrDefault(instrument.id(), defaultSplits));
+                    splitsByInstrumentId.getOrDefault(instrument.id(), defaultSplits),
+                    List.of());
         }
         int column = findColumn(marketData.prices, columnName)
                 .orElseThrow(() -> marketData.prices.createError("no column " + columnName));
         return new SeriesKey(
-                model.absolute() ? Method.ABSOLUTE : Method.RELATIVE, column, model, findSplits(instrument, column));
+                model.absolute() ? Method.ABSOLUTE : Method.RELATIVE,
+                column,
+                model,
+                findSplits(instrument, column),
+                model.proxy().isEmpty() || symbolsIgnoringCase.contains(model.proxy())
+                        ? List.of()
+                        : unattributedSplits);
+    }
+
+    /** Gives {@code history} to an instrument's own column and to its vendor's, and returns whether either exists. */
+    private boolean attributeSplits(SplitHistory history, String columnName, InstrumentModel model) {
+        OptionalInt ownColumn = columnName.isEmpty() ? OptionalInt.empty() : findColumn(marketData.prices, columnName);
+        ownColumn.ifPresent(column -> splitsByPriceColumn.putIfAbsent(column, history));
+        OptionalInt vendorColumn = model.proxy().isEmpty() || symbolsIgnoringCase.contains(model.proxy())
+                ? OptionalInt.empty()
+                : findColumn(marketData.prices, model.proxy());
+        vendorColumn.ifPresent(column -> splitsByVendorColumn.putIfAbsent(column, history));
+        return ownColumn.isPresent() || vendorColumn.isPresent();
+    }
+
+    /** A retired instrument's column may still be a proxy. A symbol that is in use again belongs to the new instrument. */
+    private void attributeRetiredSplits(int instrumentId, String symbol) {
+        SplitHistory history = splitsByInstrumentId.getOrDefault(instrumentId, SplitHistory.EMPTY);
+        String freeSymbol = instrumentsBySymbol.containsKey(symbol) ? "" : symbol;
+        if (!attributeSplits(history, freeSymbol, findModel(instrumentId, freeSymbol))) {
+            unattributedSplits.addAll(history.entries());
+        }
     }
 
     /** A column under a vendor's name may be the instrument's own history, so its own splits take precedence there. */
@@ -119,26 +156,39 @@ final class ColumnResolver {
     }
 
     private InstrumentModel findModel(Instrument instrument) {
-        InstrumentModel byId = marketData.models.byInstrumentId().get(instrument.id());
+        return findModel(instrument.id(), instrument.symbol());
+    }
+
+    private InstrumentModel findModel(int instrumentId, String symbol) {
+        InstrumentModel byId = marketData.models.byInstrumentId().get(instrumentId);
         if (byId != null) {
             return byId;
         }
         Map<String, InstrumentModel> models = marketData.models.bySymbol();
-        String symbol = instrument.symbol();
+
         String spelling = modelSymbolsIgnoringCase.getOrDefault(symbol, symbol);
         boolean usesOwnSpelling = models.containsKey(symbol) || instrumentsBySymbol.containsKey(spelling);
         return models.getOrDefault(usesOwnSpelling ? symbol : spelling, InstrumentModel.DEFAULT);
     }
 
-    private void checkSymbolsDefined(@Nullable Path file, Collection<String> symbols) {
+    private void checkSymbolsDefined(@Nullable Path file, Collection<String> symbols, RetiredInstruments retired) {
         Set<String> undefined = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         symbols.stream()
                 .filter(symbol -> !instrumentsBySymbol.containsKey(symbol))
                 .forEach(undefined::add);
         instrumentsBySymbol.keySet().forEach(undefined::remove);
-        if (!undefined.isEmpty()) {
-            throw new MissingDataException(
-                    "symbols in " + file + " name no instrument of the cut", List.copyOf(undefined));
+        checkNamesRetired(
+                "symbols in " + file,
+                undefined,
+                symbol -> symbolsIgnoringCase.contains(symbol) || retired.containsSymbol(symbol));
+    }
+
+    private <T> void checkNamesRetired(String subject, Collection<T> undefinedNames, Predicate<T> isRetired) {
+        List<String> unknownNames = new ArrayList<>();
+        undefinedNames.forEach(
+                name -> (isRetired.test(name) ? retiredOverrides : unknownNames).add(String.valueOf(name)));
+        if (!unknownNames.isEmpty()) {
+            throw new MissingDataException(subject + " name no instrument of the cut", unknownNames);
         }
     }
 }

@@ -33,9 +33,9 @@ final class DateTable {
     private final Map<LocalDate, Row> rows = new HashMap<>();
 
     /** Reads {@code file}, in any order of dates, and keeps the latest {@code maxDateCount} that pass the filter. */
-    DateTable(Path file, CsvOptions options, Predicate<LocalDate> dateFilter, int maxDateCount) {
-        this.file = file;
-        try (CsvInput input = PriceHeader.openInput(file, options)) {
+    DateTable(FileSnapshot snapshot, CsvOptions options, Predicate<LocalDate> dateFilter, int maxDateCount) {
+        this.file = snapshot.getPath();
+        try (CsvInput input = PriceHeader.openInput(snapshot, options)) {
             columnNames = PriceHeader.readSymbols(input);
             input.acceptCurrencySigns(sign -> true);
             CsvField dateField = input.getField(PriceHeader.DATE);

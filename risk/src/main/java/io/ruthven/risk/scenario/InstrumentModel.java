@@ -5,7 +5,6 @@ import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.csv.KeyedRows;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +32,8 @@ record InstrumentModel(
         static final Table EMPTY = new Table(Map.of(), Map.of());
     }
 
-    static Table readModels(Path file, CsvOptions options) {
-        try (CsvInput input = CsvInput.open(file, options, List.of(KEY))) {
+    static Table readModels(FileSnapshot file, CsvOptions options) {
+        try (CsvInput input = file.openInput(options, List.of(KEY))) {
             CsvField instrumentId = input.getField(INSTRUMENT_ID);
             CsvField symbol = input.getField(SYMBOL);
             CsvField priceChange = input.getField(CsvColumn.ofText("price_change"));

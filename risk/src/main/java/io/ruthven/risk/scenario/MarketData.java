@@ -1,20 +1,22 @@
 package io.ruthven.risk.scenario;
 
-import io.ruthven.csv.CsvException;
-import io.ruthven.protocol.FileChecksums;
+import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.cut.Cut;
 import io.ruthven.risk.scenario.InstrumentScenarios.Method;
 import io.ruthven.risk.scenario.InstrumentScenarios.Series;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The contents of the {@link MarketDataFiles}, which any number of reports may share. Thread-safe. */
@@ -24,8 +26,17 @@ public final class MarketData {
 
     private static final int SPARE_ROW_COUNT = 30;
 
-    /** Identifies a series of changes for given scenario dates. */
-    record SeriesKey(Method method, int columnIndex, InstrumentModel model, SplitHistory splits) {}
+    /**
+     * Identifies a series of changes for given scenario dates.
+     *
+     * @param possibleSplits those of retired instruments whose column is unknown, and may be this one
+     */
+    record SeriesKey(
+            Method method,
+            int columnIndex,
+            InstrumentModel model,
+            SplitHistory splits,
+            List<SplitHistory.Entry> possibleSplits) {}
 
     final MarketDataFiles files;
     final DateTable prices;
@@ -33,38 +44,49 @@ public final class MarketData {
     final InstrumentModel.Table models;
 
     private final Map<String, String> checksums = new LinkedHashMap<>();
-    private final ScenarioDates unfilteredDates;
+
     private ScenarioDates cachedDates;
     private Map<SeriesKey, Series> cachedSeries = new ConcurrentHashMap<>();
 
     public MarketData(MarketDataFiles files) throws IOException {
+        this(files, LocalDate.MAX);
+    }
+
+    /** Reads no price after {@code lastDate}, so that the window of an old cut is within the retained rows. */
+    public MarketData(MarketDataFiles files, LocalDate lastDate) throws IOException {
         this.files = files;
         int maxDateCount = files.window() * ROWS_PER_SCENARIO + SPARE_ROW_COUNT;
-        prices = new DateTable(files.prices(), files.options(), date -> true, maxDateCount);
-        List<LocalDate> dates = prices.getDates();
-        if (dates.size() <= files.window()) {
-            throw prices.createError("the price history has " + dates.size() + " dates, but a window of "
-                    + files.window() + " needs " + (files.window() + 1));
-        }
-        unfilteredDates = ScenarioDates.selectSteps(dates, files.window());
-        cachedDates = unfilteredDates;
-        if (cachedDates.getScenarioCount() < files.window()) {
-            throw new MissingDataException(
-                    files.prices() + " has " + cachedDates.getScenarioCount() + " daily changes for a window of "
-                            + files.window() + ", because of these gaps",
-                    ScenarioDates.describeGaps(dates));
-        }
-        Path profitsFile = files.scenarioProfits();
-        scenarioProfits = profitsFile == null
-                ? null
-                : new DateTable(profitsFile, files.options(), Set.copyOf(dates)::contains, maxDateCount);
+        prices = readFile(
+                "prices",
+                files.prices(),
+                file -> new DateTable(file, files.options(), date -> !date.isAfter(lastDate), maxDateCount));
+        cachedDates = selectAllDates(lastDate);
         Path modelFile = files.model();
         models = modelFile == null
                 ? InstrumentModel.Table.EMPTY
-                : InstrumentModel.readModels(modelFile, files.options());
-        for (Map.Entry<String, Path> file : files.listFiles().entrySet()) {
-            checksums.put(file.getKey(), computeChecksum(file.getValue()));
-        }
+                : readFile("model", modelFile, file -> InstrumentModel.readModels(file, files.options()));
+        Path profitsFile = files.scenarioProfits();
+        Set<LocalDate> dates = Set.copyOf(prices.getDates());
+        scenarioProfits = profitsFile == null
+                ? null
+                : readFile(
+                        "scenario_profits",
+                        profitsFile,
+                        file -> new DateTable(file, files.options(), dates::contains, maxDateCount));
+    }
+
+    /**
+     * Returns the last date whose prices a report on {@code cut} may use: its UTC date, or its first open trade date if that
+     * is later. A later price may follow a split that the cut does not know.
+     */
+    public static LocalDate findLastPriceDate(Cut cut) {
+        LocalDate cutDate = LocalDate.ofEpochDay(
+                TimeUnit.MICROSECONDS.toDays(cut.getHeader().timestampMicros()));
+        return cut.decodeSources().stream()
+                .map(SourceStatistics::tradeDate)
+                .min(Comparator.naturalOrder())
+                .filter(cutDate::isBefore)
+                .orElse(cutDate);
     }
 
     /** Returns the SHA-256 of each file of {@link MarketDataFiles#listFiles}. */
@@ -76,12 +98,12 @@ public final class MarketData {
      * Skips the holidays: rows without a value in any of {@code heldColumns}. If too few rows remain, the histories are
      * too short rather than closed, and no row is skipped, so that each instrument reports its first missing price.
      */
-    ScenarioDates selectDates(int[] heldColumns) {
-        List<LocalDate> tradingDates = prices.getDates().stream()
+    ScenarioDates selectDates(int[] heldColumns, LocalDate lastDate) {
+        List<LocalDate> tradingDates = listDates(lastDate).stream()
                 .filter(date -> Arrays.stream(heldColumns).anyMatch(column -> prices.hasValue(column, date)))
                 .toList();
         ScenarioDates dates = ScenarioDates.selectSteps(tradingDates, files.window());
-        return dates.getScenarioCount() == files.window() ? dates : unfilteredDates;
+        return dates.getScenarioCount() == files.window() ? dates : selectAllDates(lastDate);
     }
 
     /** Consecutive cuts almost always have the same holidays, so only the series of the latest dates are kept. */
@@ -93,10 +115,35 @@ public final class MarketData {
         return cachedSeries;
     }
 
-    private static String computeChecksum(Path file) throws IOException {
-        if (!Files.isRegularFile(file)) {
-            throw new CsvException(file + " must be a regular file, because a report states its checksum");
+    private ScenarioDates selectAllDates(LocalDate lastDate) {
+        List<LocalDate> dates = listDates(lastDate);
+        if (dates.size() <= files.window()) {
+            throw prices.createError("the price history has " + dates.size() + " dates, but a window of "
+                    + files.window() + " needs " + (files.window() + 1)
+                    + (lastDate.equals(LocalDate.MAX)
+                            ? ""
+                            : "; rows after the cut's date " + lastDate + " do not count"));
         }
-        return FileChecksums.computeSha256(List.of(file));
+        ScenarioDates steps = ScenarioDates.selectSteps(dates, files.window());
+        if (steps.getScenarioCount() < files.window()) {
+            throw new MissingDataException(
+                    files.prices() + " has " + steps.getScenarioCount() + " daily changes for a window of "
+                            + files.window() + ", because of these gaps",
+                    ScenarioDates.describeGaps(dates));
+        }
+        return steps;
+    }
+
+    private List<LocalDate> listDates(LocalDate lastDate) {
+        return prices.getDates().stream()
+                .filter(date -> !date.isAfter(lastDate))
+                .toList();
+    }
+
+    private <T> T readFile(String role, Path path, Function<FileSnapshot, T> parser) throws IOException {
+        try (FileSnapshot snapshot = FileSnapshot.copyFile(path)) {
+            checksums.put(role, snapshot.computeChecksum());
+            return parser.apply(snapshot);
+        }
     }
 }

@@ -5,7 +5,6 @@ import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +20,8 @@ final class PriceHeader {
     private PriceHeader() {}
 
     /** Opens {@code file}. Of several columns named like a date, the first holds the dates and the others are symbols. */
-    static CsvInput openInput(Path file, CsvOptions options) {
-        CsvInput input = CsvInput.open(file, options, List.of(DATE));
+    static CsvInput openInput(FileSnapshot file, CsvOptions options) {
+        CsvInput input = file.openInput(options, List.of(DATE));
         List<String> dateHeaders = input.getColumnNames().stream()
                 .filter(name -> CsvColumn.normalizeName(name).matches("(trade)?date"))
                 .toList();
@@ -34,8 +33,7 @@ final class PriceHeader {
         Map<String, String> headers = new HashMap<>(stated.headers());
         headers.putIfAbsent("date", dateHeaders.get(0));
         ColumnOverrides overrides = new ColumnOverrides(headers, stated.values(), stated.ignoredHeaders());
-        return CsvInput.open(
-                file,
+        return file.openInput(
                 new CsvOptions(
                         options.decimalSeparator(),
                         options.dateOrder(),

@@ -1,6 +1,7 @@
 package io.ruthven.risk.scenario;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,40 +39,68 @@ final class PriceSteps {
         return returns;
     }
 
-    /** Converts the prices before each ex-date to the units after it, unless the vendor has done so. */
+    /**
+     * Converts the prices before each ex-date to the units after it, unless the vendor has done so. A history may be
+     * adjusted for only some of several splits, so {@code split_adjusted} then applies where the prices do not decide.
+     */
     void convertUnits(List<SplitHistory.Entry> splits, InstrumentModel model) {
+        // A return has no unit, so only a step across the ex-date depends on the split.
+        List<SplitHistory.Entry> relevantSplits = splits.stream()
+                .filter(split ->
+                        model.absolute() ? dates.startDates().get(0).isBefore(split.exDate()) : findStep(split) >= 0)
+                .toList();
+        for (SplitHistory.Entry split : relevantSplits) {
+            Optional<Boolean> stated = Optional.ofNullable(model.splitAdjusted());
+            Optional<Boolean> isAdjusted = stated.isPresent() && relevantSplits.size() == 1
+                    ? stated
+                    : inferAdjusted(split, splits).or(() -> stated);
+            if (!isAdjusted.orElseThrow(() -> createAmbiguityError(prices, split))) {
+                convertSplit(split);
+            }
+        }
+    }
+
+    /** Converts, if the model says so, the {@code splits} of unknown columns that these prices show as a jump. */
+    void convertPossibleSplits(List<SplitHistory.Entry> splits, InstrumentModel model) {
         for (SplitHistory.Entry split : splits) {
-            // A return has no unit, so only a step across the ex-date depends on the split.
-            boolean affectsScenarios =
-                    model.absolute() ? dates.startDates().get(0).isBefore(split.exDate()) : findStep(split) >= 0;
-            Boolean stated = model.splitAdjusted();
-            if (affectsScenarios && !(stated != null ? stated : inferAdjusted(split, splits))) {
-                for (int s = 0; s < ends.length; s++) {
-                    starts[s] /= dates.startDates().get(s).isBefore(split.exDate()) ? split.getRatio() : 1;
-                    ends[s] /= dates.endDates().get(s).isBefore(split.exDate()) ? split.getRatio() : 1;
+            if (findStep(split) >= 0 && !inferAdjusted(split, splits).orElse(true)) {
+                if (model.splitAdjusted() == null) {
+                    throw prices.createError("the proxy " + model.proxy() + " may have " + split.describeSplit()
+                            + " of the retired instrument " + split.instrumentId()
+                            + "; state split_adjusted in --model");
+                }
+                if (!model.splitAdjusted()) {
+                    convertSplit(split);
                 }
             }
         }
     }
 
-    /** Accepts one reading of the ex-date's price only if the other implies a move beyond any other day's. */
-    private boolean inferAdjusted(SplitHistory.Entry split, List<SplitHistory.Entry> splits) {
-        int step = findStep(split);
-        if (step >= 0) {
-            Set<Integer> splitSteps = splits.stream().map(this::findStep).collect(Collectors.toSet());
-            double largestOtherMove = IntStream.range(0, ends.length)
-                    .filter(s -> !splitSteps.contains(s))
-                    .mapToDouble(s -> Math.abs(computeLogReturn(s)))
-                    .max()
-                    .orElse(0);
-            double moveIfAdjusted = Math.abs(computeLogReturn(step));
-            double moveIfUnadjusted = Math.abs(computeLogReturn(step) + Math.log(split.getRatio()));
-            if (Math.max(moveIfAdjusted, moveIfUnadjusted)
-                    > Math.max(largestOtherMove, 2 * Math.min(moveIfAdjusted, moveIfUnadjusted))) {
-                return moveIfAdjusted < moveIfUnadjusted;
-            }
+    private void convertSplit(SplitHistory.Entry split) {
+        for (int s = 0; s < ends.length; s++) {
+            starts[s] /= dates.startDates().get(s).isBefore(split.exDate()) ? split.getRatio() : 1;
+            ends[s] /= dates.endDates().get(s).isBefore(split.exDate()) ? split.getRatio() : 1;
         }
-        throw createAmbiguityError(prices, split);
+    }
+
+    /** Accepts one reading of the ex-date's price only if the other implies a move beyond any other day's. */
+    private Optional<Boolean> inferAdjusted(SplitHistory.Entry split, List<SplitHistory.Entry> splits) {
+        int step = findStep(split);
+        if (step < 0) {
+            return Optional.empty();
+        }
+        Set<Integer> splitSteps = splits.stream().map(this::findStep).collect(Collectors.toSet());
+        double largestOtherMove = IntStream.range(0, ends.length)
+                .filter(s -> !splitSteps.contains(s))
+                .mapToDouble(s -> Math.abs(computeLogReturn(s)))
+                .max()
+                .orElse(0);
+        double moveIfAdjusted = Math.abs(computeLogReturn(step));
+        double moveIfUnadjusted = Math.abs(computeLogReturn(step) + Math.log(split.getRatio()));
+        return Math.max(moveIfAdjusted, moveIfUnadjusted)
+                        > Math.max(largestOtherMove, 2 * Math.min(moveIfAdjusted, moveIfUnadjusted))
+                ? Optional.of(moveIfAdjusted < moveIfUnadjusted)
+                : Optional.empty();
     }
 
     static MissingDataException createAmbiguityError(DateTable table, SplitHistory.Entry split) {

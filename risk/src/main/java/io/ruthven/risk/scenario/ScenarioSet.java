@@ -24,16 +24,28 @@ public final class ScenarioSet {
 
     /** Throws {@link MissingDataException} if an override names none of {@code instruments}. */
     public ScenarioSet(
-            MarketData marketData, List<Instrument> instruments, IntPredicate isHeldByIndex, SplitHistory splits) {
+            MarketData marketData,
+            List<Instrument> instruments,
+            IntPredicate isHeldByIndex,
+            SplitHistory splits,
+            RetiredInstruments retired,
+            LocalDate lastDate) {
         this.marketData = marketData;
-        resolver = new ColumnResolver(marketData, instruments, splits);
-        dates = marketData.selectDates(IntStream.range(0, instruments.size())
-                .parallel()
-                .filter(isHeldByIndex)
-                .map(index -> findPriceColumn(instruments.get(index)))
-                .filter(column -> column >= 0)
-                .toArray());
+        resolver = new ColumnResolver(marketData, instruments, splits, retired);
+        dates = marketData.selectDates(
+                IntStream.range(0, instruments.size())
+                        .parallel()
+                        .filter(isHeldByIndex)
+                        .map(index -> findPriceColumn(instruments.get(index)))
+                        .filter(column -> column >= 0)
+                        .toArray(),
+                lastDate);
         seriesCache = marketData.getSeriesCache(dates);
+    }
+
+    /** Returns the IDs and symbols in the market data whose instruments are retired. */
+    public List<String> getRetiredOverrides() {
+        return resolver.getRetiredOverrides();
     }
 
     /** Returns the date on which each scenario ends, in ascending order. */
@@ -97,7 +109,20 @@ public final class ScenarioSet {
         }
         PriceSteps steps = new PriceSteps(marketData.prices, key.columnIndex(), dates);
         steps.convertUnits(key.splits().entries(), key.model());
-        return new Series(key.method() == Method.ABSOLUTE ? steps.computeDifferences() : steps.computeReturns());
+        steps.convertPossibleSplits(key.possibleSplits(), key.model());
+        return key.method() == Method.ABSOLUTE
+                ? convertToCutUnits(steps.computeDifferences(), key)
+                : new Series(steps.computeReturns());
+    }
+
+    /** Converts amounts per unit after every split to amounts per unit of the cut's quantities. */
+    private static Series convertToCutUnits(double[] values, SeriesKey key) {
+        for (SplitHistory.Entry split : key.splits().entries()) {
+            if (!split.isApplied()) {
+                Arrays.setAll(values, s -> values[s] * split.getRatio());
+            }
+        }
+        return new Series(values);
     }
 
     /** A pricer values the unit of the day on which it runs, which is unknown if a split follows the last scenario. */
@@ -113,6 +138,6 @@ public final class ScenarioSet {
                 Arrays.setAll(values, s -> values[s] / ratio);
             }
         }
-        return new Series(values);
+        return convertToCutUnits(values, key);
     }
 }

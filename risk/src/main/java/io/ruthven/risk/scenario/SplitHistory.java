@@ -8,12 +8,10 @@ import io.ruthven.csv.CsvOptions;
 import io.ruthven.csv.CsvOutput;
 import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.ReferenceIndex;
-import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
-import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.wire.UnlistedAction;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -21,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,16 +33,30 @@ import java.util.stream.Collectors;
  *
  * @param isKnown false if the cut came without that file, so that any instrument may have been split
  * @param unlistedIds the instruments that may have a split of state machine version 1 that {@code entries} lacks
+ * @param retiredSymbols by ID, the instruments of {@code entries} that are retired; a symbol that is not known is empty
  */
-public record SplitHistory(boolean isKnown, List<Entry> entries, Set<Integer> unlistedIds) {
+public record SplitHistory(
+        boolean isKnown, List<Entry> entries, Set<Integer> unlistedIds, Map<Integer, String> retiredSymbols) {
     public static final SplitHistory UNKNOWN = new SplitHistory(false, List.of());
     public static final SplitHistory EMPTY = new SplitHistory(true, List.of());
 
     private static final CsvColumn NUMERATOR = CsvColumn.ofText("numerator");
     private static final CsvColumn DENOMINATOR = CsvColumn.ofText("denominator");
 
-    /** From {@code exDate} on, {@code denominator} old units are {@code numerator} new ones. */
-    public record Entry(int instrumentId, LocalDate exDate, int numerator, int denominator) {
+    private static final CsvColumn CUT_STATUS = CsvColumn.ofText("cut_status").asOptional();
+    private static final String LATER_STATUS = "later";
+    private static final String RETIRED_STATUS_PREFIX = "retired:";
+
+    /**
+     * From {@code exDate} on, {@code denominator} old units are {@code numerator} new ones.
+     *
+     * @param isApplied false if the cut holds the positions of an earlier trade date, which are in the old units
+     */
+    public record Entry(int instrumentId, LocalDate exDate, int numerator, int denominator, boolean isApplied) {
+        public Entry(int instrumentId, LocalDate exDate, int numerator, int denominator) {
+            this(instrumentId, exDate, numerator, denominator, true);
+        }
+
         double getRatio() {
             return (double) numerator / denominator;
         }
@@ -53,22 +67,39 @@ public record SplitHistory(boolean isKnown, List<Entry> entries, Set<Integer> un
     }
 
     public SplitHistory(boolean isKnown, List<Entry> entries) {
-        this(isKnown, entries, Set.of());
+        this(isKnown, entries, Set.of(), Map.of());
     }
 
-    public static SplitHistory of(List<BookedAction<Split>> splits, List<UnlistedAction> unlisted, long cutPosition) {
+    /** Returns this history for the positions of {@code tradeDate}, which no later split has changed. */
+    public SplitHistory forTradeDate(LocalDate tradeDate) {
         return new SplitHistory(
-                true,
-                splits.stream()
-                        .filter(booked -> booked.position() <= cutPosition)
-                        .map(BookedAction::action)
-                        .map(split -> new Entry(
-                                split.instrumentId(), split.id().tradeDate(), split.numerator(), split.denominator()))
+                isKnown,
+                entries.stream()
+                        .map(entry -> new Entry(
+                                entry.instrumentId,
+                                entry.exDate,
+                                entry.numerator,
+                                entry.denominator,
+                                !entry.exDate.isAfter(tradeDate)))
                         .toList(),
-                unlisted.stream()
-                        .filter(action -> action.position() <= cutPosition)
-                        .map(UnlistedAction::instrumentId)
-                        .collect(Collectors.toSet()));
+                unlistedIds,
+                retiredSymbols);
+    }
+
+    /** Returns this history for {@code cut}. A cut with a split has a booking of its ex-date or later, or no open date. */
+    public SplitHistory forCut(Cut cut) {
+        return cut.decodeSources().stream()
+                .map(SourceStatistics::tradeDate)
+                .max(Comparator.naturalOrder())
+                .map(this::forTradeDate)
+                .orElse(this);
+    }
+
+    /** Returns the number of splits of the instruments that the cut defines. */
+    public long countSplits() {
+        return entries.stream()
+                .filter(entry -> !retiredSymbols.containsKey(entry.instrumentId))
+                .count();
     }
 
     /** Returns {@link #EMPTY} if {@code cut} shows no back-office booking and no end of day, which could have closed the date of one; else {@link #UNKNOWN}. */
@@ -102,6 +133,8 @@ public record SplitHistory(boolean isKnown, List<Entry> entries, Set<Integer> un
             CsvField instrument = input.getField(ReferenceIndex.INSTRUMENT_COLUMN);
             CsvField numerator = input.getField(NUMERATOR);
             CsvField denominator = input.getField(DENOMINATOR);
+            CsvField cutStatus = input.getField(CUT_STATUS);
+            Map<Integer, String> retiredSymbols = new HashMap<>();
             List<Entry> entries = new ArrayList<>();
             Set<Integer> unlistedIds = new HashSet<>();
             while (input.nextRow()) {
@@ -109,38 +142,52 @@ public record SplitHistory(boolean isKnown, List<Entry> entries, Set<Integer> un
                     unlistedIds.add(instruments.getId(instrument));
                     continue;
                 }
+                String status = cutStatus.isEmpty() ? "" : cutStatus.getText();
+                boolean isRetired = status.startsWith(RETIRED_STATUS_PREFIX);
+                int instrumentId = isRetired ? instrument.getInt(1, Integer.MAX_VALUE) : instruments.getId(instrument);
+                if (isRetired) {
+                    retiredSymbols.put(instrumentId, status.substring(RETIRED_STATUS_PREFIX.length()));
+                } else if (!status.isEmpty() && !status.equals(LATER_STATUS)) {
+                    throw cutStatus.createError(
+                            "expected " + LATER_STATUS + ", " + RETIRED_STATUS_PREFIX + "SYMBOL or nothing");
+                }
                 entries.add(new Entry(
-                        instruments.getId(instrument),
+                        instrumentId,
                         exDate.getDate(),
                         numerator.getInt(1, Integer.MAX_VALUE),
-                        denominator.getInt(1, Integer.MAX_VALUE)));
+                        denominator.getInt(1, Integer.MAX_VALUE),
+                        !status.equals(LATER_STATUS)));
             }
-            return new SplitHistory(true, entries, unlistedIds);
+            return new SplitHistory(true, entries, unlistedIds, retiredSymbols);
         }
     }
 
-    /** Leaves out the splits of instruments that {@code cut} no longer defines. */
+    /** Leaves out the splits of instruments that are neither defined in {@code cut} nor listed as retired. */
     public void writeSidecar(Cut cut, OutputStream output) throws IOException {
         Set<Integer> definedIds = entries.isEmpty() && unlistedIds.isEmpty()
                 ? Set.of()
                 : cut.decodeInstruments().stream().map(Instrument::id).collect(Collectors.toSet());
         try (CsvWriter writer = CsvOutput.openWriter(output)) {
             writer.writeRecord("Splits of cut " + cut.getChecksum());
-            writer.writeRecord("trade_date", "instrument_id", "numerator", "denominator");
+            writer.writeRecord("trade_date", "instrument_id", "numerator", "denominator", "cut_status");
             for (Entry entry : entries) {
-                if (!definedIds.contains(entry.instrumentId())) {
+                String retiredSymbol = retiredSymbols.get(entry.instrumentId());
+                if (retiredSymbol == null && !definedIds.contains(entry.instrumentId())) {
                     continue;
                 }
                 writer.writeRecord(
                         entry.exDate().toString(),
                         Integer.toString(entry.instrumentId()),
                         Integer.toString(entry.numerator()),
-                        Integer.toString(entry.denominator()));
+                        Integer.toString(entry.denominator()),
+                        retiredSymbol != null
+                                ? RETIRED_STATUS_PREFIX + retiredSymbol
+                                : entry.isApplied() ? "" : LATER_STATUS);
             }
             unlistedIds.stream()
                     .filter(definedIds::contains)
                     .sorted()
-                    .forEach(id -> writer.writeRecord("", id.toString(), "", ""));
+                    .forEach(id -> writer.writeRecord("", id.toString(), "", "", ""));
         }
     }
 

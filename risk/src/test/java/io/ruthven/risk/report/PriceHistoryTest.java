@@ -3,8 +3,10 @@ package io.ruthven.risk.report;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.ruthven.csv.ColumnOverrides;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.export.TestBook;
+import io.ruthven.protocol.FileChecksums;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.risk.scenario.MarketData;
@@ -16,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,6 +88,79 @@ class PriceHistoryTest {
                 "symbol,proxy\nA,INDEX\nNEW,INDEX\n",
                 -3,
                 0);
+    }
+
+    @Test
+    void ignoresPricesAfterTheCut() throws IOException {
+        assertScenarios("date,A\n2024-01-03,100\n2024-01-04,98\n2024-01-05,98\n2024-01-08,49\n", null, -2, 0);
+    }
+
+    @Test
+    void positionsOfAnEarlierTradeDateKeepTheOldUnits() throws IOException {
+        splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, EX_DATE, 2, 1)))
+                .forTradeDate(EX_DATE.minusDays(1));
+        assertScenarios(UNADJUSTED, "symbol,price_change\nA,absolute\n", -4, 0);
+        assertScenarios(
+                "date,A\n2024-01-01,100\n2024-01-02,98\n2024-01-03,98\n", "symbol,price_change\nA,absolute\n", -4, 0);
+        assertScenarios(UNADJUSTED, null, -2, 0);
+    }
+
+    @Test
+    void historyMayBeAdjustedForOnlyOneOfTwoSplits() throws IOException {
+        splits = new SplitHistory(
+                true,
+                List.of(
+                        new SplitHistory.Entry(1, EX_DATE.minusDays(1), 2, 1),
+                        new SplitHistory.Entry(1, EX_DATE, 2, 1)));
+        assertScenarios(UNADJUSTED, "symbol,split_adjusted\nA,no\n", -2, 0);
+    }
+
+    @Test
+    void proxyKeepsTheSplitsOfItsRetiredInstrument() throws IOException {
+        List<SplitHistory.Entry> entries = List.of(new SplitHistory.Entry(99, EX_DATE, 2, 1));
+        String prices = UNADJUSTED.replace("A", "OLD");
+        splits = new SplitHistory(true, entries, Set.of(), Map.of(99, "OLD"));
+        assertScenarios(prices, "symbol,proxy\nA,OLD\n", -2, 0);
+        assertScenarios(prices.replace("OLD", "OLD.N"), "symbol,proxy\nA,OLD.N\nOLD,OLD.N\n", -2, 0);
+
+        splits = new SplitHistory(true, entries, Set.of(), Map.of(99, ""));
+        assertThat(MissingInput.summarizeInputs(
+                        computeReport(prices, "symbol,proxy\nA,OLD\n").missingInputs()))
+                .contains("retired instrument 99", "split_adjusted");
+        assertScenarios(prices, "symbol,proxy,split_adjusted\nA,OLD,no\n", -2, 0);
+        assertScenarios("date,INDEX\n2024-01-01,100\n2024-01-02,98\n2024-01-03,98\n", "symbol,proxy\nA,INDEX\n", -2, 0);
+    }
+
+    @Test
+    void sidecarKeepsLaterSplitsAndThoseOfRetiredInstruments() throws IOException {
+        splits = new SplitHistory(
+                true,
+                List.of(new SplitHistory.Entry(1, EX_DATE, 2, 1, false), new SplitHistory.Entry(99, EX_DATE, 3, 2)),
+                Set.of(),
+                Map.of(99, "OLD"));
+        Path cutFile = directory.resolve("book.cut");
+        splits.writeSidecar(book.renderCut(), Files.newOutputStream(SplitHistory.getSidecarFile(cutFile)));
+        assertThat(SplitHistory.readSidecar(cutFile, book.renderCut())).isEqualTo(splits);
+    }
+
+    @Test
+    void checksumIsThatOfThePricesThatWereParsed() throws IOException {
+        Path prices = Files.writeString(directory.resolve("prices.csv"), "Closing prices\n" + UNADJUSTED);
+        String expectedChecksum = FileChecksums.computeSha256(List.of(prices));
+        Path replacement = Files.writeString(directory.resolve("next.csv"), "date,A\n");
+        // The notice of the title row is printed while the file is being parsed.
+        CsvOptions options = new CsvOptions(
+                CsvOptions.DEFAULT.decimalSeparator(),
+                CsvOptions.DEFAULT.dateOrder(),
+                ColumnOverrides.NONE,
+                false,
+                notice -> assertThat(replacement.toFile().renameTo(prices.toFile()))
+                        .isTrue());
+
+        MarketData marketData = new MarketData(new MarketDataFiles(prices, null, null, 2, options));
+
+        assertThat(replacement).doesNotExist();
+        assertThat(marketData.getChecksums()).containsEntry("prices", expectedChecksum);
     }
 
     @Test

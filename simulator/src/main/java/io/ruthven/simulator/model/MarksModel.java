@@ -2,6 +2,7 @@ package io.ruthven.simulator.model;
 
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.Result;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -70,6 +71,12 @@ final class MarksModel {
         hasUndatedVersion |= !isDated;
         loadVersion(version);
         return Result.ofApplied(book.position);
+    }
+
+    /** Marks of version 1 count as loaded at the last of {@code endOfDayPositions} before them, or else before any time. */
+    void activateVersion3(Collection<Long> endOfDayPositions) {
+        long livePosition = commitPositions.getOrDefault(getLiveVersion(), 0L);
+        hasUndatedVersion = endOfDayPositions.stream().anyMatch(position -> position < livePosition);
     }
 
     void recordUse(String version) {

@@ -271,6 +271,9 @@ public final class ReferenceModel {
             book.instruments.put(put.instrument().id(), put.instrument());
         } else if (command instanceof Genesis genesis && book.isVersion1()) {
             hasStartedAtVersion1 |= genesis.stateMachineVersion() == 1;
+            if (genesis.stateMachineVersion() > 2) {
+                marks.activateVersion3(endOfDayCuts.values());
+            }
             if (genesis.stateMachineVersion() > 1) {
                 book.activateVersion2();
                 activationPosition = position;

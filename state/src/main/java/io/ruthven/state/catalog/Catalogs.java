@@ -112,7 +112,7 @@ public final class Catalogs {
 
     /** Converts what version 1 recorded. Called once, when the log activates version 2. */
     public void upgradeToVersion2() {
-        marks.upgradeToVersion2();
+        marks.upgradeToVersion2(cuts);
         checkpoints.upgradeToVersion2(log.getPosition(), log.getTimestampMicros(), cuts);
     }
 

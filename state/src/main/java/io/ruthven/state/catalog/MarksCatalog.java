@@ -5,6 +5,7 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CommitDatedMarks;
 import io.ruthven.protocol.command.CommitMarks;
+import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.Reason;
@@ -217,10 +218,21 @@ public final class MarksCatalog {
         }
     }
 
-    /** Version 1 did not record when marks were loaded, so the live version counts as loaded now. */
-    void upgradeToVersion2() {
-        long nowMicros = log.getTimestampMicros();
-        live = new LiveVersion(live.name(), live.name().isEmpty() ? Long.MIN_VALUE : nowMicros, nowMicros);
+    /**
+     * Version 1 did not record when marks were loaded. In version 2 the live version counts as loaded now, which hides a
+     * later close. From version 3 it counts as loaded at the last end of day before its position.
+     */
+    void upgradeToVersion2(CutCatalog cuts) {
+        long loadMicros = log.getTimestampMicros();
+        if (log.getVersion() >= 3) {
+            long livePosition = findCommitPosition(live.name());
+            loadMicros = cuts.getEndOfDayCuts().stream()
+                    .filter(cut -> cut.position() < livePosition)
+                    .mapToLong(CutInfo::timestampMicros)
+                    .max()
+                    .orElse(Long.MIN_VALUE);
+        }
+        live = new LiveVersion(live.name(), live.name().isEmpty() ? Long.MIN_VALUE : loadMicros, loadMicros);
         version1Commands = new PersistentMap<>();
         unloadExcessVersions();
     }

@@ -1,0 +1,57 @@
+package io.ruthven.risk.scenario;
+
+import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.CsvException;
+import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.CsvOptions;
+import io.ruthven.protocol.FileChecksums;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A private copy of an input file, so that its checksum is that of the bytes that are parsed. */
+final class FileSnapshot implements AutoCloseable {
+    private final Path path;
+    private final Path copy;
+
+    private FileSnapshot(Path path, Path copy) {
+        this.path = path;
+        this.copy = copy;
+    }
+
+    static FileSnapshot copyFile(Path path) throws IOException {
+        if (!Files.isRegularFile(path)) {
+            throw new CsvException(
+                    Files.exists(path)
+                            ? path + " must be a regular file, because a report states its checksum"
+                            : "cannot read " + path + ": no such file");
+        }
+        FileSnapshot snapshot = new FileSnapshot(path, Files.createTempFile("ruthven-input-", ".csv"));
+        try (OutputStream output = Files.newOutputStream(snapshot.copy)) {
+            Files.copy(path, output);
+        } catch (IOException e) {
+            snapshot.close();
+            throw e;
+        }
+        return snapshot;
+    }
+
+    Path getPath() {
+        return path;
+    }
+
+    CsvInput openInput(CsvOptions options, List<CsvColumn> columns) {
+        return CsvInput.openCopy(path, copy, options, columns);
+    }
+
+    String computeChecksum() throws IOException {
+        return FileChecksums.computeSha256(List.of(copy));
+    }
+
+    @Override
+    public void close() throws IOException {
+        Files.deleteIfExists(copy);
+    }
+}
