@@ -64,11 +64,7 @@ public final class RetirementClient {
             Result result = awaiter.await(outstanding.remove());
             if (result.status() == Status.UNKNOWN || result.reason() == Reason.FORBIDDEN) {
                 throw new RequestFailedException(
-                        switch (result.reason()) {
-                            case DISK_FULL -> ErrorCode.DISK_FULL;
-                            case MEMORY_FULL -> ErrorCode.MEMORY_FULL;
-                            default -> ErrorCode.FAILED_PRECONDITION;
-                        },
+                        ErrorCode.FAILED_PRECONDITION,
                         "a retirement failed: " + result.reason().getDescription());
             }
             retiredCount += result.isSuccess() ? 1 : 0;

@@ -56,15 +56,16 @@ public final class EndOfDayJob {
             Result closing = closer.closeEarlierDates(request.hasOption(Option.CONFIRM));
             requireSuccess(closing, "close the dates before " + tradeDate);
             closer.addArchives(manifest, closing.position());
-            if (closer.hasArchivedDates()) {
-                requestCheckpoint();
-            }
+
             LedgerSummary summary = context.readSummary();
             if (!tradeDate.isBefore(summary.firstOpenDate())) {
-                tryRetireRows(manifest);
+                retireRows(manifest);
                 describeOpenItems(manifest, summary, endOfDay);
             }
             extract.writeManifest(manifest);
+            if (closer.hasArchivedDates()) {
+                requestCheckpoint();
+            }
             return manifest;
         }
     }
@@ -120,18 +121,6 @@ public final class EndOfDayJob {
                     + " has no marks; name its closing marks with --marks-version");
         }
         return earlierVersion.orElse("");
-    }
-
-    /** Retirements are bookings, which a cluster at its disk or heap limit refuses. The next end of day repeats them. */
-    private void tryRetireRows(Manifest manifest) {
-        try {
-            retireRows(manifest);
-        } catch (RequestFailedException e) {
-            if (e.getCode() != ErrorCode.DISK_FULL && e.getCode() != ErrorCode.MEMORY_FULL) {
-                throw e;
-            }
-            context.onWarning().accept(e.getMessage() + "; run eod again when the cluster accepts bookings");
-        }
     }
 
     private void retireRows(Manifest manifest) {

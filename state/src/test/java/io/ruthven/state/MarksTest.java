@@ -6,10 +6,12 @@ import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.MarksVersion;
+import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ResetLogTime;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -137,6 +140,27 @@ class MarksTest {
         loadMarks("mistyped", "", CLOSE.plusYears(10), createMark(0, "1"));
         loadMarks("current", "", CLOSE.plusHours(12).plusSeconds(5), createMark(0, "2"));
         assertThat(takeCut("")).containsExactly(createMark(0, "2"));
+    }
+
+    @Test
+    void marksOfVersion1YieldToALaterCloseButNotToOneBeforeTheirEndOfDay() {
+        StateFixture upgraded = new StateFixture(1);
+        upgraded.machine.beginEntry(
+                1, EpochMicros.fromInstant(CLOSE.plusHours(1).toInstant()));
+        upgraded.requireApplied(new PutInstrument(new Instrument(FIRST_ID, "S", BigDecimal.ONE)));
+        upgraded.requireApplied(new PinEndOfDay(DATE, "eod", "", CreateCut.FORMAT_VERSION, false, true));
+        List<Mark> marks = List.of(createMark(0, "1"));
+        MarksVersion.of("intraday", marks, List.of()).toCommands().forEach(upgraded::requireApplied);
+        upgraded.machine.beginEntry(
+                1, EpochMicros.fromInstant(CLOSE.plusDays(1).plusHours(1).toInstant()));
+        upgraded.requireApplied(new Genesis(new UUID(1, 2), 42, 3));
+
+        MarksVersion.of("corrected", marks, List.of()).toCommands("", CLOSE).forEach(upgraded::requireApplied);
+        assertThat(upgraded.machine.getSummary().marksVersions()).endsWith("intraday");
+        MarksVersion.of("close", marks, List.of())
+                .toCommands("", CLOSE.plusDays(1))
+                .forEach(upgraded::requireApplied);
+        assertThat(upgraded.machine.getSummary().marksVersions()).endsWith("close");
     }
 
     @Test

@@ -384,7 +384,7 @@ class EndOfDayJobTest {
     }
 
     @Test
-    void completesOnAFullDiskAlthoughRetirementsAreRefused() throws IOException {
+    void retiresInstrumentsOnAFullDisk() throws IOException {
         startCluster(3);
         applyCommands(
                 client,
@@ -398,18 +398,12 @@ class EndOfDayJobTest {
                 StandardOpenOption.APPEND);
         cluster.getCluster().getReplica(1).start();
         cluster.getCluster().waitForLeader();
+        assertThat(Polling.waitUntil(
+                        Duration.ofMinutes(1),
+                        () -> cluster.runCommand("status", "--json").out().contains("disk_full")))
+                .isTrue();
 
-        assertThat(cluster.runCommand(
-                                "eod",
-                                "--trade-date",
-                                getDate(2),
-                                "--output-directory",
-                                directory.resolve("out"),
-                                "--timeout=10s")
-                        .assertExitStatus(0)
-                        .err())
-                .contains("a retirement failed", "disk");
-        assertThat(directory.resolve("out/manifest.json")).exists();
+        assertThat(runJob(2, "out").toMap().get("retired_instrument_count")).isEqualTo(1);
     }
 
     @Test
