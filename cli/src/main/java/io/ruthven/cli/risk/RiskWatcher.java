@@ -122,7 +122,7 @@ public final class RiskWatcher {
             run.toJson().writeFile(run.reportFile());
             directory.publishRun(run);
             return run;
-        } catch (IOException | UncheckedIOException e) {
+        } catch (IOException | RuntimeException e) {
             return describeFailure(
                     startTime, startNs, error + "; cannot record the failure: " + ErrorReporter.describeFailure(e));
         }

@@ -181,8 +181,7 @@ class ValuationTest {
         loadFill("2026-03-03", "next");
         loadCsv(
                 "reversals",
-                "trade_date,booking_id,original_booking_id,original_trade_date,reason\n2026-03-04,R1,fee,2026-03-02,error\n"
-                        + "2026-03-04,R2,opening,2026-03-02,error\n");
+                "trade_date,booking_id,original_booking_id,original_trade_date,reason\n2026-03-04,R1,fee,2026-03-02,error\n2026-03-04,R2,opening,2026-03-02,error\n");
         loadCsv("marks", "instrument_id,mark\n1,100\n", "--marks-version=close");
         runEndOfDay("2026-03-03").assertExitStatus(0);
         assertThat(getFirmFigure("profit_since_eod", "--eod=" + directory.resolve("eod")))
