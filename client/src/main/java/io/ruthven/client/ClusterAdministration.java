@@ -10,8 +10,6 @@ import io.ruthven.runtime.Platform;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -43,23 +41,11 @@ final class ClusterAdministration {
 
     /** Also asks {@code learnerIds}, over connections that last for this call. */
     CompletableFuture<ClusterStatus> getStatus(List<Integer> learnerIds) {
-        SortedMap<Integer, ReplicaStatus> replicas = new TreeMap<>();
-        SortedMap<Integer, String> unreachable = new TreeMap<>();
-        long statusTimeoutNs = Math.min(timeoutNs, MAX_STATUS_TIMEOUT_NS);
-        CompletableFuture<?>[] calls = Stream.concat(
+        List<Integer> replicaIds = Stream.concat(
                         sessions.getSessions().stream().map(ReplicaSession::getReplicaId), learnerIds.stream())
-                .map(id -> sessions.callReplica(id, new Request.GetStatus(), ReplicaStatus.class, statusTimeoutNs)
-                        .handle((status, error) -> error == null
-                                ? replicas.put(id, status)
-                                : unreachable.put(id, String.valueOf(error.getMessage()))))
-                .toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(calls).thenApply(done -> {
-            Response.Failure refusal = sessions.findPermanentFailure();
-            if (refusal != null) {
-                throw new RequestFailedException(refusal.code(), refusal.message());
-            }
-            return new ClusterStatus(List.copyOf(replicas.values()), unreachable);
-        });
+                .toList();
+        return new StatusPoll(sessions, platform.getClock(), Math.min(timeoutNs, MAX_STATUS_TIMEOUT_NS))
+                .pollReplicas(replicaIds);
     }
 
     /** Reuses the ID of an interrupted run. Voters are addressed in order, so one of two concurrent runs fails. */

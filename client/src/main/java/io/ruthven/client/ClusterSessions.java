@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class ClusterSessions {
     private final HistoryTracker history;
     private final SubmissionRouter router;
     private final boolean isPinned;
+    private final List<Integer> voterIds;
     private final Runnable onChanged;
     private final List<ReplicaSession> sessions = new ArrayList<>();
     private boolean isClosed;
@@ -49,6 +51,7 @@ final class ClusterSessions {
         this.loop = loop;
         this.dialer = new Dialer(platform, config);
         this.isPinned = settings.isPinned();
+        this.voterIds = config.getReplicaIds();
         this.onChanged = onChanged;
         this.router = new SubmissionRouter(this, platform.getClock());
         this.history = history;
@@ -67,6 +70,10 @@ final class ClusterSessions {
 
     List<ReplicaSession> getSessions() {
         return sessions;
+    }
+
+    List<Integer> getVoterIds() {
+        return voterIds;
     }
 
     SubmissionRouter getRouter() {
@@ -139,6 +146,21 @@ final class ClusterSessions {
         return new RequestConnection(dialer, loop, replicaId, Purpose.SESSION, history.getClusterId(), observer);
     }
 
+    /** Pins the cluster of a serving replica or of a majority, because any other replica may have a foreign disk. */
+    void verifySessions() {
+        for (ReplicaSession session : sessions) {
+            UUID clusterId = session.getNamedClusterId();
+            if (clusterId != null
+                    && history.getClusterId() == null
+                    && (session.claimsToServe() || isNamedByMajority(clusterId))) {
+                history.checkClusterId(clusterId);
+            }
+        }
+        if (history.getClusterId() != null) {
+            sessions.forEach(ReplicaSession::compareClusterIds);
+        }
+    }
+
     void connectToLeader(int reportedLeaderId) {
         ReplicaSession session = findSession(reportedLeaderId);
         if (session != null) {
@@ -185,5 +207,12 @@ final class ClusterSessions {
                 .filter(session -> session.getReplicaId() == replicaId)
                 .findFirst()
                 .orElse(null);
+    }
+
+    private boolean isNamedByMajority(UUID clusterId) {
+        return sessions.stream()
+                        .filter(session -> clusterId.equals(session.getNamedClusterId()))
+                        .count()
+                > sessions.size() / 2;
     }
 }

@@ -10,7 +10,8 @@ import java.util.OptionalInt;
 import java.util.SortedMap;
 
 /** The replicas that answered a status request, and by replica ID why each of the others did not. */
-public record ClusterStatus(List<ReplicaStatus> replicas, SortedMap<Integer, String> unreachable) {
+public record ClusterStatus(
+        List<ReplicaStatus> replicas, SortedMap<Integer, String> unreachable, List<Integer> voterIds) {
     /** Returns the highest state machine version that a serving replica has activated. */
     public OptionalInt findStateMachineVersion() {
         return replicas.stream()
@@ -21,7 +22,7 @@ public record ClusterStatus(List<ReplicaStatus> replicas, SortedMap<Integer, Str
 
     /**
      * Returns the assessment of the leader, or else of the replica that hears the most voters. It is empty if only
-     * replicas of release 0.1.0 answered.
+     * replicas of release 0.1.0 or learners without a source answered.
      */
     public Optional<ClusterHealth> findHealth() {
         if (replicas.isEmpty()) {
@@ -32,7 +33,7 @@ public record ClusterStatus(List<ReplicaStatus> replicas, SortedMap<Integer, Str
         }
         int leaderId = findLeaderId().orElse(0);
         return replicas.stream()
-                .filter(replica -> replica.health() != null)
+                .filter(replica -> replica.health() != null && (isVoter(replica) || replica.leaderId() != 0))
                 .max(Comparator.comparingInt(ClusterStatus::countAssessedReplicas)
                         .thenComparingLong(ReplicaStatus::term)
                         .thenComparing(replica -> replica.replicaId() == leaderId)
@@ -49,6 +50,11 @@ public record ClusterStatus(List<ReplicaStatus> replicas, SortedMap<Integer, Str
                         .findFirst()
                         .map(ReplicaStatus::health)
                         .flatMap(health -> health.findVoter(replicaId)));
+    }
+
+    /** Returns whether {@link #computeLag} compares with a voter. Learners alone may all be behind. */
+    public boolean isLagKnown() {
+        return replicas.stream().anyMatch(this::isVoter);
     }
 
     /** Returns by how many positions {@code replica} trails the most advanced replica. */
@@ -77,5 +83,9 @@ public record ClusterStatus(List<ReplicaStatus> replicas, SortedMap<Integer, Str
         return Objects.requireNonNull(replica.health()).voters().stream()
                 .filter(voter -> voter.condition() != ClusterHealth.Condition.UNREACHABLE)
                 .count();
+    }
+
+    private boolean isVoter(ReplicaStatus replica) {
+        return voterIds.contains(replica.replicaId());
     }
 }

@@ -36,6 +36,7 @@ final class ReplicaSession implements RequestConnection.Observer {
     /** False while the replica has named no cluster. It might join another, so its notices do not count yet. */
     private boolean isClusterVerified;
 
+    private @Nullable UUID namedClusterId;
     private long reconnectDelayNs;
     private long observedFrameCount;
     private long frameCountAtTimeout = -1;
@@ -170,8 +171,10 @@ final class ReplicaSession implements RequestConnection.Observer {
     @Override
     public void onNotice(LeaderNotice received) {
         notice = received;
-        if (!isClusterVerified) {
+        if (namedClusterId == null) {
             sendProbe();
+        } else if (!isClusterVerified) {
+            cluster.verifySessions();
         }
         cluster.connectToLeader(received.leaderId());
         cluster.notifyChanged();
@@ -185,6 +188,7 @@ final class ReplicaSession implements RequestConnection.Observer {
         notice = NO_NOTICE;
         isAuthenticated = false;
         isClusterVerified = false;
+        namedClusterId = null;
         deadlineNs = clock.getMonotonicNs() + reconnectDelayNs;
         reconnectDelayNs = Math.min(Math.max(reconnectDelayNs * 2, MIN_RECONNECT_DELAY_NS), MAX_RECONNECT_DELAY_NS);
         cluster.notifyChanged();
@@ -199,10 +203,28 @@ final class ReplicaSession implements RequestConnection.Observer {
     }
 
     private void verifyCluster(@Nullable UUID clusterId) {
-        if (clusterId == null || isClusterVerified) {
+        if (clusterId != null && !isClusterVerified) {
+            namedClusterId = clusterId;
+            cluster.verifySessions();
+        }
+    }
+
+    /** Returns the cluster of the connected replica, which need not be this client's. */
+    @Nullable
+    UUID getNamedClusterId() {
+        return namedClusterId;
+    }
+
+    boolean claimsToServe() {
+        return notice.isServing();
+    }
+
+    /** Requires that the client has a cluster ID. */
+    void compareClusterIds() {
+        if (namedClusterId == null || isClusterVerified) {
             return;
         }
-        Failure conflict = cluster.getHistory().checkClusterId(clusterId);
+        Failure conflict = cluster.getHistory().checkClusterId(namedClusterId);
         if (conflict == null) {
             isClusterVerified = true;
             cluster.notifyChanged();

@@ -158,7 +158,9 @@ final class Leader implements Role {
         } else if (context.electionTimeout.isQuorumLost(nowNs - confirmedNs, nowNs)) {
             context.becomeFollower("no quorum responded for " + (nowNs - confirmedNs) / 1_000_000 + " ms");
         } else if (context.isDiskStalled()) {
-            resignForStalledDisk();
+            resignTo(
+                    findBestSuccessor(),
+                    "no log write completed for " + context.settings.diskTimeoutNs() / 1_000_000 + " ms");
         } else if (isUnableToStartTerm()) {
             context.becomeFollower("this replica has no state and cannot commit; another voter may have both");
         } else if (isTransferring()) {
@@ -350,12 +352,11 @@ final class Leader implements Role {
         context.reportRole("aborted the transfer to replica " + targetId + " because " + cause);
     }
 
-    private void resignForStalledDisk() {
-        int successorSlot = findBestSuccessor();
+    void resignTo(int successorSlot, String cause) {
         if (successorSlot != NO_SLOT) {
             context.send(successorSlot, new TimeoutNow());
         }
-        context.becomeFollower("no log write completed for " + context.settings.diskTimeoutNs() / 1_000_000 + " ms");
+        context.becomeFollower(cause);
     }
 
     /** Prefers a follower that is not slow, then the most durable entries, then the one that responded last. */

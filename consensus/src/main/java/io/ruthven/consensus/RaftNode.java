@@ -184,6 +184,13 @@ public final class RaftNode implements ReplicatedLog {
         return context.getRole() instanceof Leader leader && leader.startTransfer(targetSlot);
     }
 
+    /** Steps down and has {@code targetId} campaign. Unlike a transfer, this does not wait for the log to commit. */
+    public void resignLeadership(int targetId, String cause) {
+        if (context.getRole() instanceof Leader leader) {
+            leader.resignTo(voters.getSlot(targetId), cause);
+        }
+    }
+
     /** Returns the metadata for a checkpoint that ends with the last polled entry. */
     @Override
     public CheckpointMetadata getCheckpointMetadata() {

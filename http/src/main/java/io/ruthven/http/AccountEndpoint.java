@@ -64,11 +64,16 @@ final class AccountEndpoint {
                         .toList()));
     }
 
+    /** The prefix "id:" or "name:" settles an ambiguous number, as on the command line. */
     private static Account findAccount(ApiCall call, String idOrName) {
-        List<Account> matches = ReferenceLookup.queryEntries(call, Query.Table.ACCOUNTS, List.of(idOrName))
+        String key = idOrName.replaceFirst("^(id|name):(?=\\d+$)", "");
+        List<Account> matches = ReferenceLookup.queryEntries(call, Query.Table.ACCOUNTS, List.of(key))
                 .readList(Account::decode);
         try {
-            int id = ReferenceIndex.ofAccounts(() -> matches).findId(idOrName);
+            ReferenceIndex index = ReferenceIndex.ofAccounts(() -> matches);
+            int id = key.equals(idOrName)
+                    ? index.findId(key)
+                    : idOrName.startsWith("id:") ? Integer.parseInt(key) : index.findIdByName(key);
             return matches.stream()
                     .filter(account -> account.id() == id)
                     .findFirst()

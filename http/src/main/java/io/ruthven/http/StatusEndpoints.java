@@ -136,7 +136,7 @@ final class StatusEndpoints {
                 status == null ? "unreachable" : status.role().getLabel(),
                 status == null ? null : status.term(),
                 status == null ? null : status.appliedPosition(),
-                status == null ? null : cluster.computeLag(status),
+                status == null || !cluster.isLagKnown() ? null : cluster.computeLag(status),
                 voter.map(health -> health.condition().getLabel()).orElse(null),
                 voter.map(ClusterHealth.Voter::isSafeToStop).orElse(null),
                 voter.map(ClusterHealth.Voter::isSafeToReplace).orElse(null),

@@ -5,10 +5,11 @@
 const REFRESH_INTERVAL_MS = 1000;
 const MAX_AGE_MS = 2500;
 const AGE_CHECK_INTERVAL_MS = 200;
+const MAX_LATENCY_AGE_SAMPLES = 10;
 const REASON_TEXTS = {
   not_bootstrapped: "the cluster is not bootstrapped",
   no_quorum: "there is no quorum",
-  no_leader: "there is no leader",
+  no_leader: "there is no working leader",
   leader_replaying: "the leader is replaying its log",
   disk_full: "disk space is low",
   memory_full: "heap space is low",
@@ -107,7 +108,9 @@ async function renderReplicas() {
   const status = await fetchJson("/v1/status");
   document.getElementById("identity").textContent =
     `Replica ${status.replica_id} of cluster ${status.cluster_id ?? "(not bootstrapped)"}`;
-  if (status.accepts_fills) {
+  if (status.accepts_fills === null) {
+    showHeadline("secondary", "Unknown whether fills are accepted", "This replica reaches no voter. Open a voter's page.");
+  } else if (status.accepts_fills) {
     showHeadline(status.action ? "secondary" : "healthy", "Fills are accepted", status.action);
   } else {
     showHeadline("error", `Fills are refused: ${REASON_TEXTS[status.reason] ?? status.reason}`, status.action);
@@ -117,7 +120,7 @@ async function renderReplicas() {
     ["Replica", ({ id, url }) => (url ? createElement("a", { href: url }, `${id} at ${new URL(url).host}`) : id)],
     ["Role", ({ role }) => createElement("strong", { class: roleClasses[role] ?? "error" }, role)],
     ["Condition", ({ condition }) => createElement("span", { class: condition === "healthy" ? "" : "error" }, condition ?? "")],
-    ["Safe to stop", ({ safe_to_stop }) => (safe_to_stop ? "yes" : "no")],
+    ["Safe to stop", ({ safe_to_stop }) => (safe_to_stop === null ? "unknown" : safe_to_stop ? "yes" : "no")],
     ["Term", ({ term }) => formatNumber(term), "number"],
     ["Applied position", ({ applied_position }) => formatNumber(applied_position), "number"],
     ["Lag", ({ lag }) => formatNumber(lag), "number"],
@@ -134,7 +137,7 @@ async function renderRate() {
 
 async function renderLatency() {
   const { samples } = await fetchJson("/v1/activity");
-  const latest = samples.findLast((sample) => sample.p99_ack_ms !== null);
+  const latest = samples.slice(-MAX_LATENCY_AGE_SAMPLES).findLast((sample) => sample.p99_ack_ms !== null);
   if (!latest) return createElement("p", {}, "This replica has acknowledged nothing recently; see the leader's page.");
   const legend = [
     createElement("span", { class: "primary" }, `median ${latest.median_ack_ms}`),

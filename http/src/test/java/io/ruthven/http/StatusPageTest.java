@@ -76,15 +76,12 @@ class StatusPageTest {
 
     /** The second cut inserts a row above the selection and the focused button. */
     private static void checkCuts(Browser browser, Curl curl) throws Exception {
-        String checksum = curl.postJson(1, "/v1/cuts", "{\"request_id\": \"first\"}")
-                .getJson()
-                .get("checksum")
-                .asString();
+        String checksum = createCut(curl, "first");
         browser.waitForText("#cuts", checksum);
         browser.clickElement("#cuts button");
         assertThat(browser.readClipboard()).isEqualTo(checksum);
         browser.evaluateScript("getSelection().selectAllChildren(document.querySelector('#cuts code'))");
-        curl.postJson(1, "/v1/cuts", "{\"request_id\": \"second\"}").getJson();
+        createCut(curl, "second");
         browser.waitForText("#cuts", "second");
 
         assertThat(browser.evaluateScript("getSelection()")).isEqualTo(checksum);
@@ -92,5 +89,14 @@ class StatusPageTest {
                 .isEqualTo(checksum);
         assertThat(browser.evaluateScript("document.getElementById('cuts').innerText"))
                 .containsPattern("\\d{4}-\\d\\d-\\d\\d [\\d:]{8} \\S+\tfirst");
+    }
+
+    /** Returns the checksum. An election answers with the retryable status 503. */
+    private static String createCut(Curl curl, String requestId) throws Exception {
+        Curl.Reply reply;
+        do {
+            reply = curl.postJson(1, "/v1/cuts", "{\"request_id\": \"" + requestId + "\"}");
+        } while (reply.httpStatus() == 503);
+        return reply.getJson().get("checksum").asString();
     }
 }

@@ -102,7 +102,8 @@ class AvailabilityScenarioTest extends ThreeReplicaFixture {
         for (int count = 0; count < 20; count++) {
             assertThat(measureDuration(() -> scenario.commitFills(1))).isLessThan(Duration.ofMillis(900));
         }
-        assertThat(countElections()).isEqualTo(1);
+        assertThat(b.getLeaderTerm()).isZero();
+        assertThat(countElections()).isLessThanOrEqualTo(2);
     }
 
     /** F34. */

@@ -48,7 +48,7 @@ public final class StatusCommand extends ClientCommand {
                 .put("term", replica.term())
                 .put("applied_position", replica.appliedPosition())
                 .put("checkpoint_position", replica.checkpointPosition())
-                .put("lag", status.computeLag(replica))
+                .put("lag", status.isLagKnown() ? status.computeLag(replica) : null)
                 .putAll(describeHealth(status, replica.replicaId()))
                 .put("damaged", replica.damaged())
                 .put("detail", replica.waitingFor());

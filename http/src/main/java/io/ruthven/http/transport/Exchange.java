@@ -13,6 +13,9 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
+import io.ruthven.runtime.nio.TlsEngine;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -32,6 +35,8 @@ import javax.net.ssl.SSLPeerUnverifiedException;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public final class Exchange {
+    private static final AttributeKey<X509Certificate> PEER_CERTIFICATE = AttributeKey.valueOf("peer-certificate");
+
     public static final long UNKNOWN_LENGTH = -1;
     /** The timeout applies to each write, so it limits the time without progress and not that of a response. */
     private static final int MAX_WRITE_BYTES = 1 << 18;
@@ -74,13 +79,15 @@ public final class Exchange {
     /** Returns the client's certificate, which every TLS connection has. */
     public Optional<X509Certificate> findPeerCertificate() {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
-        try {
-            return tls == null
-                    ? Optional.empty()
-                    : Optional.of((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
-        } catch (SSLPeerUnverifiedException e) {
-            throw new UncheckedIOException(e);
+        Attribute<X509Certificate> certificate = channel.attr(PEER_CERTIFICATE);
+        if (tls != null && certificate.get() == null) {
+            try {
+                certificate.set(TlsEngine.verifyPeerCertificate(tls.engine().getSession()));
+            } catch (SSLPeerUnverifiedException e) {
+                throw new UncheckedIOException(e);
+            }
         }
+        return Optional.ofNullable(certificate.get());
     }
 
     /** Returns the declared length, or {@link #UNKNOWN_LENGTH} for a chunked body. */

@@ -1,6 +1,11 @@
 package io.ruthven.runtime.nio;
 
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 
 /**
  * The TLS engine of one connection.
@@ -9,6 +14,29 @@ import javax.net.ssl.SSLEngine;
  * @param releaseAction frees the engine's native memory
  */
 public record TlsEngine(SSLEngine sslEngine, boolean usesDirectBuffers, Runnable releaseAction) {
+    /**
+     * Returns the peer's certificate, once per connection. A resumed session skips the validation of the chain, so this
+     * checks its expiry again.
+     */
+    public static X509Certificate verifyPeerCertificate(SSLSession session) throws SSLPeerUnverifiedException {
+        Certificate[] chain = session.getPeerCertificates();
+        for (int index = 0; index < chain.length; index++) {
+            X509Certificate certificate = (X509Certificate) chain[index];
+            // The trusted copy of an authority counts, not one that the peer presents.
+            boolean isAuthority =
+                    index > 0 && certificate.getSubjectX500Principal().equals(certificate.getIssuerX500Principal());
+            try {
+                if (!isAuthority) {
+                    certificate.checkValidity();
+                }
+            } catch (CertificateException e) {
+                throw new SSLPeerUnverifiedException("the certificate of " + certificate.getSubjectX500Principal()
+                        + " is not valid now: " + e.getMessage());
+            }
+        }
+        return (X509Certificate) chain[0];
+    }
+
     /** Returns false if this process must use the JDK's engine even if a native one is on the class path. */
     public static boolean isNativeEnabled() {
         return !"false".equals(System.getProperty("ruthven.tls.native"));

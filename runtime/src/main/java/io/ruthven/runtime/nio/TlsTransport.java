@@ -105,7 +105,7 @@ final class TlsTransport implements Transport {
     @Override
     public @Nullable X509Certificate getPeerCertificate() {
         try {
-            return (X509Certificate) engine.getSession().getPeerCertificates()[0];
+            return TlsEngine.verifyPeerCertificate(engine.getSession());
         } catch (SSLPeerUnverifiedException e) {
             return null;
         }

@@ -64,8 +64,7 @@ public final class LearnerNode implements ReplicatedLog {
                     + " of voters " + hardState.voterIds() + ", not to learner " + environment.replicaId()
                     + " of voters " + environment.getVoterIds());
         }
-        // The flag protects votes and acknowledgements, and a learner gives neither.
-        hardState = hardState.withDamaged(false);
+
         log.saveHardState(hardState);
         copy = new LogCopy(log, host);
         selector = new SourceSelector(environment, this::getClusterId);
@@ -91,6 +90,11 @@ public final class LearnerNode implements ReplicatedLog {
             unappliedSamples.remove();
             if (!isServing && !isLagging()) {
                 isServing = true;
+                if (hardState.damaged()) {
+                    // Until now the flag was the only evidence of the loss, which an offline backup needs.
+                    hardState = hardState.withDamaged(false);
+                    log.saveHardState(hardState);
+                }
                 host.onStatusChanged("LEARNER: caught up at index " + getAppliedIndex());
             }
         }
@@ -115,6 +119,11 @@ public final class LearnerNode implements ReplicatedLog {
     /** Returns 0 without a source. Thread-safe. */
     public int getSourceId() {
         return sourceId;
+    }
+
+    /** Returns how long a read index takes through the source, or 0 without one. */
+    public long measureRoundTripMs() {
+        return subscription == null ? 0 : subscription.getSource().measureRoundTripNs() / 1_000_000;
     }
 
     public boolean isLagging() {
@@ -214,9 +223,9 @@ public final class LearnerNode implements ReplicatedLog {
                 incarnation,
                 getClusterId(),
                 RaftRole.FOLLOWER,
-                isServing() ? VoterState.ACTIVE : VoterState.RECOVERING,
+                isServing() ? VoterState.ACTIVE : hardState.damaged() ? VoterState.DAMAGED : VoterState.RECOVERING,
                 isServing(),
-                false,
+                hardState.damaged(),
                 getTerm(),
                 getLeaderId(),
                 log.getLastIndex(),

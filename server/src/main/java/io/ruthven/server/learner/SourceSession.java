@@ -37,6 +37,7 @@ final class SourceSession implements RequestConnection.Observer {
     private List<Integer> pathIds = List.of();
     private @Nullable ClusterHealth health;
     private String failureText = "";
+    private long roundTripNs;
     private @Nullable FeedFault feedFault;
 
     SourceSession(LearnerEnvironment environment, int sourceId, @Nullable UUID clusterId) {
@@ -78,6 +79,11 @@ final class SourceSession implements RequestConnection.Observer {
         return !deadlinesNs.isEmpty();
     }
 
+    /** Returns the duration of the last request for a read index, or the age of an unanswered one if that is greater. */
+    long measureRoundTripNs() {
+        return Math.max(roundTripNs, hasPendingRequest() ? measureAgeNs(deadlinesNs.element()) : 0);
+    }
+
     boolean isClosed() {
         return connection.isClosed();
     }
@@ -96,6 +102,7 @@ final class SourceSession implements RequestConnection.Observer {
         deadlinesNs.add(deadlineNs);
         connection.send(new Request.GetReadIndex(), response -> {
             deadlinesNs.remove(deadlineNs);
+            roundTripNs = measureAgeNs(deadlineNs);
             ReadIndex readIndex = acceptResponse(response);
             if (readIndex == null) {
                 onFailure.run();
@@ -152,5 +159,9 @@ final class SourceSession implements RequestConnection.Observer {
         }
         pathIds = readIndex.pathIds();
         return readIndex;
+    }
+
+    private long measureAgeNs(long deadlineNs) {
+        return Math.max(0, clock.getMonotonicNs() - deadlineNs + RESPONSE_TIMEOUT_NS);
     }
 }

@@ -34,6 +34,11 @@ final class Admission {
     private static final int TURN_BYTES = 4 << 10;
     private static final int MAX_BYTES_PER_POLL = 64 << 10;
 
+    private static final long STALL_TIMEOUT_NS = 10_000_000_000L;
+
+    /** A client's checkpoint waits until earlier ones are written, which takes long on every replica of a large book. */
+    private static final long CHECKPOINT_STALL_TIMEOUT_NS = 120_000_000_000L;
+
     private final ReplicatedLog raft;
     private final Applier applier;
     private final ReadBarriers barriers;
@@ -97,6 +102,19 @@ final class Admission {
             }
         }
         return byteCount > 0 || hasStartedCheck;
+    }
+
+    /** Adds {@code elapsedNs} to each connection's wait, and returns whether one has waited far longer than any turn takes. */
+    boolean advanceWaits(long elapsedNs) {
+        boolean isStalled = false;
+        for (SubmissionQueue queue : activeQueues) {
+            if (queue.hasBatch()) {
+                queue.waitNs += elapsedNs;
+                isStalled |= queue.waitNs
+                        > (queue.getFirstBatch().endsEntry() ? CHECKPOINT_STALL_TIMEOUT_NS : STALL_TIMEOUT_NS);
+            }
+        }
+        return isStalled;
     }
 
     private void updateResolvers() {

@@ -15,6 +15,9 @@ final class ClusterClock {
 
     private static final long MAX_SAMPLE_AGE_MICROS = 1_000_000;
 
+    /** The sample of a peer of release 0.1.0, which sends no clock. */
+    static final long NO_CLOCK = Long.MIN_VALUE;
+
     private static final class PeerClock {
         final int peerId;
         boolean hasSample;
@@ -26,6 +29,10 @@ final class ClusterClock {
         }
 
         boolean isCurrent(long monotonicMicros) {
+            return isConnected(monotonicMicros) && epochMicros != NO_CLOCK;
+        }
+
+        boolean isConnected(long monotonicMicros) {
             return hasSample && monotonicMicros - arrivalMicros <= MAX_SAMPLE_AGE_MICROS;
         }
 
@@ -39,6 +46,7 @@ final class ClusterClock {
     private final PeerClock[] peers;
     private final int majority;
     private final long[] readings;
+    private final long startOffsetMicros;
     private long offsetMicros;
     private long skewMicros;
 
@@ -48,6 +56,7 @@ final class ClusterClock {
         this.majority = majority;
         this.readings = new long[peers.length + 1];
         this.offsetMicros = -getMonotonicMicros();
+        this.startOffsetMicros = clock.getEpochMicros() + offsetMicros;
     }
 
     void addSample(int peerId, long epochMicros) {
@@ -77,16 +86,16 @@ final class ClusterClock {
         }
         offsetMicros = timeMicros - monotonicMicros;
         skewMicros = ownMicros - (readings[(count - 1) / 2] + readings[count / 2]) / 2;
+        if (needsPeersWithoutClock(monotonicMicros)) {
+            // Nobody can confirm this time, so it is the lowest reading, ignores steps, and is not continued later.
+            return Math.max(timeMicros, Math.min(readings[0], monotonicMicros + startOffsetMicros));
+        }
         return timeMicros;
     }
 
     /** Returns how far this replica's clock was ahead of the voters' median at the latest {@link #advanceTime}. */
     long getSkewMicros() {
         return skewMicros;
-    }
-
-    long getOwnEpochMicros() {
-        return clock.getEpochMicros();
     }
 
     /** Names the peers whose clocks disagree with this replica's, or returns an empty string. */
@@ -106,6 +115,16 @@ final class ClusterClock {
         }
         return "the clock of replica " + peerId + " is " + Math.round((double) Math.abs(differenceMicros) / 1e6) + " s "
                 + (differenceMicros > 0 ? "ahead of" : "behind") + " this one";
+    }
+
+    private boolean needsPeersWithoutClock(long monotonicMicros) {
+        int connectedCount = 1;
+        int clockCount = 1;
+        for (PeerClock peer : peers) {
+            connectedCount += peer.isConnected(monotonicMicros) ? 1 : 0;
+            clockCount += peer.isCurrent(monotonicMicros) ? 1 : 0;
+        }
+        return clockCount < majority && connectedCount >= majority;
     }
 
     private int sortReadings(long ownMicros, long monotonicMicros) {

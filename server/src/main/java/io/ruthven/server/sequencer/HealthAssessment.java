@@ -5,6 +5,7 @@ import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.ClusterHealth.Availability;
 import io.ruthven.protocol.wire.ClusterHealth.Condition;
 import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.server.sequencer.StallDetector.Stall;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +32,49 @@ record HealthAssessment(
         List<ClusterHealth.Voter> voters = voterIds.stream()
                 .map(id -> new ClusterHealth.Voter(
                         id,
-                        getCondition(id),
-                        statuses.containsKey(id) ? getStatus(id).health().lagMs() : 0,
+                        getReportedCondition(id),
+                        statuses.containsKey(id) ? computeLagMs(id) : 0,
                         isSafeToStop(id),
                         isSafeToReplace(id)))
                 .toList();
         return new ClusterHealth(getAvailability(), selectAction(), voters);
+    }
+
+    Topology getTopology() {
+        return new Topology(statuses);
+    }
+
+    /** Returns why the leader does not serve clients, although it has a quorum for its heartbeats, or an empty string. */
+    String describeBlockedLeader() {
+        if (!statuses.containsKey(leaderId)) {
+            return "";
+        }
+        return switch (getStatus(leaderId).stall()) {
+            case COMMIT -> "no entry commits, because no majority of the voters stores it";
+            case LEADER -> "commands have stopped in replica " + leaderId;
+            case NONE ->
+                getTopology().refusesConnections(leaderId) ? "replica " + leaderId + " accepts no new connections" : "";
+        };
+    }
+
+    /**
+     * Returns the followers that are free of whatever blocks the leader. A current follower has applied what the leader has
+     * not, and one that reaches a majority of working disks can commit.
+     */
+    List<Integer> listSuccessorsOfBlockedLeader() {
+        if (describeBlockedLeader().isEmpty()) {
+            return List.of();
+        }
+        boolean isCommitStalled = getStatus(leaderId).stall() == Stall.COMMIT;
+        return listOtherVoters(leaderId, HealthAssessment::isCurrent).stream()
+                .filter(id -> !getTopology().refusesConnections(id))
+                .filter(id -> !isCommitStalled
+                        || (canStoreEntries(id)
+                                && isMajority(voterIds.stream()
+                                        .filter(peerId -> canStoreEntries(peerId)
+                                                && getTopology().isWorking(id, peerId))
+                                        .toList())))
+                .toList();
     }
 
     /** Returns why commands that add data must be refused, or null. */
@@ -49,18 +87,24 @@ record HealthAssessment(
 
     /**
      * Returns the followers to which the leader should hand over. There are none unless a majority is free of the
-     * leader's problem, so an overload of all voters moves nothing.
-     */
+     * leader's problem, so an overload of all voters moves nothing. A follower that only stores the log so far is part of that majority. */
     List<Integer> listSuccessors() {
         Predicate<PeerStatus> isBetter = switch (getCondition(leaderId)) {
-            case DISK_FULL, MEMORY_FULL -> HealthAssessment::hasResources;
+            case DISK_FULL, MEMORY_FULL -> status -> hasResources(status) && status.isServing();
             case SLOW_DISK, SLOW_CPU, SLOW_LINK ->
-                status -> hasResources(status) && status.health().hasHeadroom();
-            case HEALTHY, LAGGING, CATCHING_UP, UNREACHABLE -> status -> false;
+                status -> hasResources(status)
+                        && (status.isServing() ? status.health().hasHeadroom() : storesEntries(status));
+            case LAGGING ->
+                status -> hasResources(status)
+                        && isCurrent(status)
+                        && getStatus(leaderId).health().lagMs() >= StallDetector.TIMEOUT_MS;
+            case HEALTHY, CATCHING_UP, UNREACHABLE -> status -> false;
         };
-        List<Integer> betterIds = listOtherVoters(leaderId, isBetter.and(PeerStatus::isServing));
+        List<Integer> betterIds = listOtherVoters(leaderId, isBetter);
         return isMajority(betterIds)
-                ? betterIds.stream().filter(id -> isCurrent(getStatus(id))).toList()
+                ? betterIds.stream()
+                        .filter(id -> isCurrent(getStatus(id)) && !getTopology().refusesConnections(id))
+                        .toList()
                 : List.of();
     }
 
@@ -83,6 +127,30 @@ record HealthAssessment(
         };
     }
 
+    /** Adds what only the links reveal. A slow leader delays all of them, which is no fault of its followers. */
+    private Condition getReportedCondition(int id) {
+        Condition condition = getCondition(id);
+        if (getTopology().refusesConnections(id)) {
+            return Condition.UNREACHABLE;
+        }
+        boolean isCutOff =
+                getCondition(leaderId) == Condition.HEALTHY && !getTopology().isWorking(id, leaderId);
+        return condition == Condition.HEALTHY && isCutOff ? Condition.LAGGING : condition;
+    }
+
+    /** A voter measures its lag from when it hears of a commit, which its link to the leader delays. */
+    private long computeLagMs(int id) {
+        PeerStatus status = getStatus(id);
+        return status.health().lagMs()
+                + LinkStatus.computeLagMs(
+                        status.findLink(leaderId).map(LinkStatus::roundTripMs).orElse(0L));
+    }
+
+    /** A voter that this one does not hear may be intact. */
+    private boolean canStoreEntries(int id) {
+        return !statuses.containsKey(id) || (getStatus(id).isServing() && storesEntries(getStatus(id)));
+    }
+
     private Availability getAvailability() {
         if (!hasQuorum()) {
             return isNewCluster() ? Availability.NOT_BOOTSTRAPPED : Availability.NO_QUORUM;
@@ -92,6 +160,15 @@ record HealthAssessment(
         }
         if (!getStatus(leaderId).isServing()) {
             return Availability.LEADER_REPLAYING;
+        }
+        if (getStatus(leaderId).stall() == Stall.COMMIT
+                || !isMajority(voterIds.stream()
+                        .filter(id -> getTopology().isWorking(id, leaderId))
+                        .toList())) {
+            return Availability.NO_QUORUM;
+        }
+        if (!describeBlockedLeader().isEmpty()) {
+            return Availability.NO_LEADER;
         }
         return findLimitingVoter()
                 .map(id -> getCondition(id) == Condition.DISK_FULL ? Availability.DISK_FULL : Availability.MEMORY_FULL)
@@ -122,11 +199,32 @@ record HealthAssessment(
 
     /** A current majority must remain, and it must keep each quality that a current majority has now. */
     private boolean isSafeToStop(int id) {
-        Predicate<PeerStatus> isCurrent = HealthAssessment::isCurrent;
-        return statuses.containsKey(leaderId)
-                && isMajority(listOtherVoters(id, isCurrent))
-                && !isNeededForMajority(id, isCurrent.and(HealthAssessment::hasResources))
-                && !isNeededForMajority(id, isCurrent.and(HealthAssessment::isFast));
+        if (!statuses.containsKey(leaderId) || getStatus(leaderId).stall() == Stall.COMMIT) {
+            return false;
+        }
+        boolean hasLeader = id == leaderId
+                ? listCurrentVoters(status -> true).stream().anyMatch(this::canReplaceLeader)
+                : describeBlockedLeader().isEmpty();
+        return hasLeader
+                && isMajorityWithout(id, listCurrentVoters(status -> true))
+                && !isNeededForMajority(id, HealthAssessment::hasResources)
+                && !isNeededForMajority(id, HealthAssessment::isFast);
+    }
+
+    private boolean canReplaceLeader(int id) {
+        return id != leaderId
+                && !getTopology().refusesConnections(id)
+                && isMajorityWithout(
+                        leaderId,
+                        listCurrentVoters(status -> true).stream()
+                                .filter(peerId -> getTopology().isPrompt(id, peerId))
+                                .toList());
+    }
+
+    private List<Integer> listCurrentVoters(Predicate<PeerStatus> quality) {
+        return listVoters(quality.and(HealthAssessment::isCurrent)).stream()
+                .filter(id -> getTopology().isPrompt(id, leaderId))
+                .toList();
     }
 
     private boolean isSafeToReplace(int id) {
@@ -137,7 +235,12 @@ record HealthAssessment(
     }
 
     private boolean isNeededForMajority(int id, Predicate<PeerStatus> quality) {
-        return isMajority(listVoters(quality)) && !isMajority(listOtherVoters(id, quality));
+        List<Integer> ids = listCurrentVoters(quality);
+        return isMajority(ids) && !isMajorityWithout(id, ids);
+    }
+
+    private boolean isMajorityWithout(int excludedId, List<Integer> ids) {
+        return isMajority(ids.stream().filter(id -> id != excludedId).toList());
     }
 
     /** Addresses the most severe condition. No action discards a disk or forces a quorum. */
@@ -151,17 +254,28 @@ record HealthAssessment(
                     + (intactIds.isEmpty() ? "the latest backup" : "the data of " + formatReplicas(intactIds))
                     + ": see \"Lose a majority\" in docs/operations.md.";
         }
+        List<Integer> refusingIds = voterIds.stream()
+                .filter(id -> statuses.containsKey(id) && getTopology().refusesConnections(id))
+                .toList();
+        if (!refusingIds.isEmpty()) {
+            return "Check the firewall, address and certificate of " + formatReplicas(refusingIds)
+                    + ": new connections fail.";
+        }
+        if (statuses.containsKey(leaderId) && getStatus(leaderId).stall() == Stall.LEADER) {
+            return "Check the disk of replica " + leaderId + ": commands have stopped there.";
+        }
         Condition worst = findLimitingVoter()
                 .filter(id -> hasQuorum())
                 .map(this::getCondition)
                 .orElseGet(() -> voterIds.stream()
-                        .map(this::getCondition)
+                        .map(this::getReportedCondition)
                         .max(Comparator.naturalOrder())
                         .orElseThrow());
-        String subject = formatReplicas(
-                voterIds.stream().filter(id -> getCondition(id) == worst).toList());
+        String subject = formatReplicas(voterIds.stream()
+                .filter(id -> getReportedCondition(id) == worst)
+                .toList());
         return switch (worst) {
-            case HEALTHY -> statuses.containsKey(leaderId) ? "" : "Wait for the election.";
+            case HEALTHY -> statuses.containsKey(leaderId) ? describeBrokenLink() : "Wait for the election.";
             case SLOW_DISK -> "Check the disk of " + subject + ": log writes are too slow for the load.";
             case SLOW_CPU -> "Check the CPU load and garbage collection of " + subject + ".";
             case SLOW_LINK -> "Check the network of " + subject + ": entries wait to be sent.";
@@ -175,6 +289,16 @@ record HealthAssessment(
                                 ? ". If a machine is lost for good, replace it."
                                 : ". Keep every data directory: the reachable replicas may lack acknowledged fills.");
         };
+    }
+
+    private String describeBrokenLink() {
+        return voterIds.stream()
+                .flatMap(id -> voterIds.stream()
+                        .filter(peerId -> !getTopology().isWorking(id, peerId))
+                        .map(peerId ->
+                                "Check the addresses and the network between replicas " + id + " and " + peerId + "."))
+                .findFirst()
+                .orElse("");
     }
 
     private PeerStatus getStatus(int id) {
@@ -201,6 +325,10 @@ record HealthAssessment(
 
     private static boolean hasResources(PeerStatus status) {
         return status.pressure() == ResourcePressure.NONE;
+    }
+
+    private static boolean storesEntries(PeerStatus status) {
+        return status.health().state() == VoterState.ACTIVE && status.health().slowness() != Condition.SLOW_DISK;
     }
 
     private static boolean isFast(PeerStatus status) {

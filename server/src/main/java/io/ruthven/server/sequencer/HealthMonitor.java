@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Acts on the {@link HealthAssessment}: a leader that is slow or near a limit hands over, or else refuses growth. */
+/** Acts on the {@link HealthAssessment}: a leader that is stalled, unreachable, slow or near a limit hands over, or else refuses growth. */
 final class HealthMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
 
@@ -68,6 +68,11 @@ final class HealthMonitor {
         publishSlowness(peers.getSlownessDetector().getSlowness());
         publishContention(hasFewCores && peers.getSlownessDetector().isCpuContended());
         HealthAssessment assessment = peers.assessHealth();
+        raft.setSlow(
+                ownId, slowness != Condition.HEALTHY || assessment.getTopology().refusesConnections(ownId));
+        if (raft.canPropose() && nowNs - nextTransferNs >= 0 && tryReplaceBlockedLeader(assessment)) {
+            nextTransferNs = nowNs + transferIntervalNs;
+        }
         if (assessment.voterIds().stream()
                 .anyMatch(id -> id != ownId && assessment.getCondition(id) == Condition.SLOW_LINK)) {
             nextLinkTransferNs = nowNs + LINK_BACKOFF_NS;
@@ -86,11 +91,23 @@ final class HealthMonitor {
         }
     }
 
+    private boolean tryReplaceBlockedLeader(HealthAssessment assessment) {
+        List<Integer> successorIds = assessment.listSuccessorsOfBlockedLeader();
+        if (successorIds.isEmpty()) {
+            return false;
+        }
+        LOG.warn("Giving up the leadership: {}", assessment.describeBlockedLeader());
+        if (peers.getStallDetector().getStall() != StallDetector.Stall.COMMIT) {
+            return tryTransfer(successorIds);
+        }
+        raft.resignLeadership(selectSuccessor(successorIds), "no entry commits");
+        return true;
+    }
+
     private void publishSlowness(Condition current) {
         if (current != slowness) {
             LOG.info("This replica's speed changed from {} to {}", slowness.getLabel(), current.getLabel());
             slowness = current;
-            raft.setSlow(ownId, slowness != Condition.HEALTHY);
             peers.broadcastPeerStatus();
         }
     }
@@ -103,9 +120,12 @@ final class HealthMonitor {
         }
     }
 
-    /** Successive calls try the successors in turn. */
     private boolean tryTransfer(List<Integer> successorIds) {
-        return !successorIds.isEmpty()
-                && raft.transferLeadership(successorIds.get(Math.floorMod(transferCount++, successorIds.size())));
+        return !successorIds.isEmpty() && raft.transferLeadership(selectSuccessor(successorIds));
+    }
+
+    /** Successive calls try the successors in turn. */
+    private int selectSuccessor(List<Integer> successorIds) {
+        return successorIds.get(Math.floorMod(transferCount++, successorIds.size()));
     }
 }

@@ -43,7 +43,11 @@ final class LearnerRole implements ReplicaRole {
     }
 
     @Override
-    public void tick(long nowNs, boolean isVersion2Active, InternalCommandProposer internalCommands) {
+    public void tick(
+            long nowNs,
+            boolean isVersion2Active,
+            boolean isAdmissionStalled,
+            InternalCommandProposer internalCommands) {
         if (nowNs - nextHealthNs >= 0) {
             nextHealthNs = nowNs + HEALTH_INTERVAL_NS;
             learner.requestSourceHealth();
@@ -95,8 +99,12 @@ final class LearnerRole implements ReplicaRole {
     @Override
     public ClusterHealth assessHealth() {
         ClusterHealth source = Objects.requireNonNullElse(learner.getSourceHealth(), WITHOUT_SOURCE);
-        ClusterHealth.Voter own =
-                new ClusterHealth.Voter(replicaId, getCondition(), learner.measureLagMs(), true, source.acceptsFills());
+        ClusterHealth.Voter own = new ClusterHealth.Voter(
+                replicaId,
+                getCondition(),
+                learner.measureLagMs() + LinkStatus.computeLagMs(learner.measureRoundTripMs()),
+                true,
+                source.acceptsFills());
         return new ClusterHealth(source.availability(), source.action(), List.of(own));
     }
 

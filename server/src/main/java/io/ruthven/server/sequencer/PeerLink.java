@@ -11,6 +11,7 @@ import io.ruthven.protocol.handshake.HandshakeMessage.Refusal;
 import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.ClusterHealth.Condition;
+import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.Connection;
 import io.ruthven.runtime.ConnectionHandler;
 import io.ruthven.runtime.EventLoop;
@@ -49,7 +50,10 @@ final class PeerLink implements DialHandler {
     /** A second process with the peer's ID dials every tick, so it has stopped after this many without an attempt. */
     private static final int DUPLICATE_TIMEOUT_TICKS = 20;
 
+    private final int ownId;
     private final int peerId;
+    private final Clock clock;
+    private final DialProbe probe;
     private final RaftNode raft;
     private final EventLoop loop;
     private final @Nullable Dialer dialer;
@@ -66,22 +70,29 @@ final class PeerLink implements DialHandler {
     private @Nullable UUID lastIncarnation;
     private @Nullable UUID supersededIncarnation;
     private int duplicateTicksLeft;
+    private long statusArrivalNs;
+
+    /** When this voter sent the latest status that the peer is known to have received, plus its wait there. */
+    private long echoNs;
+
     private int silentTickCount;
     private int lateStatusCount;
     private String lastCloseReason = "";
 
-    /** {@code dialer} is null on the side that accepts the connection. */
     PeerLink(
+            Sequencer.Environment environment,
             int peerId,
             RaftNode raft,
-            EventLoop loop,
-            @Nullable Dialer dialer,
+            DialProbe probe,
             Supplier<PeerStatus> ownStatus,
             ClusterClock clusterClock) {
         this.peerId = peerId;
         this.raft = raft;
-        this.loop = loop;
-        this.dialer = dialer;
+        this.probe = probe;
+        ownId = environment.replicaId();
+        clock = environment.platform().getClock();
+        loop = environment.loop();
+        dialer = ownId < peerId ? environment.dialer() : null;
         this.ownStatus = ownStatus;
         this.clusterClock = clusterClock;
     }
@@ -92,6 +103,21 @@ final class PeerLink implements DialHandler {
 
     Optional<PeerStatus> findRecentStatus() {
         return silentTickCount > MAX_STATUS_AGE_TICKS ? Optional.empty() : Optional.ofNullable(peerStatus);
+    }
+
+    /** Returns null without a connection. Up to one interval of waiting at each end is no delay of the link. */
+    @Nullable
+    LinkStatus measureLink() {
+        if (peerStatus == null) {
+            return null;
+        }
+        long nowNs = clock.getMonotonicNs();
+        long waitNs = Math.max(0, Math.min(nowNs - statusArrivalNs, TICK_INTERVAL_NS));
+        return new LinkStatus(
+                peerId,
+                Math.max(0, nowNs - waitNs - echoNs) / 1_000_000,
+                probe.isFailing(),
+                peerStatus.monotonicNs() + waitNs);
     }
 
     /** Returns the highest state machine version that the connected incarnation accepts, or 1 if none is connected. */
@@ -111,8 +137,13 @@ final class PeerLink implements DialHandler {
                         + "; stop the one that is not at its configured address";
     }
 
+    void start() {
+        probe.start();
+        maintainConnection();
+    }
+
     /** Dials, or sends a peer status, now and after every interval. */
-    void maintainConnection() {
+    private void maintainConnection() {
         duplicateTicksLeft = Math.max(0, duplicateTicksLeft - 1);
         if (isOpen() && ++silentTickCount > MAX_SILENT_TICKS) {
             onClosed("no frame for " + MAX_SILENT_TICKS * TICK_INTERVAL_NS / 1_000_000 + " ms");
@@ -174,7 +205,7 @@ final class PeerLink implements DialHandler {
             if (type == RAFT_FRAME && isConnected()) {
                 raft.onMessage(peerId, buffer, reader.getOffset(), reader.getRemaining());
             } else if (type == PEER_STATUS_FRAME) {
-                onPeerStatus(PeerStatus.decode(reader, clusterClock.getOwnEpochMicros()));
+                onPeerStatus(PeerStatus.decode(reader));
             } else {
                 throw new MalformedDataException("unexpected frame type " + type);
             }
@@ -203,6 +234,7 @@ final class PeerLink implements DialHandler {
         silentTickCount = 0;
         if (peerStatus != null) {
             peerStatus = null;
+            probe.setPeerConnected(false);
             raft.onPeerDisconnected(peerId);
         }
     }
@@ -214,6 +246,7 @@ final class PeerLink implements DialHandler {
     private void startConnection(Connection authenticated) {
         dialAttempt = null;
         connection = authenticated;
+        echoNs = clock.getMonotonicNs();
         authenticated.enableBackgroundWrites();
         sendPeerStatus();
     }
@@ -221,18 +254,28 @@ final class PeerLink implements DialHandler {
     private void onPeerStatus(PeerStatus status) {
         boolean isFirst = peerStatus == null;
         peerStatus = status;
+        statusArrivalNs = clock.getMonotonicNs();
+        // An earlier release sends no echo, so only its silence is measured.
+        echoNs = status.links() == null
+                ? statusArrivalNs
+                : status.findLink(ownId).map(LinkStatus::echoNs).orElse(echoNs);
         if (isFirst) {
+            probe.setPeerConnected(true);
             lastCloseReason = "";
             LOG.info("Connected to replica {}, incarnation {}", peerId, status.incarnation());
             detectDuplicate(status.incarnation());
             raft.onPeerConnected(peerId, status.incarnation());
         }
         raft.setPeerServing(peerId, status.isServing() && status.health().lagMs() <= MAX_SUCCESSOR_LAG_MS);
-        raft.setSlow(peerId, status.health().slowness() != Condition.HEALTHY);
+        raft.setSlow(peerId, status.health().slowness() != Condition.HEALTHY || probe.isFailing());
         lateStatusCount = isFirst ? 0 : Math.max(0, lateStatusCount - 2);
         raft.setPeerUnanswered(peerId, status.health().isUnansweredLeader() || lateStatusCount > MAX_LATE_STATUS_COUNT);
         raft.setPeerSilenceLimit(peerId, status.silenceLimitNs());
         clusterClock.addSample(peerId, status.epochMicros());
+        if (isFirst) {
+            // The peer counts the link as established once a status lists it.
+            sendPeerStatus();
+        }
     }
 
     /** An incarnation that returns after a newer one has connected was alive beside it. */

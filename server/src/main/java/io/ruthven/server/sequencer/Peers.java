@@ -2,10 +2,12 @@ package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.runtime.Clock;
+import io.ruthven.runtime.EventLoop;
 import io.ruthven.server.store.StateStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -18,6 +20,7 @@ final class Peers {
     private final List<Integer> voterIds;
     private final RaftNode raft;
     private final SlownessDetector slownessDetector;
+    private final StallDetector stallDetector;
     private final Supplier<PeerStatus> ownStatus;
     private boolean isUnansweredLeader;
 
@@ -32,6 +35,8 @@ final class Peers {
         voterIds = environment.voterIds();
         slownessDetector = new SlownessDetector(
                 raft, environment.log(), environment.settings().raft().getTickIntervalNs(), clock.getMonotonicNs());
+        stallDetector = new StallDetector(
+                raft, environment.log(), environment.settings().raft().getTickIntervalNs());
         ownStatus = () -> new PeerStatus(
                 raft.getIncarnation(),
                 ownPressure.get(),
@@ -40,15 +45,14 @@ final class Peers {
                 clock.getEpochMicros(),
                 slownessDetector.getHealth(),
                 store.getStorageStatus().isComplete(),
-                raft.getSilenceLimitNs());
+                raft.getSilenceLimitNs(),
+                stallDetector.getStall(),
+                clock.getMonotonicNs(),
+                measureLinks());
+        EventLoop probeLoop = environment.platform().startBulkEventLoop("probe");
         links = peerIds.stream()
                 .map(id -> new PeerLink(
-                        id,
-                        raft,
-                        environment.loop(),
-                        ownId < id ? environment.dialer() : null,
-                        ownStatus,
-                        clusterClock))
+                        environment, id, raft, new DialProbe(environment, probeLoop, id), ownStatus, clusterClock))
                 .toArray(PeerLink[]::new);
     }
 
@@ -58,6 +62,10 @@ final class Peers {
 
     SlownessDetector getSlownessDetector() {
         return slownessDetector;
+    }
+
+    StallDetector getStallDetector() {
+        return stallDetector;
     }
 
     HealthAssessment assessHealth() {
@@ -79,7 +87,7 @@ final class Peers {
 
     void start() {
         for (PeerLink link : links) {
-            link.maintainConnection();
+            link.start();
         }
     }
 
@@ -115,5 +123,12 @@ final class Peers {
             version = Math.min(version, link.getSupportedVersion());
         }
         return version;
+    }
+
+    private List<LinkStatus> measureLinks() {
+        return Stream.of(links)
+                .map(PeerLink::measureLink)
+                .filter(Objects::nonNull)
+                .toList();
     }
 }

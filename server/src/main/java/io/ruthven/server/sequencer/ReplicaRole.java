@@ -21,7 +21,8 @@ sealed interface ReplicaRole permits VoterRole, LearnerRole {
     default void onServingChanged() {}
 
     /** Called once per tick interval. */
-    void tick(long nowNs, boolean isVersion2Active, InternalCommandProposer internalCommands);
+    void tick(
+            long nowNs, boolean isVersion2Active, boolean isAdmissionStalled, InternalCommandProposer internalCommands);
 
     /** Returns the log time for a new entry. */
     long advanceTime();

@@ -266,7 +266,11 @@ public final class Sequencer {
         barriers.handleTimeouts(clock.getMonotonicNs());
         queries.handleTimeouts(clock.getMonotonicNs());
         long agreedMicros = role.advanceTime();
-        role.tick(clock.getMonotonicNs(), isVersion2Active, internalCommands);
+        role.tick(
+                clock.getMonotonicNs(),
+                isVersion2Active,
+                admission.advanceWaits(environment.settings.raft().getTickIntervalNs()),
+                internalCommands);
         activity = new ReplicaActivity(
                 raft.isServing(),
                 raft.isLeader(),

@@ -20,6 +20,9 @@ final class SubmissionQueue {
 
     boolean isAwaitingWatermark;
 
+    /** For how long no batch has left this queue, while it was active. */
+    long waitNs;
+
     /** The batches that have started to look for repeats. They precede {@link #uncheckedBatches}. */
     private final ArrayDeque<SubmittedBatch> startedBatches = new ArrayDeque<>();
 
@@ -113,5 +116,6 @@ final class SubmissionQueue {
             startedBytes -= startedBatches.remove().length;
         }
         watermarkChecked = false;
+        waitNs = 0;
     }
 }

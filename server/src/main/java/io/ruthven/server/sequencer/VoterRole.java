@@ -50,8 +50,13 @@ final class VoterRole implements ReplicaRole {
     }
 
     @Override
-    public void tick(long nowNs, boolean isVersion2Active, InternalCommandProposer internalCommands) {
+    public void tick(
+            long nowNs,
+            boolean isVersion2Active,
+            boolean isAdmissionStalled,
+            InternalCommandProposer internalCommands) {
         internalCommands.proposeIfDue(peers.getCommonVersion());
+        peers.getStallDetector().tick(isAdmissionStalled);
         health.tick(nowNs);
         if (isVersion2Active) {
             raft.enableResumption();

@@ -71,6 +71,25 @@ class ClusterClockTest implements Clock {
         assertThat(clock.describeDisagreement()).isEmpty();
     }
 
+    @Test
+    void peerWithoutAClockDoesNotOutvoteOneThatDisagrees() {
+        ownErrorMicros = DAY_MICROS;
+        clock.addSample(2, ClusterClock.NO_CLOCK);
+        clock.addSample(3, trueMicros);
+
+        assertThat(clock.advanceTime()).isEqualTo(trueMicros);
+    }
+
+    @Test
+    void ignoresItsOwnJumpWhileNoPeerHasAClock() {
+        sleepNs(10_000_000_000L);
+        ownErrorMicros = DAY_MICROS;
+        clock.addSample(2, ClusterClock.NO_CLOCK);
+        clock.addSample(3, ClusterClock.NO_CLOCK);
+
+        assertThat(clock.advanceTime()).isEqualTo(trueMicros);
+    }
+
     @Override
     public long getMonotonicNs() {
         return monotonicMicros * 1000;

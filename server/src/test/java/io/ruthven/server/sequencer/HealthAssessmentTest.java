@@ -81,6 +81,9 @@ class HealthAssessmentTest {
                 0,
                 new VoterHealth(state, slowness, kind.equals("lagging") ? 60_000 : 0, hasHeadroom, false),
                 !kind.equals("copying"),
-                0);
+                0,
+                StallDetector.Stall.NONE,
+                0,
+                null);
     }
 }

@@ -30,6 +30,7 @@ public final class Network {
     private final long typicalLatencyNs;
     private final Map<String, Listener> listeners = new HashMap<>();
     private final Set<String> unpoweredHosts = new HashSet<>();
+    private final Set<String> blockedPorts = new HashSet<>();
     private final Map<String, LimitedLink> limitedLinks = new HashMap<>();
     private final List<Runnable> retransmissions = new ArrayList<>();
     private BiPredicate<String, String> blockedLinks = (sender, recipient) -> false;
@@ -83,6 +84,15 @@ public final class Network {
         return interceptor;
     }
 
+    /** Makes new connections to {@code host} fail. It keeps its connections, and can open others. */
+    public void setPortBlocked(String host, boolean isBlocked) {
+        if (isBlocked) {
+            blockedPorts.add(host);
+        } else {
+            blockedPorts.remove(host);
+        }
+    }
+
     void setPowered(String host, boolean powered) {
         if (!powered) {
             unpoweredHosts.add(host);
@@ -116,7 +126,9 @@ public final class Network {
     @Nullable
     Listener findListener(String host) {
         Listener listener = listeners.get(host);
-        return listener != null && listener.loop().process.isRunning() ? listener : null;
+        return listener != null && listener.loop().process.isRunning() && !blockedPorts.contains(host)
+                ? listener
+                : null;
     }
 
     private void retransmitBlockedPackets() {

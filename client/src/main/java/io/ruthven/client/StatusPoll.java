@@ -1,0 +1,85 @@
+package io.ruthven.client;
+
+import io.ruthven.protocol.wire.ReplicaStatus;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.runtime.Clock;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One collection of the replicas' statuses. It runs on the client's event loop. */
+final class StatusPoll {
+    /** An answer that is older at the end of the poll predates the fault that delayed another, so it is requested again. */
+    private static final long MAX_ANSWER_AGE_NS = 500_000_000;
+
+    private final ClusterSessions sessions;
+    private final Clock clock;
+    private final long timeoutNs;
+    private final SortedMap<Integer, ReplicaStatus> replicas = new TreeMap<>();
+    private final SortedMap<Integer, String> unreachable = new TreeMap<>();
+    private final Map<Integer, Long> arrivalTimesNs = new HashMap<>();
+
+    StatusPoll(ClusterSessions sessions, Clock clock, long timeoutNs) {
+        this.sessions = sessions;
+        this.clock = clock;
+        this.timeoutNs = timeoutNs;
+    }
+
+    CompletableFuture<ClusterStatus> pollReplicas(List<Integer> replicaIds) {
+        return requestStatuses(replicaIds)
+                .thenCompose(done -> requestStatuses(listOutdatedIds()))
+                .thenApply(done -> combineAnswers());
+    }
+
+    private CompletableFuture<Void> requestStatuses(List<Integer> replicaIds) {
+        return CompletableFuture.allOf(replicaIds.stream()
+                .map(id -> sessions.callReplica(id, new Request.GetStatus(), ReplicaStatus.class, timeoutNs)
+                        .handle((status, error) -> error == null
+                                ? recordStatus(id, status)
+                                : recordFailure(id, String.valueOf(error.getMessage()))))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private @Nullable ReplicaStatus recordStatus(int id, ReplicaStatus status) {
+        arrivalTimesNs.put(id, clock.getMonotonicNs());
+        return replicas.put(id, status);
+    }
+
+    private @Nullable ReplicaStatus recordFailure(int id, String cause) {
+        unreachable.put(id, cause);
+        return replicas.remove(id);
+    }
+
+    private List<Integer> listOutdatedIds() {
+        long nowNs = clock.getMonotonicNs();
+        return replicas.keySet().stream()
+                .filter(id -> nowNs - arrivalTimesNs.getOrDefault(id, nowNs) > MAX_ANSWER_AGE_NS)
+                .toList();
+    }
+
+    private ClusterStatus combineAnswers() {
+        Response.Failure refusal = sessions.findPermanentFailure();
+        if (refusal != null) {
+            throw new RequestFailedException(refusal.code(), refusal.message());
+        }
+        // A replica of another cluster may have answered before this client had a cluster ID.
+        for (ReplicaStatus status : List.copyOf(replicas.values())) {
+            UUID clusterId = status.clusterId();
+            Response.Failure conflict =
+                    clusterId == null || sessions.getHistory().getClusterId() == null
+                            ? null
+                            : sessions.getHistory().checkClusterId(clusterId);
+            if (conflict != null) {
+                recordFailure(status.replicaId(), conflict.message());
+            }
+        }
+        return new ClusterStatus(List.copyOf(replicas.values()), unreachable, sessions.getVoterIds());
+    }
+}

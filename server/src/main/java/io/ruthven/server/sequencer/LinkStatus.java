@@ -1,0 +1,33 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+
+/**
+ * What a voter has measured about one connected peer.
+ *
+ * @param roundTripMs the delay of statuses in both directions together; it grows while either direction is silent
+ * @param isDialFailing whether the peer's port refuses or ignores new connections
+ * @param echoNs the peer's latest {@link PeerStatus#monotonicNs}, plus the time that it waited for this status
+ */
+record LinkStatus(int peerId, long roundTripMs, boolean isDialFailing, long echoNs) {
+    /** A round trip of up to this length is due to distance. A longer one has waited in a queue. */
+    static final long MAX_PROMPT_ROUND_TRIP_MS = 150;
+
+    /** Returns by how much a link with {@code roundTripMs} may delay the news of a commit. */
+    static long computeLagMs(long roundTripMs) {
+        return roundTripMs > MAX_PROMPT_ROUND_TRIP_MS ? roundTripMs : 0;
+    }
+
+    void encode(ByteWriter writer) {
+        writer.writeVarLong(peerId)
+                .writeVarLong(roundTripMs)
+                .writeBoolean(isDialFailing)
+                .writeLong(echoNs);
+    }
+
+    static LinkStatus decode(ByteReader reader) {
+        return new LinkStatus(
+                reader.readVarInt(Integer.MAX_VALUE), reader.readVarLong(), reader.readBoolean(), reader.readLong());
+    }
+}
