@@ -2,6 +2,9 @@ package io.ruthven.consensus;
 
 import static io.ruthven.consensus.RaftHost.HEADER_BYTES;
 
+import io.ruthven.consensus.Message.AppendRequest;
+import io.ruthven.consensus.Message.VoteRequest;
+import io.ruthven.consensus.Message.VoteResponse;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import java.util.ArrayDeque;
@@ -144,7 +147,7 @@ final class Messenger {
             return null;
         }
         peer.clusterId = envelope.clusterId();
-        if (!envelope.clusterId().equals(persistent.getClusterId()) && !tryAdoptClusterId(envelope)) {
+        if (!envelope.clusterId().equals(persistent.getClusterId()) && !tryAdoptClusterId(slot, envelope)) {
             peer.condition = persistent.getClusterId() == null
                     ? envelope.senderState() + " in cluster " + envelope.clusterId()
                     : "a member of another cluster, " + envelope.clusterId();
@@ -168,13 +171,27 @@ final class Messenger {
 
     /**
      * An empty disk takes its peers' cluster ID and stays damaged. So does one that was bootstrapped by mistake: it is
-     * still in term 0, while its peers have held an election. A single peer may have the disk of another cluster, so the ID must come from a leader or from a majority. */
-    private boolean tryAdoptClusterId(Envelope envelope) {
-        long memberCount = Arrays.stream(peers)
-                .filter(peer -> envelope.clusterId().equals(peer.clusterId))
-                .count();
-        boolean adopt = (persistent.getClusterId() == null || (persistent.getTerm() == 0 && envelope.term() > 0))
-                && (envelope.message() instanceof Message.AppendRequest || memberCount >= voters.getMajority());
+     * still in term 0, while its peers have held an election. A single peer may have the disk of another cluster, so the ID must come from a leader or from a candidate that has won its pre-vote. */
+    private boolean tryAdoptClusterId(int slot, Envelope envelope) {
+        if (persistent.getClusterId() != null && (persistent.getTerm() > 0 || envelope.term() == 0)) {
+            return false;
+        }
+        if (envelope.message() instanceof VoteRequest request && request.preVote()) {
+            // The grant of a DAMAGED voter counts only in the quorum of all voters, which a foreign one never has.
+            transmitEnvelope(
+                    slot,
+                    new Envelope(
+                            envelope.clusterId(),
+                            voterSetHash,
+                            incarnation,
+                            envelope.senderIncarnation(),
+                            VoterState.DAMAGED,
+                            null,
+                            envelope.term(),
+                            new VoteResponse(true, true)));
+            return false;
+        }
+        boolean adopt = envelope.message() instanceof AppendRequest || envelope.message() instanceof VoteRequest;
         if (adopt) {
             persistent.setClusterId(envelope.clusterId());
             persistent.setDamaged(true);

@@ -230,4 +230,17 @@ class RecoveryTest extends ThreeVoterFixture {
 
         assertThat(empty.node.getClusterId()).isEqualTo(TestCluster.CLUSTER_ID);
     }
+
+    @Test
+    void emptyReplacementJoinsThroughTheOnlyVoterThatReachesIt() {
+        cluster.restartVoter(a);
+        cluster.restartVoter(b);
+        TestVoter empty = cluster.restartVoter(c, new Image());
+        cluster.inFlight.clear();
+        cluster.dropFilter = packet -> packet.involvesVoter(b) && packet.involvesVoter(empty);
+
+        cluster.commitEntries(1);
+
+        assertThat(empty.node.getClusterId()).isEqualTo(TestCluster.CLUSTER_ID);
+    }
 }

@@ -42,6 +42,10 @@ class StatusPageTest {
             browser.waitForText("#positions", "<b>SAP</b>\t100\t-18725\tEUR");
             browser.submitText("#account", "2");
             browser.waitForText("#positions", "is flat");
+            browser.submitText("#account", "id:7");
+            browser.waitForText("#positions", "macro2 (ID 7, desk rates)");
+            browser.submitText("#account", "name:7");
+            browser.waitForText("#positions", "no account has the ID or name 'name:7'");
             browser.submitText("#account", "3");
             browser.waitForText("#positions", "no account has the ID or name '3'");
             checkCuts(browser, curl);

@@ -79,6 +79,19 @@ class LearnerRestoreScenarioTest {
     }
 
     @Test
+    void startWithoutASourceKeepsTheEvidenceOfALostLog() {
+        survivor.getDisk().listFiles("log").stream()
+                .filter(name -> name.startsWith("log/0"))
+                .forEach(survivor::deleteFile);
+
+        survivor.start();
+        cluster.runFor(Duration.ofSeconds(1));
+        survivor.kill();
+
+        assertThat(new LogReader(survivor.getDisk()).getCorruption()).isNotNull();
+    }
+
+    @Test
     void onlyFillsThatTheLearnerHadNotReceivedAreLost() {
         RuthvenClient client = startClient(1);
 

@@ -6,12 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ruthven.client.config.Pem;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.client.config.TlsCredentials;
+import io.ruthven.runtime.nio.TlsEngine;
+import java.lang.reflect.Proxy;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.security.KeyStore.PrivateKeyEntry;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLSession;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +36,27 @@ class CertificateChecksTest {
 
         assertThatThrownBy(() -> Pem.parseIdentity(text))
                 .hasMessageContaining("does not belong to the certificate of CN=first");
+    }
+
+    @Test
+    void refusesASessionWhoseCertificateHasExpired() throws Exception {
+        PrivateKeyEntry identity = CertificateAuthority.generate().identity();
+        X500Principal name = new X500Principal("CN=expired");
+        X509Certificate expired = new JcaX509CertificateConverter()
+                .getCertificate(new JcaX509v3CertificateBuilder(
+                                name,
+                                BigInteger.ONE,
+                                Date.from(Instant.EPOCH),
+                                Date.from(Instant.ofEpochSecond(1)),
+                                name,
+                                identity.getCertificate().getPublicKey())
+                        .build(new JcaContentSignerBuilder("SHA256withECDSA").build(identity.getPrivateKey())));
+        SSLSession resumed = (SSLSession) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {SSLSession.class}, (proxy, method, arguments) ->
+                        new Certificate[] {expired});
+
+        assertThatThrownBy(() -> TlsEngine.verifyPeerCertificate(resumed))
+                .hasMessageContaining("CN=expired is not valid now");
     }
 
     @Test
