@@ -5,3 +5,6 @@ left its marker, but the configuration counted as a used cluster, so the documen
 
 The log entries already show whether a replica has run, so the configuration now counts only if it has other replicas than the restore.
 Test: `BackupRestoreTest.replacesAnInterruptedRestoreUnlessAReplicaHasUsedIt`. No cost.
+
+Another tester killed a restore at its last sync: the marker was gone and the cluster ID not yet printed. The marker is now deleted after the
+output. That order has no test in the project, because it needs a kill inside a system call.

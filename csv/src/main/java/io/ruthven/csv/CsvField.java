@@ -49,6 +49,7 @@ public final class CsvField implements InputField {
     private final String normalizedName;
     private final KeyKind keyKind;
     private final NumberParser numberParser;
+    private Predicate<String> currencySignCheck;
     private @Nullable DateParser dateParser;
     private @Nullable WordCache words;
     private @Nullable ToIntFunction<InputField> lastResolver;
@@ -60,6 +61,7 @@ public final class CsvField implements InputField {
         this.source = source;
         this.type = type;
         this.synonym = synonym;
+        currencySignCheck = input::acceptsCurrencySign;
         normalizedName = CsvColumn.normalizeName(source.name());
         KeyKind headerKind = KeyKind.classifyHeader(normalizedName);
         // "Account #" means "Account Number".
@@ -99,6 +101,11 @@ public final class CsvField implements InputField {
     /** Returns the index in {@link CsvInput#getColumnNames}, or a negative number for an absent column or a constant. */
     public int getIndex() {
         return source.index();
+    }
+
+    /** Replaces {@link CsvInput#acceptCurrencySigns} for this field. */
+    public void acceptCurrencySigns(Predicate<String> check) {
+        currencySignCheck = check;
     }
 
     public String getQuotedHeader() {
@@ -159,6 +166,10 @@ public final class CsvField implements InputField {
         if (text.endsWith("\"") && (text.startsWith("\"") || text.startsWith("=\"")) && !hasExactIds()) {
             throw createError(
                     "the quotation marks would become part of this ID; remove the space or = before them, or pass --exact-ids if the ID is spelled that way");
+        }
+        if (CsvOutput.isEscapedFormula(text) && !hasExactIds()) {
+            throw createError(
+                    "an export has added the apostrophe, which would become part of this ID; export with --verbatim, or pass --exact-ids if the ID is spelled that way");
         }
         if ((text.indexOf('+') >= 0 || text.indexOf('.') == 1 || text.indexOf(',') == 1)
                 && !hasExactIds()
@@ -355,7 +366,7 @@ public final class CsvField implements InputField {
 
     private BigDecimal parseFormattedNumber(String text) {
         String sign = CurrencySign.findSign(text).orElse(null);
-        if (sign != null && !input.acceptsCurrencySign(sign)) {
+        if (sign != null && !currencySignCheck.test(sign)) {
             throw createError("the currency " + sign + " is not that of the row's instrument");
         }
         String number = sign == null ? text : CurrencySign.removeSign(text);

@@ -19,4 +19,8 @@ public final class CsvOutput {
     public static String escapeFormula(String text) {
         return !text.isEmpty() && FORMULA_PREFIXES.indexOf(text.charAt(0)) >= 0 ? "'" + text : text;
     }
+
+    static boolean isEscapedFormula(String text) {
+        return text.startsWith("'") && escapeFormula(text.substring(1)).equals(text);
+    }
 }

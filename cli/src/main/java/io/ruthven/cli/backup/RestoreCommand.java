@@ -97,8 +97,6 @@ public final class RestoreCommand extends BaseCommand {
         if (localDirectory != null && !LocalCluster.existsIn(localDirectory)) {
             LocalCluster.create(localDirectory, localSettings);
         }
-        Files.delete(marker);
-        DiskDirectory.syncDirectory(root);
         printMessage("resend every source's bookings from the start of each trade date that is open in the backup,"
                 + " and all later dates; a fill that was sent before last_fill_id can be absent too");
         printResult(new JsonObject()
@@ -106,6 +104,9 @@ public final class RestoreCommand extends BaseCommand {
                 .put("previous_cluster_id", manifest.summary().clusterId())
                 .put("position", manifest.summary().position())
                 .put("sources", manifest.describeSources()));
+        // Last, so that a run that has not printed the cluster ID can be repeated.
+        Files.delete(marker);
+        DiskDirectory.syncDirectory(root);
         return ExitStatus.SUCCESS;
     }
 

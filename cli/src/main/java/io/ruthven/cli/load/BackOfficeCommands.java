@@ -9,6 +9,7 @@ import static io.ruthven.csv.booking.ReferenceIndex.INSTRUMENT_COLUMN;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.booking.ColumnChecks;
 import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.protocol.command.Adjustment;
@@ -148,6 +149,12 @@ final class BackOfficeCommands {
             CsvField deliverInstrument = input.getField(DELIVER_INSTRUMENT);
             CsvField deliverQuantity = input.getField(DELIVER_QUANTITY);
             CsvField deliverPrice = input.getField(DELIVER_PRICE);
+            ColumnChecks.checkSecondInstrument(
+                    input,
+                    deliverInstrument,
+                    deliverPrice,
+                    input.getField(CsvColumn.ofText("deliver_currency", "deliver_ccy")),
+                    resolver.instruments());
             return () -> new Expiry(
                     common.parseId(),
                     resolver.getInstrumentId(common.instrument()),

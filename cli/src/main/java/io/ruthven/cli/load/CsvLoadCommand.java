@@ -15,6 +15,7 @@ import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.csv.booking.SideCheck;
+import io.ruthven.csv.booking.SynonymCheck;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -176,6 +177,7 @@ abstract class CsvLoadCommand extends BaseCommand {
             input.findRequestedField(ReferenceIndex.INSTRUMENT_COLUMN)
                     .ifPresent(instrument -> ColumnChecks.checkInstrument(input, instrument, resolver.instruments()));
         }
+        SynonymCheck.checkSynonyms(input);
         // Last, because the other checks can say more exactly what a column holds.
         input.findRequestedField(Columns.QUANTITY)
                 .ifPresent(quantity -> SideCheck.checkSides(input, quantity, parser.getQuantities()));

@@ -157,6 +157,10 @@ class BrokerFileTest {
             fill_id,symbol,side,qty,price / a,ACME,sell,-4,1 / b,ACME,sell,4,1 | | other sales
             fill_id,symbol,side,qty,price,Put/Call / a,ACME,buy,4,1,C | | underlying
             fill_id,symbol,qty,price / 1.23457E11,ACME,1,1 | | rounded this ID
+            fill_id,symbol,qty,price / '-F7,ACME,1,1 | | --verbatim
+            fill_id,symbol,Instrument,side,qty,price / a,ACME,Call,buy,1,1 | | underlying
+            fill_id,symbol,qty,price,original_fill_id,exec_ref_id / a,ACME,-1,1,,b | | is read instead of this one
+            fill_id,symbol,side,qty,price,action / a,ACME,sell,-4,1,new / b,ACME,sell,4,1, | | other sales
             fill_id,symbol,qty,price / ="0012",ACME,4,1 | | quotation marks would become part
             """)
     void refusesWhatItCouldMisread(String lines, String options, String expectedMessage) {
@@ -218,6 +222,17 @@ class BrokerFileTest {
         assertThat(result.out()).contains("\"rejected\":1", "\"unknown\":3");
         assertThat(result.err()).contains("line 2, field symbol, value 'BEFORE'");
         assertThat(readRows()).contains("29 2 -2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            instruments | instrument_id,symbol,Multiplier,Contract Multiplier / 39,M,1,50 | contradicts multiplier 1
+            adjustments | trade_date,booking_id,account_id,symbol,Quantity,Shares,cash,reason / 2026-03-02,s,1,ACME,2,200,0,r | contradicts quantity 2
+            expiries | trade_date,booking_id,symbol,price,reason,deliver_symbol,deliver_quantity,deliver_price / 2030-03-04,e,ACME,0,r,SAP,1,$50 | the currency $
+            expiries | trade_date,booking_id,symbol,price,reason,deliver_symbol,deliver_quantity,deliver_price,deliver_currency / 2030-03-04,e,ACME,0,r,SAP,1,50,USD | the currency of SAP is EUR
+            """)
+    void refusesAContradictionInAnyLoader(String kind, String lines, String expectedMessage) {
+        assertThat(loadLines(kind, lines).assertExitStatus(2).err()).contains(expectedMessage);
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -39,15 +40,12 @@ public final class ColumnChecks {
     /** Refuses a currency, multiplier or contract that is not that of the row's instrument, and accepts its currency sign. */
     public static void checkInstrument(CsvInput input, CsvField instrumentField, ReferenceIndex instruments) {
         Supplier<Optional<Instrument>> instrument = () -> instruments.findInstrument(instrumentField);
-        input.acceptCurrencySigns(sign -> instrument
-                .get()
-                .map(found -> Currencies.isSignOf(sign, found.currency()))
-                .orElse(true));
+        input.acceptCurrencySigns(createSignCheck(instrumentField, instruments));
         createUnitsCheck(input::getField, instrumentField, instruments).ifPresent(input::addRowCheck);
         checkCurrencies(input, () -> instrument.get().map(Instrument::currency));
         BitSet contractHeaders = findHeaders(input, CONTRACT_HEADERS::contains);
         BitSet optionTypeHeaders = findHeaders(input, OPTION_TYPE_HEADERS::contains);
-        input.addIgnoredFieldCheck(field -> {
+        Consumer<CsvField> contractCheck = field -> {
             String keyword = field.getKeyword();
             boolean namesContract = keyword.equals("put")
                     || keyword.equals("call")
@@ -60,7 +58,36 @@ public final class ColumnChecks {
                         + " seems to be its underlying; pass --column symbol=HEADER for the contract's symbol, or --ignore-column "
                         + field.getQuotedHeader());
             }
-        });
+        };
+        input.addIgnoredFieldCheck(contractCheck);
+        CsvField synonym = instrumentField.getSynonym();
+        if (synonym != null) {
+            input.addRowCheck(() -> {
+                if (!synonym.isEmpty()
+                        && instrument
+                                .get()
+                                .filter(found -> !found.symbol().equalsIgnoreCase(synonym.getText()))
+                                .isPresent()) {
+                    contractCheck.accept(synonym);
+                }
+            });
+        }
+    }
+
+    /** Checks {@code price} and {@code currency} against a second instrument of the row. */
+    public static void checkSecondInstrument(
+            CsvInput input, CsvField instrumentField, CsvField price, CsvField currency, ReferenceIndex instruments) {
+        price.acceptCurrencySigns(createSignCheck(instrumentField, instruments));
+        input.addRowCheck(() -> instruments
+                .findInstrument(instrumentField)
+                .ifPresent(instrument -> checkCurrency(instrument, currency)));
+    }
+
+    private static Predicate<String> createSignCheck(CsvField instrumentField, ReferenceIndex instruments) {
+        return sign -> instruments
+                .findInstrument(instrumentField)
+                .map(found -> Currencies.isSignOf(sign, found.currency()))
+                .orElse(true);
     }
 
     /** Refuses an ignored column of currencies that differ from the current row's {@code expectedCurrency}. */
@@ -137,10 +164,14 @@ public final class ColumnChecks {
         });
     }
 
-    private static void checkUnits(Instrument instrument, InputField currency, InputField multiplier) {
+    private static void checkCurrency(Instrument instrument, InputField currency) {
         if (!currency.isEmpty() && !Currencies.isSameCurrency(currency.getText(), instrument.currency())) {
             throw currency.createError("the currency of " + instrument.symbol() + " is " + instrument.currency());
         }
+    }
+
+    private static void checkUnits(Instrument instrument, InputField currency, InputField multiplier) {
+        checkCurrency(instrument, currency);
         if (!multiplier.isEmpty() && multiplier.getDecimal().compareTo(instrument.multiplier()) != 0) {
             throw multiplier.createError("the multiplier of " + instrument.symbol() + " is "
                     + instrument.multiplier().toPlainString());

@@ -23,7 +23,7 @@ enum HeaderKind {
     private static final Set<String> SIDE_WORDS = splitWords("side buy sell bought sold direction sign");
     private static final Set<String> NUMBER_WORDS = splitWords(
             "row line seq sequence index unnamed count version leg lot source "
-                    + "commission comm fee tax interest price px strike rate multiplier date time timestamp datetime expiry");
+                    + "commission comm fee tax interest price px mark profit strike rate multiplier date time timestamp datetime expiry");
     private static final Set<String> LABEL_WORDS =
             splitWords("id no num number ref reference orderid execid tradeid isin cusip sedol figi "
                     + "name symbol ticker security underlying sector country currency ccy venue exchange market mic broker counterparty "
