@@ -186,6 +186,8 @@ final class CommittedLog {
         resumeRecord.recordTruncation(Math.min(checkpoint.index() - 1, log.getLastIndex()));
         log.reset(checkpoint.index(), checkpoint.term());
         lastJoins.onTruncatedAfter(checkpoint.index());
+        lastJoins.onCheckpointLoaded(checkpoint);
+        advanceCommitIndex(checkpoint.index());
     }
 
     void resumeAfter(CheckpointMetadata checkpoint) {

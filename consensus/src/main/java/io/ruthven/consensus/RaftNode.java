@@ -203,6 +203,14 @@ public final class RaftNode implements ReplicatedLog {
         context.committed.requestCheckpoint(context.log.getBaseIndex());
     }
 
+    /** Continues the log from a durable checkpoint whose state is still loading, before the leader compacts beyond it. */
+    @Override
+    public void onCheckpointInstalled(CheckpointMetadata checkpoint) {
+        if (checkpoint.index() > getCommitIndex() && !context.committed.isPrefixOfLog(checkpoint)) {
+            replaceLog(checkpoint);
+        }
+    }
+
     /** Completes {@link RaftHost#loadCheckpoint}. The next polled entry follows the checkpoint. */
     @Override
     public void onCheckpointLoaded(CheckpointMetadata checkpoint) {
@@ -210,9 +218,7 @@ public final class RaftNode implements ReplicatedLog {
             return;
         }
         if (!context.committed.isPrefixOfLog(checkpoint)) {
-            context.committed.resetLog(checkpoint);
-            context.persistent.advanceTerm(checkpoint.term());
-            context.becomeFollower("the checkpoint at index " + checkpoint.index() + " replaced the log");
+            replaceLog(checkpoint);
         }
         context.committed.resumeAfter(checkpoint);
     }
@@ -341,6 +347,12 @@ public final class RaftNode implements ReplicatedLog {
                 getCommitIndex(),
                 getAppliedIndex(),
                 recovery.describeWait());
+    }
+
+    private void replaceLog(CheckpointMetadata checkpoint) {
+        context.committed.resetLog(checkpoint);
+        context.persistent.advanceTerm(checkpoint.term());
+        context.becomeFollower("the checkpoint at index " + checkpoint.index() + " replaced the log");
     }
 
     private void dispatchEnvelope(int slot, Envelope envelope) {

@@ -21,6 +21,8 @@ public interface ReplicatedLog {
 
     void reloadCheckpoint();
 
+    void onCheckpointInstalled(CheckpointMetadata checkpoint);
+
     void onCheckpointLoaded(CheckpointMetadata checkpoint);
 
     boolean isLeader();

@@ -114,4 +114,24 @@ class ReplayTest extends ThreeVoterFixture {
         restarted.applyBlocked = true;
         return restarted;
     }
+
+    @Test
+    void followerStoresEntriesWhileItLoadsAnInstalledCheckpoint() {
+        cluster.killVoter(b);
+        cluster.commitEntries(5);
+        a.takeCheckpoint();
+        TestVoter returned = cluster.restartVoter(b);
+        returned.checkpointLoadBlocked = true;
+        cluster.runForMillis(50);
+
+        returned.log.disk.checkpoint = a.log.disk.checkpoint;
+        returned.node.onCheckpointInstalled(a.log.disk.checkpoint);
+        long index = cluster.commitEntries(5);
+        cluster.runUntil(() -> returned.log.getDurableIndex() >= index);
+        a.takeCheckpoint();
+        returned.checkpointLoadBlocked = false;
+        cluster.runUntilConverged();
+
+        assertThat(returned.checkpointLoadCount).isOne();
+    }
 }

@@ -149,6 +149,19 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
     }
 
     @Test
+    void learnerOfAnIdleClusterReplacesItsCorruptLog() {
+        scenario.commitFills(5);
+        cluster.runFor(Duration.ofSeconds(1));
+        l.flipBit("log/000000000000000001", 400);
+        assertThat(new LogReader(l.getDisk().copyImage()).getCorruption()).isNotNull();
+
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(new LogReader(l.getDisk().copyImage()).getCorruption()).isNull();
+        assertThat(l.isHealthy()).isTrue();
+    }
+
+    @Test
     void learnersLeaveASourceThatBecomesTheLeader() {
         assertConsumersLeave(
                 b,

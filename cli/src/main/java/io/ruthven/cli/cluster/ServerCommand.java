@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -47,12 +48,22 @@ public final class ServerCommand extends ConfigFileCommand {
             logQueue.close();
             throw e;
         }
+        var unused = process.getTermination()
+                .exceptionallyAsync(
+                        failure -> haltProcess(),
+                        CompletableFuture.delayedExecutor(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process, logQueue), "shutdown"));
         try (HttpService ignored = HttpService.start(replicaId, process, metrics, dataDirectory)) {
             process.startWarmUp(ReplicaMetrics::new);
             CompletableFuture.anyOf(process.getTermination(), watchParentExit()).join();
         }
         return ExitStatus.SUCCESS;
+    }
+
+    /** The orderly exit after a fatal error prints that error, which blocks while standard error is a full pipe. */
+    private static Void haltProcess() {
+        Runtime.getRuntime().halt(1);
+        throw new AssertionError("halt returned");
     }
 
     private CompletableFuture<?> watchParentExit() {

@@ -73,7 +73,7 @@ public final class LearnerNode implements ReplicatedLog {
 
     @Override
     public void tick(long nowNs) {
-        if (!copy.isLoaded()) {
+        if (!copy.isLoaded() && !copy.isLoading()) {
             copy.requestCheckpoint(0);
         }
         SourceSession source = selector.selectSource(nowNs);
@@ -155,6 +155,25 @@ public final class LearnerNode implements ReplicatedLog {
     @Override
     public void reloadCheckpoint() {
         copy.requestCheckpoint(0);
+    }
+
+    @Override
+    public void onCheckpointInstalled(CheckpointMetadata checkpoint) {
+        copy.onCheckpointInstalled(checkpoint);
+    }
+
+    /** Fetches the log again if a source is there to supply it. A learner cannot ask for the checkpoint that would compact it. */
+    public void replaceCorruptLog() {
+        SourceSession source = getSource();
+        if (source != null && isServing()) {
+            hardState = hardState.withDamaged(true);
+            log.saveHardState(hardState);
+            isServing = false;
+            unappliedSamples.clear();
+            copy.discardEntries();
+            source.close("this learner fetches its corrupt log again");
+            changeSource(null);
+        }
     }
 
     @Override

@@ -28,6 +28,7 @@ final class LogCopy {
     private long pendingBytes;
     private boolean isLoaded;
     private boolean isLoading;
+    private boolean acceptsEntries;
 
     LogCopy(RaftLog log, RaftHost host) {
         this.log = log;
@@ -47,8 +48,17 @@ final class LogCopy {
         return log.getLastIndex();
     }
 
+    boolean isLoading() {
+        return isLoading;
+    }
+
     boolean isLoaded() {
         return isLoaded;
+    }
+
+    /** Returns false while a checkpoint may still replace the log. */
+    boolean acceptsEntries() {
+        return acceptsEntries;
     }
 
     /** Returns the bytes that are appended and not yet durable. */
@@ -104,6 +114,7 @@ final class LogCopy {
 
     /** Asks the host for a checkpoint, unless it is already loading one. */
     void requestCheckpoint(long minIndex) {
+        acceptsEntries = false;
         if (!isLoading) {
             isLoading = true;
             isLoaded = false;
@@ -111,12 +122,25 @@ final class LogCopy {
         }
     }
 
-    void onCheckpointLoaded(CheckpointMetadata checkpoint) {
-        isLoading = false;
+    void discardEntries() {
+        commitIndex = log.getBaseIndex();
+        log.reset(commitIndex, log.getTermAt(commitIndex));
+        pendingWrites.clear();
+        pendingBytes = 0;
+        requestCheckpoint(0);
+    }
+
+    void onCheckpointInstalled(CheckpointMetadata checkpoint) {
         if (checkpoint.index() > log.getLastIndex()) {
             log.reset(checkpoint.index(), checkpoint.term());
         }
         confirmEntry(checkpoint.index(), checkpoint.term());
+        acceptsEntries = true;
+    }
+
+    void onCheckpointLoaded(CheckpointMetadata checkpoint) {
+        isLoading = false;
+        onCheckpointInstalled(checkpoint);
         readBatch.clear();
         applied = checkpoint;
         isLoaded = checkpoint.index() >= log.getBaseIndex();

@@ -45,7 +45,7 @@ final class LogSubscription {
 
     /** {@code readIndex} is the highest index that the cluster is known to have committed. */
     void tick(long nowNs, long readIndex) {
-        if (!isSubscribed && copy.isLoaded()) {
+        if (!isSubscribed && copy.acceptsEntries()) {
             isSubscribed = true;
             connection.send(new Request.SubscribeToLog(copy.getLastIndex()), this::onResponse);
         }

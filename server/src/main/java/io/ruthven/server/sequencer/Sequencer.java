@@ -3,6 +3,7 @@ package io.ruthven.server.sequencer;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.client.transport.RequestConnection;
+import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.RaftHost;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.consensus.ReplicatedLog;
@@ -400,6 +401,11 @@ public final class Sequencer {
         }
 
         @Override
+        public void onCheckpointInstalled(CheckpointMetadata checkpoint) {
+            raft.onCheckpointInstalled(checkpoint);
+        }
+
+        @Override
         public void reloadState() {
             raft.reloadCheckpoint();
         }
@@ -411,6 +417,9 @@ public final class Sequencer {
 
         @Override
         public void requestCheckpoint() {
+            if (raft instanceof LearnerNode learner && environment.log.hasCorruptSegment()) {
+                learner.replaceCorruptLog();
+            }
             raft.forwardProposal(EntryPayload.encodeInternal(new Checkpoint()));
         }
 

@@ -13,8 +13,10 @@ import io.ruthven.server.store.StoreSettings;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.storage.file.DiskDirectory;
+import io.ruthven.storage.file.TimeoutDirectory;
 import io.ruthven.storage.log.LogSettings;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 
 /** Every setting of a replica. docs/configuration.md describes those that an operator can change. */
@@ -31,6 +33,7 @@ public record ReplicaSettings(
         long pretouchBytes,
         int warmUpRoundCount,
         int maxStateMachineVersion) {
+    private static final Duration ARCHIVE_READ_TIMEOUT = Duration.ofSeconds(2);
 
     /** Returns the defaults for {@code coreCount} cores, changed by the {@code server.*} entries of the configuration. */
     public static ReplicaSettings parse(Map<String, String> entries, int coreCount, boolean hasCpuQuota) {
@@ -130,7 +133,8 @@ public record ReplicaSettings(
         Path archive = values.takeAbsolutePath("archive_directory");
         StoreSettings defaults = archive == null
                 ? StoreSettings.DEFAULT
-                : StoreSettings.DEFAULT.withArchive(DiskDirectory.openShared(archive));
+                : StoreSettings.DEFAULT.withArchive(
+                        new TimeoutDirectory(DiskDirectory.openShared(archive), ARCHIVE_READ_TIMEOUT));
         int scrubSeconds = values.takeInt(
                 "scrub_interval_s", (int) NANOSECONDS.toSeconds(defaults.scrubIntervalNs()), 1, 1_000_000);
         return defaults.withScrubIntervalNs(SECONDS.toNanos(scrubSeconds))

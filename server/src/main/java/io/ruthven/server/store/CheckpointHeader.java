@@ -132,6 +132,18 @@ record CheckpointHeader(
         return contents == null ? List.of() : contents.coldFiles;
     }
 
+    /** Returns the checkpoint from which the open dates are read. Without a file list no earlier date is fully archived. */
+    long findOpenBasePosition() {
+        if (findFileListName().isEmpty()) {
+            return 0;
+        }
+        Set<String> hotNames = Set.copyOf(listHotNames());
+        return segments.stream()
+                .filter(segment -> hotNames.contains(formatName(segment)))
+                .mapToLong(HistorySegment::startPosition)
+                .reduce(checkpoints.get(0), Math::min);
+    }
+
     /** Returns the index files of the hot history, which loading rebuilds if they are missing. */
     List<String> listIndexNames() {
         return listHotNames().stream()

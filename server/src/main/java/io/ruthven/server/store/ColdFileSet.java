@@ -26,12 +26,14 @@ final class ColdFileSet implements ColdFileLookup, StoredSegments {
     private final CheckpointHeader header;
     private final CatalogTable fileList;
     private final Set<String> hotNames;
+    private final long openBasePosition;
     private final NavigableMap<String, SealedFileInfo> recentFiles = new TreeMap<>();
 
     ColdFileSet(CheckpointHeader header, CatalogTable fileList) {
         this.header = header;
         this.fileList = fileList;
         hotNames = Set.copyOf(header.listHotNames());
+        openBasePosition = header.findOpenBasePosition();
         header.listRecentColdFiles().forEach(file -> recentFiles.put(file.name(), file));
     }
 
@@ -55,6 +57,13 @@ final class ColdFileSet implements ColdFileLookup, StoredSegments {
 
     CheckpointHeader getHeader() {
         return header;
+    }
+
+    /** Returns whether a reader of the open dates may need the file: as their base checkpoint, or as a later one. */
+    boolean servesOpenDates(String name) {
+        long position = SealedFileNames.parseNumber(name);
+        return position > openBasePosition
+                || (position == openBasePosition && name.startsWith(SealedFileNames.CHECKPOINTS));
     }
 
     /** Returns whether only the file list can tell if the file is retained. */

@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps an intact copy of every cold file: in the archive if there is one, and otherwise on this disk. It works on one
+ * Keeps an intact copy of every cold file: in the archive if there is one, and otherwise on this disk. Those of the open dates are in both places, so an outage of the archive affects only readers of closed history. It works on one
  * file at a time on its own thread, for which nothing but the readers of that file wait. Thread-safe.
  */
 final class ColdFiles {
@@ -54,6 +54,7 @@ final class ColdFiles {
 
     // These belong to the executor's thread.
     private final Set<String> failedNames = new TreeSet<>();
+    private final Set<String> openDateNames = new TreeSet<>();
     private boolean isWorking;
     private int retryMultiple = 1;
 
@@ -96,7 +97,10 @@ final class ColdFiles {
     void addFiles(List<String> names) {
         missingNames.addAll(names);
         queuedNames.addAll(names);
-        executor.execute(this::startWork);
+        executor.execute(() -> {
+            openDateNames.removeIf(name -> !files.get().servesOpenDates(name) && queuedNames.add(name));
+            startWork();
+        });
     }
 
     /**
@@ -152,7 +156,8 @@ final class ColdFiles {
 
     private boolean isMissing(SealedFileInfo file) {
         Archive archive = directory.getArchive();
-        return !directory.hasFile(file.name()) && (archive == null || !archive.hasFile(file));
+        return !directory.hasFile(file.name())
+                && (archive == null || files.get().servesOpenDates(file.name()) || !archive.hasFile(file));
     }
 
     private void startWork() {
@@ -210,7 +215,16 @@ final class ColdFiles {
     }
 
     private void fetchFile(String name, @Nullable SealedFileInfo file, boolean isMissing) {
-        if (file != null && (isMissing || corruptNames.contains(name))) {
+        Archive archive = directory.getArchive();
+        if (file != null
+                && isMissing
+                && archive != null
+                && !files.get().servesOpenDates(name)
+                && !archive.isReachable()) {
+            // Every archived file seems missing now, and this disk has no room for them.
+            retryLater(name, "the archive is unreachable");
+            executor.execute(this::processNextFile);
+        } else if (file != null && (isMissing || corruptNames.contains(name))) {
             Offers.collectOffers(
                     peers,
                     executor,
@@ -246,8 +260,15 @@ final class ColdFiles {
             return;
         }
         try {
-            archive.storeFile(directory, file, transfer.pacer());
-            archivedListener.accept(file.name());
+            if (!files.get().servesOpenDates(file.name())) {
+                archive.storeFile(directory, file, transfer.pacer());
+                archivedListener.accept(file.name());
+            } else {
+                openDateNames.add(file.name());
+                if (!archive.hasFile(file)) {
+                    archive.storeFile(directory, file, transfer.pacer());
+                }
+            }
         } catch (CorruptFileException | UncheckedIOException e) {
             retryLater(file.name(), "it stays on this disk: " + e.getMessage());
         }

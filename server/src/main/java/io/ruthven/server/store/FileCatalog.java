@@ -54,6 +54,11 @@ final class FileCatalog {
         return listing;
     }
 
+    /** Offers the files of a checkpoint that is not loaded yet. */
+    void publishListing(CheckpointHeader checkpoint) {
+        listing = FileListing.describeCheckpoint(checkpoint, directory);
+    }
+
     /** Thread-safe. */
     ColdFileSet getColdFiles() {
         return coldFiles;

@@ -236,10 +236,16 @@ final class FileRecovery {
             request.installationCount++;
             collectOffers(offers -> installNewerCheckpoint(request, position, offers, this::finishStep));
         } else if (!request.hasComparedFiles && version1Checksums.hasUnlistedFiles(header)) {
-            request.hasComparedFiles = true;
+            // The peers may be waiting for the same comparison.
+            catalog.publishListing(header);
             collectOffers(offers -> {
                 markMismatchedFiles(header, offers);
-                finishStep();
+                request.hasComparedFiles = version1Checksums.isComparisonComplete(header, offers);
+                if (request.hasComparedFiles) {
+                    finishStep();
+                } else {
+                    retryStep("waiting for a majority of the voters to confirm the history files");
+                }
             });
         } else {
             loadState(request, header);
@@ -314,6 +320,9 @@ final class FileRecovery {
 
     private void loadState(Load request, CheckpointHeader header) {
         step = Step.LOADING;
+        if (request.installationCount > 0) {
+            environment.sequencer().execute(() -> host.onCheckpointInstalled(header.metadata()));
+        }
         setStatusText("loading the state at position " + header.position());
         CompletableFuture<LoadedState> loaded = loader.loadState(header);
         var unused = loaded.whenComplete((state, failure) -> executor.execute(() -> {

@@ -30,7 +30,7 @@ record FileTransfer(VerifiedDirectory directory, String scratchName, Executor ex
         }
         String backupName = REPAIR_SOURCE + "/" + file.name();
         if (directory.hasFile(backupName)) {
-            sources.add(DirectorySource.ofFiles(name -> directory.getDisk().openFile(backupName)));
+            sources.add(DirectorySource.ofFiles(name -> directory.getDisk().openFileForReading(backupName)));
         }
         Archive archive = directory.getArchive();
         if (archive != null && directory.isColdFile(file.name())) {

@@ -10,6 +10,7 @@ import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileWriter;
 import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,6 +59,23 @@ final class Version1Checksums {
                 .filter(file -> !Objects.requireNonNullElse(directory.findExpectedFile(file.name()), file)
                         .equals(file))
                 .toList();
+    }
+
+    /** Returns whether a majority has listed its files, and outvotes every peer that has other contents for one of these. */
+    boolean isComparisonComplete(CheckpointHeader header, Offers offers) {
+        List<FileListing> listings = offers.offers().stream()
+                .map(Offers.Offer::listing)
+                .filter(listing -> !listing.files().isEmpty())
+                .toList();
+        return listings.size() + 1 >= majority
+                && header.segments().stream().map(CheckpointHeader::formatName).allMatch(name -> {
+                    List<SealedFileInfo> copies = listings.stream()
+                            .map(listing -> listing.files().get(name))
+                            .filter(Objects::nonNull)
+                            .toList();
+                    int equalCount = Collections.frequency(copies, directory.findExpectedFile(name));
+                    return equalCount == copies.size() || equalCount + 1 >= majority;
+                });
     }
 
     /** Replaces the list with the files of {@code header}, or deletes it if the checkpoint has its own. */

@@ -17,16 +17,20 @@ import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.MemoryDirectory;
 import io.ruthven.storage.log.LogSettings;
 import io.ruthven.storage.sealed.Blocks;
 import io.ruthven.storage.sealed.SealedFileNames;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** The files of closed dates, which only the file list names. */
@@ -188,6 +192,43 @@ class ClosedDatesTest {
         peer.store.confirmCheckpoint(peer.checkpointChecksums.lastKey());
         peer.runTasks();
         assertThat(namesBefore).anyMatch(name -> !archive.hasFile(name));
+    }
+
+    @Test
+    void openDatesNeedNoArchiveAndAnOutageDownloadsNoClosedDate() {
+        MemoryDirectory archive = new MemoryDirectory(1);
+        AtomicBoolean isMounted = new AtomicBoolean(true);
+        MemoryDirectory mountPoint = new MemoryDirectory(2);
+        DataDirectory mount = (DataDirectory) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {DataDirectory.class}, (proxy, method, arguments) -> {
+                    try {
+                        return method.getName().equals("isMounted")
+                                ? isMounted.get()
+                                : method.invoke(isMounted.get() ? archive : mountPoint, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
+        mountPoint.failAfterMutations(0);
+        runDates(peer, 0, 6);
+        StoreFixture replica = StoreFixture.createAtIndex(0, peer);
+        replica.settings = StoreSettings.TINY.withArchive(mount);
+        replica.restart();
+        replica.applyThrough(1);
+        runDates(replica, 0, 6);
+        long position = applyCommand(replica, new CreateCut("open", ""));
+        applyCommand(replica, new Checkpoint());
+        applyCommand(replica, new Checkpoint());
+        List<String> localNames = listHistory(replica);
+        assertThat(localNames).doesNotContain(listHistory(peer).get(0));
+
+        isMounted.set(false);
+        replica.restart();
+        replica.fireTimers();
+
+        assertThat(replica.rebuildCut(position))
+                .isCompletedWithValue(replica.cutChecksums.get(position).getNow(""));
+        assertThat(listHistory(replica)).isEqualTo(localNames);
     }
 
     /** Runs one date per second of log time, and returns the positions of their end-of-day cuts. */

@@ -95,7 +95,9 @@ class FileRepairTest {
         replica.restart();
         assertThat(replica.damageCount).isEqualTo(arePeersReachableAtStart ? 1 : 0);
 
+        assertThat(replica.state != null).isEqualTo(arePeersReachableAtStart);
         Collections.copy(replica.sources, sources);
+        replica.fireTimers();
         intact.applyThrough(50);
         replica.applyThrough(50);
         assertThat(replica.verifyRequiredFiles())

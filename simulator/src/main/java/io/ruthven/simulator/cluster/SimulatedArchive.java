@@ -66,6 +66,11 @@ public final class SimulatedArchive implements DataDirectory {
     }
 
     @Override
+    public boolean isMounted() {
+        return outageCount == 0;
+    }
+
+    @Override
     public long getFreeBytes() {
         return getMounted().getFreeBytes();
     }

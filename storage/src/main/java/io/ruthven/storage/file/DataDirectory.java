@@ -21,7 +21,17 @@ public interface DataDirectory extends AutoCloseable {
      */
     DataFile openFile(String name);
 
+    /** Does {@link #openFile} for a file that this process may be unable to write. */
+    default DataFile openFileForReading(String name) {
+        return openFile(name);
+    }
+
     boolean hasFile(String name);
+
+    /** Returns false if the directory itself is absent, so that the absence of a file means nothing. */
+    default boolean isMounted() {
+        return true;
+    }
 
     /** Returns a {@link #hasFile} for one name, which is cheap enough to follow each sync of the log. */
     default BooleanSupplier createPresenceCheck(String name) {

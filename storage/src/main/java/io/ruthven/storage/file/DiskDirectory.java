@@ -89,10 +89,23 @@ public final class DiskDirectory implements DataDirectory {
 
     @Override
     public DataFile openFile(String name) {
+        return openFile(name, openOptions);
+    }
+
+    @Override
+    public DataFile openFileForReading(String name) {
+        return openFile(name, Set.of(READ));
+    }
+
+    @Override
+    public boolean isMounted() {
+        return Files.isDirectory(root);
+    }
+
+    private DataFile openFile(String name, Set<OpenOption> options) {
         Path path = root.resolve(name);
         try {
-            DiskFile file =
-                    new DiskFile(name, path, FileChannel.open(path, openOptions), bulkReadLock, openFiles::remove);
+            DiskFile file = new DiskFile(name, path, FileChannel.open(path, options), bulkReadLock, openFiles::remove);
             openFiles.add(file);
             return file;
         } catch (NoSuchFileException e) {

@@ -6,6 +6,7 @@ import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftLog;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.IoPacer;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -249,9 +250,13 @@ public final class SegmentedLog implements RaftLog {
             executors.sequencer().execute(this::rewriteHardState);
         }
         BlockBuffer buffer = new BlockBuffer();
-        for (ExtentIndex.Extent extent : extentIndex.listExtents()) {
+        List<ExtentIndex.Extent> extents = extentIndex.listExtents();
+        for (ExtentIndex.Extent extent : extents) {
             try {
                 pacer.runStep(() -> ColdReader.readExtent(extent, buffer));
+                if (extent.equals(extents.get(extents.size() - 1))) {
+                    requireReadableBlock(extent.segment(), extent.endBlock());
+                }
             } catch (CorruptFileException | UncheckedIOException e) {
                 if (extentIndex.markCorrupt(extent.segment())) {
                     LOG.error("Scrub: {}", e.getMessage());
@@ -297,6 +302,14 @@ public final class SegmentedLog implements RaftLog {
             hardStateFile.saveCompactedIndex(index);
         } else {
             recovery.discardAllSegments();
+        }
+    }
+
+    /** A restart takes an unreadable block after the last batch for a lost batch. */
+    private static void requireReadableBlock(Segment segment, long blockIndex) {
+        long offset = blockIndex * DataFile.BLOCK_BYTES;
+        if (offset < segment.file().getSize()) {
+            segment.file().read(offset, new byte[DataFile.BLOCK_BYTES], 0, DataFile.BLOCK_BYTES);
         }
     }
 

@@ -62,6 +62,14 @@ public record Archive(DataDirectory directory, Supplier<@Nullable HardState> own
         }
     }
 
+    public boolean isReachable() {
+        try {
+            return directory.isMounted();
+        } catch (UncheckedIOException e) {
+            return false;
+        }
+    }
+
     public DataFile openFile(SealedFileInfo file) {
         try {
             return new ArchivedFile(directory.openFile(formatName(file)), file);

@@ -76,6 +76,18 @@ class LogTailLossTest {
         assertDamaged(disk);
     }
 
+    @Test
+    void scrubFindsAnUnreadableBlockAfterTheLastBatch() {
+        MemoryDirectory disk = new MemoryDirectory(1);
+        SegmentedLog log = openLog(disk);
+        log.append(new LogEntry(1, 1, EntryType.COMMAND, new byte[8]));
+        assertThat(log.scrubEntries(IoPacer.UNPACED)).isTrue();
+
+        disk.replaceBlock("log/000000000000000001", 1, null);
+
+        assertThat(log.scrubEntries(IoPacer.UNPACED)).isFalse();
+    }
+
     private static DataFile failReadsAfterFirstBlock(DataFile file) {
         return createProxy(DataFile.class, (proxy, method, arguments) -> {
             if (method.getName().equals("read") && (long) arguments[0] + (int) arguments[3] > DataFile.BLOCK_BYTES) {
