@@ -4,6 +4,7 @@ import static io.ruthven.storage.file.DataFile.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.channels.NonWritableChannelException;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -45,5 +46,17 @@ class DataDirectoryTest {
         assertThatThrownBy(() -> DiskDirectory.open(root)).hasMessageContaining("another process is using it");
         first.close();
         DiskDirectory.open(root).close();
+    }
+
+    @Test
+    void fileThatIsOpenedForReadingNeedsNoWriteAccess(@TempDir Path root) {
+        try (DiskDirectory disk = DiskDirectory.open(root)) {
+            disk.createFile("history/1").close();
+
+            // File modes do not bind root, so the access mode of the handle is tested instead.
+            DataFile file = disk.openFileForReading("history/1");
+
+            assertThatThrownBy(() -> file.truncate(0)).isInstanceOf(NonWritableChannelException.class);
+        }
     }
 }
