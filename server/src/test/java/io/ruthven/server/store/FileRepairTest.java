@@ -249,7 +249,9 @@ class FileRepairTest {
         assertThat(peer.directory.listFiles(SealedFileNames.HISTORY)).containsAll(historyNames);
         archive.clearFailure();
         peer.fireTimers();
-        assertThat(peer.directory.listFiles(SealedFileNames.HISTORY)).isEmpty();
+        // Only the segment after the end-of-day cut stays, because it belongs to the open dates.
+        List<String> openNames = peer.directory.listFiles(SealedFileNames.HISTORY);
+        assertThat(openNames).hasSize(1).doesNotContainAnyElementsOf(historyNames);
 
         StoreFixture replica = createAtIndex(0, peer);
         replica.settings = peer.settings;
@@ -262,7 +264,7 @@ class FileRepairTest {
         archivedNames.forEach(name -> archive.renameFile("unmounted/" + name, name));
         replica.fireTimers();
         assertSameCuts(replica);
-        assertThat(replica.directory.listFiles(SealedFileNames.HISTORY)).isEmpty();
+        assertThat(replica.directory.listFiles(SealedFileNames.HISTORY)).isEqualTo(openNames);
     }
 
     @Test
