@@ -3,8 +3,10 @@ package io.ruthven.runtime.nio;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.security.Security;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -16,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** Mutual TLS 1.3. It sends no close_notify, because frames make truncation evident. */
 final class TlsTransport implements Transport {
     private static final String[] PROTOCOLS = {"TLSv1.3"};
+
+    /**
+     * At its key limit, the JDK's engine requests a key update for each record until one arrives, and BoringSSL closes the
+     * connection after 32 requests. One request at half of the limit prevents that.
+     */
+    private static final long KEY_UPDATE_BYTES = findKeyLimitBytes() / 2;
 
     private final TcpTransport tcp;
     private final SSLEngine engine;
@@ -29,6 +37,7 @@ final class TlsTransport implements Transport {
     private final ByteQueue encryptedOutput = new ByteQueue();
 
     private HandshakeStatus status;
+    private long bytesSinceKeyUpdate;
 
     TlsTransport(TcpTransport tcp, TlsEngine tls, boolean isClient) throws SSLException {
         this.tcp = tcp;
@@ -133,11 +142,35 @@ final class TlsTransport implements Transport {
             } else if (records.hasRemaining() || status == HandshakeStatus.NEED_UNWRAP) {
                 // After a task, BoringSSL resumes the handshake only when it is called, with or without a record.
                 hasProgress = applyResult(engine.unwrap(records, plaintext.clear()));
+                requestKeyUpdateIfDue(plaintext.position());
                 appendBytes(plaintext.flip(), input);
             } else {
                 hasProgress = false;
             }
         }
+    }
+
+    private void requestKeyUpdateIfDue(int receivedByteCount) throws SSLException {
+        bytesSinceKeyUpdate += receivedByteCount;
+        if (bytesSinceKeyUpdate >= KEY_UPDATE_BYTES
+                && !usesDirectBuffers
+                && status == HandshakeStatus.NOT_HANDSHAKING) {
+            bytesSinceKeyUpdate = 0;
+            engine.beginHandshake();
+            status = engine.getHandshakeStatus();
+        }
+    }
+
+    /** Returns the lowest limit in the security property {@code jdk.tls.keyLimits}, whose default is 2^37. */
+    private static long findKeyLimitBytes() {
+        return Pattern.compile("(?i)KeyUpdate +(2\\^)?(\\d{1,18})")
+                .matcher(String.valueOf(Security.getProperty("jdk.tls.keyLimits")))
+                .results()
+                .mapToLong(limit -> limit.group(1) == null
+                        ? Long.parseLong(limit.group(2))
+                        : (long) Math.pow(2, Double.parseDouble(limit.group(2))))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private boolean canWrap(ByteQueue output) {

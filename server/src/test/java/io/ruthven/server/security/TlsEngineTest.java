@@ -205,6 +205,22 @@ class TlsEngineTest {
         }
     }
 
+    /** The server answers one request with the whole stream. */
+    void receiveStream(int frameBytes, int frameCount) throws InterruptedException {
+        byte[] frame = new byte[frameBytes];
+        startLoop(createCredentials(server, client, isServerNative), serverEngines)
+                .listen(
+                        address,
+                        connection -> new Handler(
+                                request -> IntStream.range(0, frameCount)
+                                        .forEach(index -> connection.send(frame, 0, frameBytes)),
+                                serverCloseReasons::add));
+        connectAndSend(startClient(client, server), List.of(FRAME));
+        for (int index = 0; index < frameCount; index++) {
+            assertThat(clientEvents.take()).as("server: %s", serverCloseReasons).isInstanceOf(byte[].class);
+        }
+    }
+
     private void startServer(PrivateKeyEntry identity, PrivateKeyEntry trusted) {
         startLoop(createCredentials(identity, trusted, isServerNative), serverEngines)
                 .listen(
