@@ -202,6 +202,21 @@ class LiveBookScenarioTest extends ThreeReplicaFixture implements LiveBook.Liste
     }
 
     @Test
+    void advancesWhileItsCutAwaitsConfirmation() {
+        commitAndAwaitFills();
+        Duration stall = Duration.ofSeconds(5);
+        List.of(a, b, c).forEach(replica -> replica.getProcess().stallThreads("render", stall.toNanos()));
+        CompletableFuture<Cut> cut = book.createCut("unconfirmed", "");
+        cluster.runFor(Duration.ofMillis(100));
+
+        commitAndAwaitFills();
+
+        assertThat(cut).isNotDone();
+        long position = cluster.awaitResult(cut).getPosition();
+        assertThat(book.getVerifiedPosition()).isEqualTo(position);
+    }
+
+    @Test
     void listenerThatThrowsStopsTheBook() {
         LiveBook failsOnChanges = startBook(firstCut, new LiveBook.Listener() {
             @Override

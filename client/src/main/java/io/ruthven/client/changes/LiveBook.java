@@ -37,6 +37,9 @@ public final class LiveBook implements AutoCloseable {
     /** A cut is downloaded if the book does not reach it within this time plus twice the latency of its command. */
     private static final long CATCH_UP_TIMEOUT_NS = 50_000_000;
 
+    /** How long the book waits for a cut's position, and then for its checksum, before it advances again. */
+    private static final long MAX_PAUSE_NS = 1_000_000_000;
+
     /** Loading a cut is faster than applying this many changes more than the cut has rows. */
     private static final long MIN_RELOAD_LAG = 1000;
 
@@ -70,6 +73,12 @@ public final class LiveBook implements AutoCloseable {
 
     /** Keeps the book from passing a cut that is in progress. */
     private long maxPosition = ChangeSubscription.UNBOUNDED;
+
+    /** Identifies the current value of {@link #maxPosition} to a timer. */
+    private long pauseNumber;
+
+    /** Whether the last cut differed from rows that had since advanced, so that the next one must be awaited to repair them. */
+    private boolean hasUnresolvedMismatch;
 
     private CompletableFuture<Boolean> maxPositionReached = new CompletableFuture<>();
     private CompletableFuture<?> lastCut = CompletableFuture.completedFuture(true);
@@ -285,6 +294,7 @@ public final class LiveBook implements AutoCloseable {
     private CompletableFuture<Cut> takeCut(String requestId, String marksVersion) {
         synchronized (this) {
             maxPosition = position;
+            scheduleResume(++pauseNumber);
         }
         Clock clock = client.getPlatform().getClock();
         long startNs = clock.getMonotonicNs();
@@ -299,6 +309,7 @@ public final class LiveBook implements AutoCloseable {
     /** Renders the cut if the book stops at exactly {@code cutPosition} within {@code timeoutNs}. */
     private synchronized CompletableFuture<Cut> fetchCut(long cutPosition, long timeoutNs) {
         if (position > cutPosition) {
+            setMaxPosition(ChangeSubscription.UNBOUNDED);
             return client.getCutClient().getCut(cutPosition);
         }
         if (failure != null) {
@@ -313,6 +324,7 @@ public final class LiveBook implements AutoCloseable {
     }
 
     private CompletableFuture<Cut> downloadCut(long cutPosition) {
+        setMaxPosition(ChangeSubscription.UNBOUNDED);
         return client.getCutClient()
                 .completeCut(cutPosition, KnownParts.NONE)
                 .thenApplyAsync(this::onDownload, executor);
@@ -335,7 +347,18 @@ public final class LiveBook implements AutoCloseable {
 
     private synchronized void setMaxPosition(long targetPosition) {
         maxPosition = targetPosition;
+        pauseNumber++;
         applyDeferredBatch();
+    }
+
+    private void scheduleResume(long expectedPauseNumber) {
+        scheduleTask(MAX_PAUSE_NS, () -> executor.execute(() -> endPause(expectedPauseNumber)));
+    }
+
+    private synchronized void endPause(long expectedPauseNumber) {
+        if (pauseNumber == expectedPauseNumber) {
+            setMaxPosition(ChangeSubscription.UNBOUNDED);
+        }
     }
 
     private synchronized CompletableFuture<Cut> completeCut(long cutPosition) {
@@ -345,8 +368,12 @@ public final class LiveBook implements AutoCloseable {
                         .toList();
         CompletableFuture<List<CutPart>> chunks = CompletableFuture.allOf(
                         rendering.toArray(CompletableFuture<?>[]::new))
-                .thenApply(unused ->
-                        rendering.stream().map(CompletableFuture::join).toList());
+                .thenApply(
+                        done -> rendering.stream().map(CompletableFuture::join).toList());
+        if (!hasUnresolvedMismatch) {
+            long renderPauseNumber = pauseNumber;
+            var unused = chunks.thenRun(() -> scheduleResume(renderPauseNumber));
+        }
         List<CutPart> otherParts = referenceParts;
         KnownParts knownParts = new KnownParts(
                 chunks.thenApply(rendered ->
@@ -358,10 +385,12 @@ public final class LiveBook implements AutoCloseable {
     }
 
     private synchronized Cut verifyRows(Cut cut, List<CutPart> chunks) {
-        if (failure != null || position != cut.getPosition()) {
+        boolean isEqual = matchesChunks(cut, chunks);
+        hasUnresolvedMismatch = !isEqual && position != cut.getPosition();
+        if (failure != null || hasUnresolvedMismatch || verifiedPosition > cut.getPosition()) {
             return cut;
         }
-        if (!matchesChunks(cut, chunks)) {
+        if (!isEqual) {
             rows.setInstruments(cut.decodeInstruments());
             if (!matchesChunks(
                     cut,

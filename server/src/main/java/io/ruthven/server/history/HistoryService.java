@@ -13,6 +13,7 @@ import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryDeletedException;
 import io.ruthven.state.history.HistoryRecord;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -69,8 +70,10 @@ public final class HistoryService {
             HistoryPage.writeEnd(emptyPage, query.fromPosition(), query.fromRecordIndex());
             return CompletableFuture.completedFuture(emptyPage.toByteArray());
         }
-        Query.History range = new Query.History(
-                query.fromPosition(), Math.min(query.toPosition(), state.getPosition()), query.filter());
+        long lastPosition = Math.min(
+                Math.min(query.toPosition(), state.getPosition()),
+                query.fromPosition() + PageBuilder.MAX_SCANNED_RECORDS);
+        Query.History range = new Query.History(query.fromPosition(), lastPosition, query.filter());
         return startScan(
                 range.resumeAt(query.fromPosition(), query.fromRecordIndex()),
                 PageEncoder.Changes.of(query.filter()),
@@ -95,23 +98,34 @@ public final class HistoryService {
         // Under version 1 the next page may come from a replica that cannot resume within a position.
         boolean splitsPositions = query.protocolVersion() >= 2 && state.getVersion() >= 2;
         PageBuilder page = new PageBuilder(query.filter(), encoder, query.fromRecordIndex(), splitsPositions);
+        // A stream must read faster than the log grows, or it never returns to the cache.
+        boolean isPaced = !(encoder instanceof PageEncoder.Changes);
         return CompletableFuture.completedFuture(page)
-                .thenComposeAsync(builder -> scanPage(query, builder, state, history, appliedPosition), scanners)
+                .thenComposeAsync(
+                        builder -> scanPage(query, builder, state, history, appliedPosition, isPaced), scanners)
                 .whenComplete((answer, failure) -> scanPermits.release());
     }
 
     /** Ends the page at the end of a deleted range, if it meets one. */
     private CompletableFuture<byte[]> scanPage(
-            Query.History query, PageBuilder page, StateMachine state, FillHistory history, long appliedPosition) {
+            Query.History query,
+            PageBuilder page,
+            StateMachine state,
+            FillHistory history,
+            long appliedPosition,
+            boolean isPaced) {
         try {
-            HistoryCursor cursor = history.openCursor(query.fromPosition(), query.toPosition());
-            for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-                if (page.endsBefore(record.getPosition())) {
-                    return CompletableFuture.completedFuture(page.finishPage(record.getPosition()));
-                }
-                page.offerRecord(record);
-                if (page.areDatesClosed()) {
-                    return CompletableFuture.completedFuture(page.finishPage(appliedPosition + 1));
+            for (HistoryCursor cursor : isPaced
+                    ? List.of(history.openCursor(query.fromPosition(), query.toPosition()))
+                    : history.openParallelCursors(query.fromPosition(), query.toPosition())) {
+                for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+                    if (page.endsBefore(record.getPosition())) {
+                        return CompletableFuture.completedFuture(page.finishPage(record.getPosition()));
+                    }
+                    page.offerRecord(record);
+                    if (page.areDatesClosed()) {
+                        return CompletableFuture.completedFuture(page.finishPage(appliedPosition + 1));
+                    }
                 }
             }
         } catch (HistoryDeletedException e) {

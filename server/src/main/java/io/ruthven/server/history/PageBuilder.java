@@ -15,7 +15,7 @@ import io.ruthven.state.history.HistoryRecord;
 /** Filters records into one page of bounded size and scan time. It allocates nothing for a fill. */
 final class PageBuilder {
     private static final int TARGET_PAGE_BYTES = 960 << 10;
-    private static final int MAX_SCANNED_RECORDS = 1 << 17;
+    static final int MAX_SCANNED_RECORDS = 1 << 17;
 
     /** A change takes a few bytes here, but a whole line of an export. */
     private static final int MAX_CHANGE_COUNT = 1 << 15;
