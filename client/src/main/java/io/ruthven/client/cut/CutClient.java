@@ -97,7 +97,7 @@ public final class CutClient implements AutoCloseable {
      * Places a cut in the log and downloads it from the followers.
      *
      * @param requestId a retry with the same ID returns the same cut
-     * @param marksVersion empty for the latest version, if any
+     * @param marksVersion empty for the live version, which has the latest as-of time, if there is any
      */
     public CompletableFuture<Cut> createCut(String requestId, String marksVersion) {
         return requestCut(requestId, new CreateCut(requestId, marksVersion));
