@@ -17,7 +17,6 @@ import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import java.util.ArrayDeque;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +86,10 @@ final class CommandSender {
     private boolean isSendScheduled;
     private long scheduledSendNs;
     private Reason timeoutReason = Reason.TIMEOUT;
+    private volatile boolean stopsAtTimeout;
+
+    /** Once set, no command is sent. */
+    private @Nullable Reason stopReason;
 
     CommandSender(Platform platform, EventLoop loop, ClusterSessions sessions, ClientSettings settings) {
         this.clientId = platform.getRandom().nextLong() | 1;
@@ -102,6 +105,10 @@ final class CommandSender {
 
     CommandQueue getQueue() {
         return queue;
+    }
+
+    void stopAtFirstTimeout() {
+        stopsAtTimeout = true;
     }
 
     void onSessionsChanged() {
@@ -136,13 +143,14 @@ final class CommandSender {
         queue.drainBatches(unsent, nowNs);
         Failure refusal = sessions.findPermanentFailure();
         if (refusal != null) {
-            abandonBatches(toReason(refusal.code()), batch -> true);
+            abandonBatches(toReason(refusal.code()));
         }
         CommandBatch oldest = inFlight.isEmpty() ? unsent.peek() : inFlight.peek();
         if (oldest != null && nowNs - lastProgressNs >= timeoutNs && nowNs - oldest.getSealedNs() >= timeoutNs) {
-            abandonBatches(
-                    target == null ? Reason.NO_QUORUM : timeoutReason,
-                    batch -> nowNs - batch.getSealedNs() >= timeoutNs);
+            // The later commands end too, because they would apply without their predecessors.
+            Reason reason = target == null ? Reason.NO_QUORUM : timeoutReason;
+            stopReason = stopsAtTimeout ? reason : null;
+            abandonBatches(reason);
         }
         sendBatches();
     }
@@ -153,11 +161,16 @@ final class CommandSender {
 
     void close() {
         queue.drainBatches(unsent, clock.getMonotonicNs());
-        abandonBatches(Reason.CLIENT_CLOSED, batch -> true);
+        abandonBatches(Reason.CLIENT_CLOSED);
     }
 
     /** Without a leader, commands stay in the queue, where they merge into large batches for the retry burst. */
     private void sendBatches() {
+        if (stopReason != null) {
+            queue.drainBatches(unsent, clock.getMonotonicNs());
+            abandonBatches(stopReason);
+            return;
+        }
         if (target == null || isDraining || isBackingOff || (isProbing && !inFlight.isEmpty())) {
             return;
         }
@@ -233,6 +246,11 @@ final class CommandSender {
     private void onFailure(CommandBatch batch, Response response) {
         if (response instanceof Failure failure && failure.code().isRetryable()) {
             timeoutReason = toReason(failure.code());
+            if (timeoutReason == Reason.NO_QUORUM
+                    && target != null
+                    && !target.session().isLeader()) {
+                router.onForwardingFailed(target.session());
+            }
             scheduleRetry();
         } else if (response instanceof Failure failure) {
             Reason reason = toReason(failure.code());
@@ -290,9 +308,9 @@ final class CommandSender {
         isProbing = !unsent.isEmpty();
     }
 
-    private void abandonBatches(Reason reason, Predicate<CommandBatch> filter) {
+    private void abandonBatches(Reason reason) {
         Stream.concat(inFlight.stream(), unsent.stream())
-                .filter(batch -> !batch.isAnswered() && filter.test(batch))
+                .filter(batch -> !batch.isAnswered())
                 .forEach(batch -> batch.setAllResults(
                         reason == Reason.FORBIDDEN && !batch.wasSent()
                                 ? Result.ofRejected(reason)

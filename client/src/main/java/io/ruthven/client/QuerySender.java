@@ -36,6 +36,9 @@ final class QuerySender {
     /** A position read that takes this much longer than the fastest one moves the next queries to another replica. */
     private static final long MAX_EXTRA_READ_NS = 50_000_000;
 
+    /** This much of a frame counts as progress. The attempt's timeout doubles, so the required rate halves with each attempt. */
+    private static final int MIN_PROGRESS_BYTES = 16 << 10;
+
     private final Clock clock;
     private final ClusterSessions sessions;
     private final long timeoutNs;
@@ -86,11 +89,27 @@ final class QuerySender {
         final long sentNs;
         final ByteWriter answer = new ByteWriter(0);
         long answerPosition = -1;
+        long observedFrameCount = -1;
+        int observedByteCount;
+        boolean isLinkSlow;
 
         Attempt(PendingQuery pending, ReplicaSession session, long sentNs) {
             this.pending = pending;
             this.session = session;
             this.sentNs = sentNs;
+        }
+
+        /** Returns whether a frame that spans several calls has grown. The answer is that frame, or waits behind it. */
+        boolean pollPartialProgress() {
+            RequestConnection connection = session.openConnection();
+            boolean isSameFrame = connection.getReceivedFrameCount() == observedFrameCount;
+            boolean hasProgress =
+                    isSameFrame && connection.getPartialByteCount() - observedByteCount >= MIN_PROGRESS_BYTES;
+            if (hasProgress || !isSameFrame) {
+                observedFrameCount = connection.getReceivedFrameCount();
+                observedByteCount = connection.getPartialByteCount();
+            }
+            return hasProgress;
         }
 
         boolean isAwaitingAnswer() {
@@ -146,6 +165,10 @@ final class QuerySender {
         Failure refusal = sessions.findPermanentFailure();
         for (PendingQuery pending : List.copyOf(unanswered)) {
             Attempt attempt = pending.attempt;
+            if (attempt != null && attempt.isAwaitingAnswer() && attempt.pollPartialProgress()) {
+                pending.lastProgressNs = nowNs;
+                attempt.isLinkSlow = nowNs - attempt.sentNs >= pending.attemptTimeoutNs;
+            }
             long idleNs = nowNs - pending.lastProgressNs;
             if (refusal != null) {
                 failQuery(pending, refusal);
@@ -276,6 +299,10 @@ final class QuerySender {
         sessions.getHistory().advanceWatermark(answer.watermark());
         hasReadIndex |= isPositionRead(attempt.pending.query);
         hasAnswer = true;
+        if (attempt.isLinkSlow) {
+            // The slow link may be that of this replica alone.
+            leaveSession(attempt.session);
+        }
         if (attempt.pending.query instanceof Query.Positions) {
             recordReadLatency(attempt);
         } else if (!isPositionRead(attempt.pending.query)) {

@@ -38,8 +38,8 @@ final class ReplicaSession implements RequestConnection.Observer {
 
     private @Nullable UUID namedClusterId;
     private long reconnectDelayNs;
-    private long observedFrameCount;
-    private long frameCountAtTimeout = -1;
+    private long observedMark;
+    private long markAtTimeout = -1;
     private boolean isProbing;
     private boolean isConfirmingLeader;
 
@@ -84,14 +84,14 @@ final class ReplicaSession implements RequestConnection.Observer {
     }
 
     void recordQueryTimeout() {
-        frameCountAtTimeout = connection == null ? -1 : connection.getReceivedFrameCount();
+        markAtTimeout = connection == null ? -1 : connection.getReceiveMark();
     }
 
     /** Returns whether nothing has arrived since a query timed out, or for a while after a probe. */
     boolean isSilent() {
         boolean isProbeOverdue =
                 isProbing && deadlineNs - clock.getMonotonicNs() < PROBE_TIMEOUT_NS - MAX_PROBE_LATENCY_NS;
-        return connection != null && (isProbeOverdue || connection.getReceivedFrameCount() == frameCountAtTimeout);
+        return connection != null && (isProbeOverdue || connection.getReceiveMark() == markAtTimeout);
     }
 
     boolean tracksClients() {
@@ -140,8 +140,8 @@ final class ReplicaSession implements RequestConnection.Observer {
             if (isDue) {
                 openConnection();
             }
-        } else if (connection.getReceivedFrameCount() != observedFrameCount) {
-            observedFrameCount = connection.getReceivedFrameCount();
+        } else if (connection.getReceiveMark() != observedMark) {
+            observedMark = connection.getReceiveMark();
             isProbing = false;
             deadlineNs = nowNs + probeIntervalNs;
         } else if (isDue && isProbing) {
@@ -164,7 +164,7 @@ final class ReplicaSession implements RequestConnection.Observer {
         isAuthenticated = true;
         lastFailure = null;
         reconnectDelayNs = 0;
-        observedFrameCount = -1;
+        observedMark = -1;
         verifyCluster(welcome.clusterId());
     }
 
@@ -183,7 +183,7 @@ final class ReplicaSession implements RequestConnection.Observer {
     @Override
     public void onClosed(Failure failure) {
         connection = null;
-        frameCountAtTimeout = -1;
+        markAtTimeout = -1;
         lastFailure = failure;
         notice = NO_NOTICE;
         isAuthenticated = false;

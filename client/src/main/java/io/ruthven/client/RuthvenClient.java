@@ -388,6 +388,11 @@ public final class RuthvenClient implements AutoCloseable {
         return calls.trackCall(call);
     }
 
+    /** Internal: after the first timeout, every command is unknown and is not sent, so that the applied ones stay a prefix. */
+    public void stopAtFirstTimeout() {
+        commands.stopAtFirstTimeout();
+    }
+
     /** Internal: returns what the download clients share. */
     public BulkConnector getBulkConnector() {
         return bulkConnector;

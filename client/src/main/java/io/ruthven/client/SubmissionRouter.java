@@ -2,6 +2,8 @@ package io.ruthven.client;
 
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.runtime.Clock;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,7 @@ final class SubmissionRouter {
     /** One period without a frame from the current route. */
     private static final class Silence {
         final @Nullable Route route;
-        final long frameCount;
+        final long receiveMark;
         final long startNs;
 
         @Nullable
@@ -39,16 +41,16 @@ final class SubmissionRouter {
 
         Silence(@Nullable Route route, long startNs) {
             this.route = route;
-            this.frameCount = countFrames(route);
+            this.receiveMark = getReceiveMark(route);
             this.startNs = startNs;
         }
 
         boolean continuesOn(@Nullable Route current) {
-            return Objects.equals(route, current) && frameCount == countFrames(current);
+            return Objects.equals(route, current) && receiveMark == getReceiveMark(current);
         }
 
-        private static long countFrames(@Nullable Route route) {
-            return route == null ? 0 : route.connection.getReceivedFrameCount();
+        private static long getReceiveMark(@Nullable Route route) {
+            return route == null ? 0 : route.connection.getReceiveMark();
         }
     }
 
@@ -57,6 +59,10 @@ final class SubmissionRouter {
 
     private final ClusterSessions sessions;
     private final Clock clock;
+
+    /** The replicas that have failed to forward a submission, the most recent last. */
+    private final List<ReplicaSession> failedForwarders = new ArrayList<>();
+
     private @Nullable Fallback fallback;
     private @Nullable Silence silence;
     private long silenceTimeoutNs = MIN_SILENCE_TIMEOUT_NS;
@@ -87,6 +93,13 @@ final class SubmissionRouter {
             return 0;
         }
         return route.session.isLeader() || route.session.canForward() ? route.session.getLeaderId() : 0;
+    }
+
+    /** Prefers the other replicas to {@code session}, which may answer promptly although it cannot reach the leader. */
+    void onForwardingFailed(ReplicaSession session) {
+        failedForwarders.remove(session);
+        failedForwarders.add(session);
+        fallback = null;
     }
 
     void onResultsReceived() {
@@ -137,6 +150,8 @@ final class SubmissionRouter {
                         long nowNs = clock.getMonotonicNs();
                         current.alternative = createRoute(session);
                         current.switchNs = nowNs + Math.max(MIN_SILENCE_TIMEOUT_NS, nowNs - sentNs);
+                    } else if (isPreferred(session, current.alternative.session)) {
+                        current.alternative = createRoute(session);
                     }
                 });
             }
@@ -153,7 +168,22 @@ final class SubmissionRouter {
 
     private @Nullable Route findDirectRoute() {
         ReplicaSession target = sessions.findSubmissionTarget();
-        return target == null ? null : createRoute(target);
+        if (target == null) {
+            return null;
+        }
+        for (ReplicaSession session : sessions.getSessions()) {
+            if (!target.isLeader()
+                    && isPreferred(session, target)
+                    && session.canForward()
+                    && session.getTerm() == target.getTerm()) {
+                target = session;
+            }
+        }
+        return createRoute(target);
+    }
+
+    private boolean isPreferred(ReplicaSession session, ReplicaSession other) {
+        return failedForwarders.indexOf(session) < failedForwarders.indexOf(other);
     }
 
     private static Route createRoute(ReplicaSession session) {

@@ -212,4 +212,24 @@ class ReadTest {
                         RequestFailedException.fromCause(failure).getCode()))
                 .isCompletedWithValue(ErrorCode.HISTORY_CONFLICT);
     }
+
+    @Test
+    void waitsForAnAnswerThatArrivesSlowly() {
+        var read = client.readPositions(1);
+        ScriptedReplica replica = cluster.getReplicas().stream()
+                .filter(ScriptedReplica::hasCall)
+                .findFirst()
+                .orElseThrow();
+        Call call = replica.takeCall();
+        replica.isPaused = true;
+        for (int tick = 0; tick < 1600; tick++) {
+            replica.partialByteCount += 2500;
+            cluster.advanceMs(25);
+        }
+        assertThat(cluster.getReplicas()).noneMatch(ScriptedReplica::hasCall);
+
+        replica.isPaused = false;
+        call.sendAnswer(4);
+        assertThat(read).isCompletedWithValue(new Versioned<>(4, List.of()));
+    }
 }

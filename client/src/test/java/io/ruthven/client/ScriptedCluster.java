@@ -1,6 +1,8 @@
 package io.ruthven.client;
 
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.LearnerAddress;
+import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.runtime.Agent;
 import io.ruthven.runtime.Clock;
@@ -34,13 +36,22 @@ final class ScriptedCluster implements Platform, EventLoop, Clock {
     private long nowNs;
     private long taskCount;
 
-    /** Returns a connected client; replica 1 leads term 1. */
+    /** Returns a connected client; replica 1 leads term 1. For a client of a site, the other two are its learners. */
     RuthvenClient connectClient(ClientSettings settings) {
         Map<Integer, InetSocketAddress> addresses = new TreeMap<>();
         for (int id = 1; id <= replicas.size(); id++) {
             addresses.put(id, InetSocketAddress.createUnresolved("replica", id));
         }
-        RuthvenClient client = new RuthvenClient(this, this, ClusterConfig.of(addresses, TOKEN), settings);
+        ClusterConfig config = settings.site() == null
+                ? ClusterConfig.of(addresses, TOKEN)
+                : ClusterConfig.of(
+                        Map.of(1, addresses.get(1)),
+                        Stream.of(2, 3)
+                                .map(id -> new LearnerAddress(
+                                        new ReplicaAddress(id, addresses.get(id), null), settings.site()))
+                                .toList(),
+                        TOKEN);
+        RuthvenClient client = new RuthvenClient(this, this, config, settings);
         advanceMs(0);
         return client;
     }

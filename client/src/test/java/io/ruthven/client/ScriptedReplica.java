@@ -64,6 +64,7 @@ final class ScriptedReplica {
     UUID clusterId = new UUID(1, 1);
     Token token = ScriptedCluster.TOKEN;
     boolean isPaused;
+    int partialByteCount;
 
     private final ScriptedCluster cluster;
     private final ArrayDeque<Call> calls = new ArrayDeque<>();
@@ -89,7 +90,11 @@ final class ScriptedReplica {
     }
 
     void announceLeader(long term, int leaderId) {
-        notice = new Response.LeaderNotice(term, leaderId, true);
+        sendNotice(new Response.LeaderNotice(term, leaderId, true));
+    }
+
+    void sendNotice(Response.LeaderNotice current) {
+        notice = current;
         link.sendResponse(Frame.NOTICE_ID, notice);
         cluster.advanceMs(0);
     }
@@ -172,6 +177,11 @@ final class ScriptedReplica {
 
         @Override
         public void flush() {}
+
+        @Override
+        public int getPartialByteCount() {
+            return partialByteCount;
+        }
 
         @Override
         public int getUnsentBytes() {

@@ -12,6 +12,7 @@ import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.Response;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -182,17 +183,66 @@ class SubmissionTest {
     void lateResultOfTimedOutCommandCountsAsProgress() {
         var expired = client.submit(createFill("a"));
         Call late = leader.takeCall();
-        cluster.advanceMs(2000);
+        cluster.advanceMs(11_000);
+        assertThat(expired).isCompletedWithValue(Result.ofUnknown(Reason.TIMEOUT));
         var queued = client.submit(createFill("b"));
         Call following = leader.takeCall();
         cluster.advanceMs(9000);
-        assertThat(expired).isCompletedWithValue(Result.ofUnknown(Reason.TIMEOUT));
 
         late.sendResults(1, Result.ofApplied(1));
         cluster.advanceMs(2000);
         following.sendResults(2, Result.ofApplied(2));
 
         assertThat(queued).isCompletedWithValue(Result.ofApplied(2));
+    }
+
+    @Test
+    void timeoutAbandonsTheLaterCommandsToo() {
+        var first = client.submit(createFill("a"));
+        leader.takeCall();
+        cluster.advanceMs(9000);
+        var second = client.submit(createFill("b"));
+        cluster.advanceMs(1100);
+
+        successor.announceLeader(2, 2);
+
+        assertThat(List.of(first, second))
+                .allSatisfy(result -> assertThat(result).isCompletedWithValue(Result.ofUnknown(Reason.TIMEOUT)));
+        assertThat(successor.hasCall()).isFalse();
+    }
+
+    @Test
+    void stoppedClientSendsNoCommandAfterATimeout() {
+        client.stopAtFirstTimeout();
+        var first = client.submit(createFill("a"));
+        leader.takeCall();
+        cluster.advanceMs(10_100);
+
+        var second = client.submit(createFill("b"));
+
+        assertThat(leader.hasCall()).isFalse();
+        assertThat(List.of(first, second))
+                .allSatisfy(result -> assertThat(result).isCompletedWithValue(Result.ofUnknown(Reason.TIMEOUT)));
+    }
+
+    @Test
+    void clientOfASiteLeavesALearnerThatCannotForward() {
+        RuthvenClient siteClient = cluster.connectClient(ClientSettings.DEFAULT.withSite("main"));
+        ScriptedReplica otherLearner = cluster.getReplica(3);
+        List.of(successor, otherLearner)
+                .forEach(learner -> learner.sendNotice(new Response.LeaderNotice(1, 1, true, true, false)));
+        var result = siteClient.submit(new ReleaseCut(1));
+
+        for (int elapsedMs = 0; elapsedMs < 100 && !otherLearner.hasCall(); elapsedMs++) {
+            if (successor.hasCall()) {
+                successor.takeCall().sendFailure(ErrorCode.UNAVAILABLE);
+            }
+            cluster.advanceMs(1);
+        }
+        assertThat(otherLearner.hasCall()).isTrue();
+        otherLearner.takeCall().sendResults(5, Result.ofApplied(5));
+
+        assertThat(result).isCompletedWithValue(Result.ofApplied(5));
     }
 
     @Test

@@ -23,6 +23,7 @@ final class CommandSubmitter implements CommandSpool.Visitor, ResultListener {
 
     CommandSubmitter(List<RuthvenClient> clients, RateLimiter rateLimiter, LoadReport report) {
         this.clients = clients;
+        clients.forEach(RuthvenClient::stopAtFirstTimeout);
         this.rateLimiter = rateLimiter;
         this.report = report;
         this.window = new ResultWindow(WINDOW_CAPACITY, report);

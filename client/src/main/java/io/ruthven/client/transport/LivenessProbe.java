@@ -13,8 +13,7 @@ public final class LivenessProbe {
 
     private final EventLoop loop;
     private final RequestConnection connection;
-    private long observedFrameCount;
-    private int observedByteCount;
+    private long observedMark;
 
     /** Positive while a probe is unanswered. */
     private int remainingIntervalCount;
@@ -33,13 +32,11 @@ public final class LivenessProbe {
         if (connection.isClosed()) {
             return;
         }
-        if (connection.getReceivedFrameCount() != observedFrameCount
-                || connection.getPartialByteCount() != observedByteCount) {
-            observedByteCount = connection.getPartialByteCount();
-            observedFrameCount = connection.getReceivedFrameCount();
+        if (connection.getReceiveMark() != observedMark) {
+            observedMark = connection.getReceiveMark();
             remainingIntervalCount = 0;
         } else if (remainingIntervalCount == 0) {
-            boolean isBusy = connection.hasPendingRequests() || observedFrameCount == 0;
+            boolean isBusy = connection.hasPendingRequests() || connection.getReceivedFrameCount() == 0;
             remainingIntervalCount = isBusy ? MAX_SILENT_INTERVALS_WHEN_BUSY : MAX_SILENT_INTERVALS;
             connection.send(new Request.Ping(), response -> {});
         } else if (--remainingIntervalCount == 0) {

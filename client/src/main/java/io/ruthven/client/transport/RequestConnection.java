@@ -144,6 +144,11 @@ public final class RequestConnection {
         return receivedFrameCount;
     }
 
+    /** Returns a number that changes whenever a frame, or a part of one, arrives. */
+    public long getReceiveMark() {
+        return receivedFrameCount * 2 * Connection.MAX_FRAME_BYTES + getPartialByteCount();
+    }
+
     /** Returns how many bytes of an incomplete frame have arrived. Any thread may call it. */
     public int getPartialByteCount() {
         Connection current = connection;

@@ -283,6 +283,9 @@ final class NioConnection implements Connection {
         deliverFrames();
         if (partialByteCount != input.getSize()) {
             partialByteCount = input.getSize();
+            if (handler != null && isReadEnabled && !input.isEmpty()) {
+                handler.onPartialFrame();
+            }
         }
         if (failure == null) {
             startHandshakeTask(current);

@@ -69,6 +69,11 @@ final class Session implements ConnectionHandler {
     private @Nullable Forwarder forwarder;
 
     private boolean isHeartbeatDue;
+    private boolean hasPartialFrame;
+
+    /** When the incomplete frame began to arrive, or was last answered by a heartbeat. */
+    private long partialFrameNs;
+
     private int outstandingCost;
     private int submissionCost;
     private boolean isReading = true;
@@ -89,6 +94,7 @@ final class Session implements ConnectionHandler {
     @Override
     public void onFrame(byte[] buffer, int offset, int length) {
         idleTimeout.recordActivity();
+        hasPartialFrame = false;
         long requestId = Frame.NOTICE_ID;
         try {
             int frameType = frameReader.wrap(buffer, offset, length).readUnsignedByte();
@@ -109,6 +115,22 @@ final class Session implements ConnectionHandler {
             // Later frames could overtake this one, so the connection cannot continue.
             sendResponse(requestId, new Failure(ErrorCode.MALFORMED_REQUEST, "malformed frame: " + e.getMessage()));
             close();
+        }
+    }
+
+    /** On a slow link the client's probes wait behind this frame, so only a heartbeat shows it that the frame arrives. */
+    @Override
+    public void onPartialFrame() {
+        idleTimeout.recordActivity();
+        long nowNs = owner.clock.getMonotonicNs();
+        if (!hasPartialFrame) {
+            hasPartialFrame = true;
+            partialFrameNs = nowNs;
+        } else if (nowNs - partialFrameNs >= SessionLoop.HEARTBEAT_INTERVAL_NS
+                && owner.receivesNotices(this)
+                && connection.getUnsentBytes() == 0) {
+            partialFrameNs = nowNs;
+            sendResponse(Frame.NOTICE_ID, owner.getNotice());
         }
     }
 

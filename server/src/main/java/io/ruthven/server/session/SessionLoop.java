@@ -16,7 +16,7 @@ import java.util.Set;
 
 /** An event loop with its client connections, and what they share. */
 public final class SessionLoop {
-    private static final long HEARTBEAT_INTERVAL_NS = 20_000_000;
+    static final long HEARTBEAT_INTERVAL_NS = 20_000_000;
     /** The limit on the unsent bytes of one loop. */
     private static final long MAX_UNSENT_BYTES =
             Math.max(16 << 20, Runtime.getRuntime().maxMemory() / 64);
@@ -85,6 +85,10 @@ public final class SessionLoop {
                 scheduleHeartbeats();
             });
         }
+    }
+
+    boolean receivesNotices(Session session) {
+        return noticeReceivers.contains(session);
     }
 
     void removeSession(Session session) {
