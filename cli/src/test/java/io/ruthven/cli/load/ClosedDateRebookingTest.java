@@ -1,6 +1,7 @@
 package io.ruthven.cli.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -86,6 +88,22 @@ class ClosedDateRebookingTest {
                         "a split has changed its units",
                         "original_date_closed");
         assertThat(getQuantity()).isEqualTo("3");
+    }
+
+    @Test
+    @Tag("known-issue")
+    void splitThatIsBookedAfterARebookingConvertsTheFill() {
+        runEndOfDay("2026-03-03");
+        loadFills("2026-03-02,1,late,1,1,4,10,,,\n", OPTION).assertExitStatus(0);
+        cluster.loadCsv(
+                        "splits",
+                        "trade_date,booking_id,instrument_id,numerator,denominator,reason\n2026-03-03,s,1,2,1,ratio\n")
+                .assertExitStatus(0);
+        String quantity = getQuantity();
+
+        assertThatThrownBy(() -> assertThat(quantity).isEqualTo("12"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("\"8\"");
     }
 
     private CommandResult loadFills(String rows, Object... options) {

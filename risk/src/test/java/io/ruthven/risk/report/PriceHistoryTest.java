@@ -1,6 +1,7 @@
 package io.ruthven.risk.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.ruthven.csv.ColumnOverrides;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +95,18 @@ class PriceHistoryTest {
     @Test
     void ignoresPricesAfterTheCut() throws IOException {
         assertScenarios("date,A\n2024-01-03,100\n2024-01-04,98\n2024-01-05,98\n2024-01-08,49\n", null, -2, 0);
+    }
+
+    @Test
+    @Tag("known-issue")
+    void differencesThatAreAdjustedForASplitAfterTheCutKeepTheCutsUnits() throws IOException {
+        RiskReport report = computeReport(
+                "date,A\n2024-01-03,51\n2024-01-04,50\n2024-01-05,50\n2024-01-08,50\n",
+                "symbol,price_change\nA,absolute\n");
+        double profit = report.firm().scenarioProfits()[0];
+        assertThatThrownBy(() -> assertThat(profit).isEqualTo(-2))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("-1.0");
     }
 
     @Test
