@@ -42,3 +42,6 @@ Four leads of the first tester were reproduced and are refused now: sales both w
 strike, `DR` beside unsigned cash, and the ID `1.23457E11`. A column that mixes ISO and day-first dates is read correctly as written, and stays accepted.
 
 The new rows of `BrokerFileTest` failed before the fix. The cost is `--ignore-column` for a status in an unknown vocabulary.
+
+A further model tester booked an unexecuted order, because one list of words served orders and trades: `OrdStatus=New` passed while its code 0
+was refused. Order headers now accept only words for an execution. Test: `StatusColumnsTest`.

@@ -189,7 +189,7 @@ class BackupScenarioTest {
     private long takeOfflineBackup(DataDirectory disk, boolean omitsMissingHistory) {
         return cluster.awaitResult(OfflineBackup.startBackup(
                 startProcess("backup-" + omitsMissingHistory),
-                new OfflineBackup.Source(disk, new LogReader(disk), null, omitsMissingHistory),
+                new OfflineBackup.Source(disk, new LogReader(disk), null, omitsMissingHistory, Map.of()),
                 backupDisk,
                 progress -> {}));
     }

@@ -15,6 +15,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
 import io.ruthven.server.backup.OfflineBackup;
+import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.store.Backup;
 import io.ruthven.server.store.BackupDownload;
 import io.ruthven.server.store.FileSource;
@@ -93,6 +94,12 @@ public final class BackupCommand extends BaseCommand {
             description =
                     "With --data-directory: leave out the closed history and cuts through the last cold file that is missing.")
     private boolean omitsMissingHistory;
+
+    @Option(
+            names = "--unit-change-results",
+            paramLabel = "LIST",
+            description = "With --data-directory: the value of server.unit_change_results, if the backup asks for it.")
+    private @Nullable String unitChangeResults;
 
     @Mixin
     private ClientOptions clientOptions;
@@ -206,7 +213,12 @@ public final class BackupCommand extends BaseCommand {
             try (Platform platform = new NioPlatform(null, fatalError::completeExceptionally)) {
                 position = OfflineBackup.startBackup(
                                 platform,
-                                new OfflineBackup.Source(source, log, archive, omitsMissingHistory),
+                                new OfflineBackup.Source(
+                                        source,
+                                        log,
+                                        archive,
+                                        omitsMissingHistory,
+                                        ReplicaSettings.parseUnitChangeResults(unitChangeResults)),
                                 target,
                                 this::printMessage)
                         .applyToEither(fatalError, Function.identity())

@@ -4,60 +4,62 @@ import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
 /** The ignored columns that state a row's status. Each value must be known to mean that the row is in effect. */
 final class StatusColumns {
     private static final Pattern STATUS_HEADER =
-            Pattern.compile("(trade|fill|exec|execution|order|transaction|deal|record|booking)?(status|state)");
+            Pattern.compile("(trade|fill|exec|execution|transaction|deal|record|booking)?(status|state)");
     private static final Pattern TAG_SUFFIX = Pattern.compile("^tag(?=\\d)|(?<=[a-z])\\d+$");
-    private static final Set<String> EFFECTIVE_WORDS = Set.of(("accepted active affirmed allocated approved booked"
-                    + " cleared closed complete completed confirmed done executed execution f fill filled final full"
-                    + " fully live matched new normal ok open part partial partially posted processed settled success"
-                    + " successful trade traded unsettled valid verified")
-            .split(" ", -1));
-    private static final Set<String> FILL_CODES = Set.of("1", "2", "f");
-    private static final Set<String> NEW_CODES = Set.of("0");
+    private static final String EXECUTED_WORDS =
+            "complete completed done executed execution f fill filled full fully part partial partially trade traded";
+
+    /** A new, open or accepted order has no execution yet. */
+    private static final Set<String> ORDER_VALUES = splitWords(EXECUTED_WORDS + " closed 1 2");
+
+    private static final Set<String> TRADE_VALUES = splitWords(EXECUTED_WORDS
+            + " accepted active affirmed allocated approved booked cleared closed confirmed final live matched new"
+            + " normal ok open posted processed settled success successful unsettled valid verified");
+    private static final Set<String> TRANSACTION_VALUES = Set.of("0", "new");
 
     /** FIX fields, by name and by tag. */
-    private static final Map<String, Set<String>> EFFECTIVE_CODES_BY_HEADER = Map.of(
-            "exectype", FILL_CODES,
-            "150", FILL_CODES,
-            "ordstatus", FILL_CODES,
-            "39", FILL_CODES,
-            "exectranstype", NEW_CODES,
-            "20", NEW_CODES,
-            "tradereporttranstype", NEW_CODES,
-            "487", NEW_CODES);
+    private static final Map<String, Set<String>> EFFECTIVE_VALUES_BY_HEADER = Map.of(
+            "exectype", ORDER_VALUES,
+            "150", ORDER_VALUES,
+            "ordstatus", ORDER_VALUES,
+            "orderstatus", ORDER_VALUES,
+            "orderstate", ORDER_VALUES,
+            "39", ORDER_VALUES,
+            "exectranstype", TRANSACTION_VALUES,
+            "20", TRANSACTION_VALUES,
+            "tradereporttranstype", TRANSACTION_VALUES,
+            "487", TRANSACTION_VALUES);
 
-    private final List<Optional<Set<String>>> effectiveCodesByColumn;
+    /** Empty for a column that holds no status. */
+    private final List<Set<String>> effectiveValuesByColumn;
 
     StatusColumns(CsvInput input) {
-        effectiveCodesByColumn = input.getColumnNames().stream()
-                .map(name -> findEffectiveCodes(
-                        TAG_SUFFIX.matcher(CsvColumn.normalizeName(name)).replaceFirst("")))
+        effectiveValuesByColumn = input.getColumnNames().stream()
+                .map(name -> TAG_SUFFIX.matcher(CsvColumn.normalizeName(name)).replaceFirst(""))
+                .map(header -> STATUS_HEADER.matcher(header).matches()
+                        ? TRADE_VALUES
+                        : EFFECTIVE_VALUES_BY_HEADER.getOrDefault(header, Set.of()))
                 .toList();
     }
 
     /** Requires a {@code field} that is not empty. */
     boolean hasUnknownStatus(CsvField field) {
-        Set<String> codes = effectiveCodesByColumn.get(field.getIndex()).orElse(null);
-        if (codes == null) {
+        Set<String> values = effectiveValuesByColumn.get(field.getIndex());
+        if (values.isEmpty()) {
             return false;
         }
         List<String> words = field.getWords();
-        return words.isEmpty()
-                ? !codes.contains(field.getText().toLowerCase(Locale.ROOT))
-                : !EFFECTIVE_WORDS.containsAll(words);
+        return !values.containsAll(words.isEmpty() ? List.of(field.getText()) : words);
     }
 
-    private static Optional<Set<String>> findEffectiveCodes(String header) {
-        return STATUS_HEADER.matcher(header).matches()
-                ? Optional.of(Set.of())
-                : Optional.ofNullable(EFFECTIVE_CODES_BY_HEADER.get(header));
+    private static Set<String> splitWords(String words) {
+        return Set.of(words.split(" ", -1));
     }
 }

@@ -7,6 +7,7 @@ import io.ruthven.consensus.LogEntry;
 import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.EventLoop;
@@ -35,6 +36,7 @@ import io.ruthven.storage.sealed.SealedFileNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -53,11 +55,16 @@ public final class OfflineBackup {
      * A stopped replica's disk, the log on that disk, and the archive of its cold files.
      *
      * @param omitsMissingHistory whether the backup deletes its closed history through the last cold file that is unreadable
+     * @param unitChangeResults as in {@link StoreSettings}
      */
     public record Source(
-            DataDirectory disk, LogReader log, @Nullable Archive archive, boolean omitsMissingHistory) {
+            DataDirectory disk,
+            LogReader log,
+            @Nullable Archive archive,
+            boolean omitsMissingHistory,
+            Map<Integer, Status> unitChangeResults) {
         public Source(DataDirectory disk, LogReader log, @Nullable Archive archive) {
-            this(disk, log, archive, false);
+            this(disk, log, archive, false, Map.of());
         }
     }
 
@@ -105,7 +112,7 @@ public final class OfflineBackup {
         progressListener.accept("replaying the log up to index " + log.getLastIndex());
         OfflineBackup backup = new OfflineBackup(platform, log, target, deletionFactory);
         backup.loop.execute(
-                () -> backup.loadState(Math.min(2, hardState.voterIds().size())));
+                () -> backup.loadState(Math.min(2, hardState.voterIds().size()), source.unitChangeResults));
         return backup.result;
     }
 
@@ -183,7 +190,7 @@ public final class OfflineBackup {
                 .toList();
     }
 
-    private void loadState(int requiredReportCount) {
+    private void loadState(int requiredReportCount, Map<Integer, Status> unitChangeResults) {
         Executor inline = Runnable::run;
         // The store compacts its log, so it gets an empty one.
         SegmentedLog emptyLog = SegmentedLog.open(
@@ -195,7 +202,9 @@ public final class OfflineBackup {
                 platform,
                 loop,
                 Backup.createVerifiedView(target),
-                StoreSettings.DEFAULT.withScrubIntervalNs(TimeUnit.DAYS.toNanos(365)),
+                StoreSettings.DEFAULT
+                        .withScrubIntervalNs(TimeUnit.DAYS.toNanos(365))
+                        .withUnitChangeResults(unitChangeResults),
                 HISTORY_SETTINGS,
                 PositionSettings.createDefault(1),
                 platform.startWorkerPool("shard", 1),

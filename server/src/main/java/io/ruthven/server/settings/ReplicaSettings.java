@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.history.HistorySettings;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.cut.CutSettings;
 import io.ruthven.server.store.StoreSettings;
@@ -18,6 +19,7 @@ import io.ruthven.storage.log.LogSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Every setting of a replica. docs/configuration.md describes those that an operator can change. */
 public record ReplicaSettings(
@@ -141,6 +143,12 @@ public record ReplicaSettings(
                 .withUnitChangeResults(values.takeResultsById("unit_change_results"))
                 .withScrubPercent(values.takeInt("scrub_percent", defaults.scrubPercent(), 1, 100))
                 .withTransferPercent(values.takeInt("transfer_percent", defaults.transferPercent(), 1, 100));
+    }
+
+    /** Parses the value of {@code server.unit_change_results}. */
+    public static Map<Integer, Status> parseUnitChangeResults(@Nullable String value) {
+        String name = "unit_change_results";
+        return new SettingValues(value == null ? Map.of() : Map.of(name, value)).takeResultsById(name);
     }
 
     private static ThreadSettings parseThreads(SettingValues values, int coreCount, boolean hasCpuQuota) {
