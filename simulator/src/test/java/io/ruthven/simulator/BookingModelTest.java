@@ -67,6 +67,7 @@ class BookingModelTest {
         assertThat(appliedTypes)
                 .contains(
                         CommandType.CHECKED_CANCEL,
+                        CommandType.QUANTITY_CANCEL,
                         CommandType.CHECKED_CORRECTION,
                         CommandType.DELIVERING_EXPIRY,
                         CommandType.REVERSAL,
@@ -104,10 +105,16 @@ class BookingModelTest {
             applyCommand(new Checkpoint());
             for (int step = 0; step < DATE_COUNT * BOOKINGS_PER_DATE; step++) {
                 if (step == seed % 4 * 100) {
-                    applyCommand(new Genesis(new UUID(1, 1), seed, 2));
+                    applyCommand(new Genesis(new UUID(1, 1), seed, seed % 5 == 0 ? 3 : 2));
                     applyCommand(new Checkpoint());
                 }
-                Command command = generator.createBooking();
+                if (step == seed % 4 * 100 + seed % 5 * 240) {
+                    applyCommand(new Genesis(new UUID(1, 1), seed, 3));
+                    applyCommand(new Checkpoint());
+                }
+                Command command = continuous.machine.getVersion() >= 3 && step % 4 == 0
+                        ? generator.createIrregularAmendment()
+                        : generator.createBooking();
                 if (command.getMinVersion() <= continuous.machine.getVersion()) {
                     applyCommand(command);
                 }

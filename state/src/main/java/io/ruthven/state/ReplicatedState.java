@@ -62,6 +62,9 @@ final class ReplicatedState {
         } else if (previousVersion == 2 && catalogs.getLog().getVersion() > 2) {
             ledger.lockVersion2Units();
         }
+        if (!isFirst && previousVersion < 3 && catalogs.getLog().getVersion() >= 3) {
+            ledger.activateVersion3();
+        }
     }
 
     /** Returns the cut that the current command took. */

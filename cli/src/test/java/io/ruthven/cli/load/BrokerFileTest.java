@@ -21,7 +21,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -347,14 +346,14 @@ class BrokerFileTest {
     }
 
     @Test
-    @Tag("known-issue")
     void partialCancelDoesNotReverseWholeFill() {
         loadFills("fill_id,symbol,qty,price / a,ACME,100,1", null).assertExitStatus(0);
-        loadFills("fill_id,symbol,qty,price,action,original_fill_id / x,ACME,30,1,cancel,a", null);
-        String rows = readRows();
-        assertThatThrownBy(() -> assertThat(rows).isEqualTo("1 100 -100"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("1 0 0");
+        loadFills("fill_id,symbol,qty,price,action,original_fill_id / x,ACME,30,1,cancel,a", null)
+                .assertExitStatus(1);
+        assertThat(readRows()).isEqualTo("1 100 -100");
+        loadFills("fill_id,symbol,qty,price,action,original_fill_id / x,ACME,-100,1,cancel,a", null)
+                .assertExitStatus(0);
+        assertThat(readRows()).isEqualTo("1 0 0");
     }
 
     private CommandResult loadFills(String lines, String options) {

@@ -115,13 +115,12 @@ public final class FillParser {
                 parseOriginalId(id),
                 ReferenceIndex.isStated(account) ? resolver.getAccountId(account) : 0,
                 ReferenceIndex.isStated(instrument) ? resolver.getInstrumentId(instrument) : 0,
-                originalTradeDate.isEmpty());
+                originalTradeDate.isEmpty(),
+                quantity.isEmpty() ? BigDecimal.ZERO : quantity.getDecimal());
     }
 
     private Amendment adaptToVersion(Amendment amendment) {
-        return amendment.getMinVersion() > 1 && stateMachineVersion.getAsInt() == 1
-                ? amendment.toVersion1()
-                : amendment;
+        return amendment.getMinVersion() > 1 ? amendment.downgradeTo(stateMachineVersion.getAsInt()) : amendment;
     }
 
     private FillId parseOriginalId(FillId id) {

@@ -16,6 +16,11 @@ public sealed interface Amendment extends Trade permits Cancel, Correction {
     /** Returns this amendment without the checks that need state machine version 2. Each is a retry of the other. */
     Amendment toVersion1();
 
+    /** Returns this amendment with only the checks that state machine {@code version} has. */
+    default Amendment downgradeTo(int version) {
+        return version == 1 ? toVersion1() : this;
+    }
+
     @Override
     default void accept(Visitor visitor) {
         visitor.visitAmendment(this);

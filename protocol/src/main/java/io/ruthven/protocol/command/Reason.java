@@ -23,7 +23,7 @@ public enum Reason {
     UNKNOWN_INSTRUMENT("the instrument is not defined"),
     ZERO_QUANTITY("the quantity is zero"),
     EXCESS_DECIMALS("a number has more decimals than the instrument's scale"),
-    OVERFLOW("a quantity would exceed 64 bits or a cash amount 128 bits"),
+    OVERFLOW("a quantity would exceed 64 bits, a cash amount 128 bits, or the amendments of a fill 16 trade dates"),
     ORIGINAL_DATE_CLOSED("the original's trade date is closed; book an adjustment"),
     ORIGINAL_BEFORE_SPLIT_OR_EXPIRY("the original precedes a split or expiry; book an adjustment"),
     TOO_MANY_PENDING("the source's limit of pending amendments is reached"),
@@ -44,17 +44,20 @@ public enum Reason {
     HISTORY_CONFLICT("the cluster is not the one, or lacks a log position, that this client has seen"),
     VERSION_NOT_ACTIVE("the command needs a newer state machine version; upgrade every voter", UNSUPPORTED_VERSION),
     CANCELLED("the fill is cancelled, so this booking changes no position", NONE),
-    ORIGINAL_MISMATCH("the original has another account or instrument than the cancel states", CONTENTS_DIFFER),
+    ORIGINAL_MISMATCH(
+            "the original has another account, instrument or quantity than the cancel states; to change a quantity, send a correction",
+            CONTENTS_DIFFER),
     ORIGINAL_DATE_REQUIRED("the original exists only in an earlier trade date; state original_trade_date", MALFORMED),
     ORIGINAL_NOT_FOUND("no back-office booking has the original's trade date and ID", MALFORMED),
-    NOT_REVERSIBLE("a reversal or a retirement cannot be reversed", MALFORMED),
+    NOT_REVERSIBLE(
+            "a reversal or a retirement cannot be reversed, and a split only under its own trade date", MALFORMED),
     ALREADY_REVERSED("the original is already reversed", CONTENTS_DIFFER),
     ALREADY_EXPIRED("the instrument has already expired; reverse that expiry first", CONTENTS_DIFFER),
     LATER_SPLIT_BOOKED(
             "a split with this or a later ex-date is booked; reverse it first", ORIGINAL_BEFORE_SPLIT_OR_EXPIRY),
     INEXACT_SPLIT("a quantity from before the split does not convert exactly at the quantity_scale", EXCESS_DECIMALS),
     SPLIT_TOO_LATE(
-            "too many commands were logged since the ex-date of the split; book adjustments",
+            "too many commands were logged under the dates from the split or after the expiry; book adjustments",
             ORIGINAL_BEFORE_SPLIT_OR_EXPIRY),
     NOT_RETIRABLE(
             "the instrument is unexpired, held, or named by an open date or a pending amendment",

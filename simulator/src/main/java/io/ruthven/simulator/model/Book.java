@@ -32,8 +32,8 @@ final class Book {
         }
     }
 
-    /** An amount that {@code cause} added at {@code position}, in the units that were in force on {@code unitsDate}. */
-    record Change(long position, Booking cause, LocalDate unitsDate, Row amounts) {}
+    /** An amount that {@code cause} added at {@code position}, under {@code date}, in the units of {@code unitsDate}. */
+    record Change(long position, Booking cause, LocalDate date, LocalDate unitsDate, Row amounts) {}
 
     /** A rule refuses the command. The model does not predict the reason, since several may hold. */
     static final class RejectionException extends RuntimeException {
@@ -58,6 +58,11 @@ final class Book {
     private final NavigableMap<Long, List<Row>> portfolios = new TreeMap<>(Map.of(0L, List.of()));
     private final List<Change> stagedChanges = new ArrayList<>();
     private final Set<Row> stagedRemovals = new TreeSet<>(Row.KEY_ORDER);
+    /** The instruments that may have lost rows to a retirement, from version 3 on. */
+    final Set<Integer> lockedIds = new HashSet<>();
+
+    private final Map<Row, OpeningPosition> importedOpenings = new TreeMap<>(Row.KEY_ORDER);
+    private long version3Position = Long.MAX_VALUE;
     private long upgradePosition = Long.MAX_VALUE;
     private LocalDate upgradeDate = LocalDate.EPOCH;
 
@@ -80,6 +85,35 @@ final class Book {
         latestVersion1Actions.values().stream()
                 .filter(action -> !isClosed(action.booking().id()))
                 .forEach(actions::add);
+    }
+
+    boolean isAtLeastVersion3() {
+        return version3Position != Long.MAX_VALUE;
+    }
+
+    void activateVersion3() {
+        version3Position = position;
+        if (upgradePosition < position && firstOpenDate.isAfter(LocalDate.EPOCH)) {
+            lockedIds.addAll(instruments.keySet());
+        }
+        booked.values().stream()
+                .filter(entry -> entry.position() < upgradePosition
+                        && !isClosed(entry.booking().id())
+                        && !reversedIds.contains(entry.booking().id()))
+                .sorted(Comparator.comparingLong(Booked::position))
+                .forEach(this::importVersion1Booking);
+    }
+
+    private void importVersion1Booking(Booked entry) {
+        if (entry.booking() instanceof Split && !actions.contains(entry)) {
+            actions.add(entry);
+        } else if (entry.booking() instanceof OpeningPosition opening) {
+            Row row = new Row(opening.accountId(), opening.instrumentId(), BigDecimal.ZERO, BigDecimal.ZERO);
+            if (!isOpenedAfter(row, LocalDate.MIN)
+                    && !hasChangeBefore(row, entry.getTradeDate().minusDays(1))) {
+                importedOpenings.put(row, opening);
+            }
+        }
     }
 
     boolean isClosed(FillId id) {
@@ -111,30 +145,33 @@ final class Book {
     boolean isOpenedAfter(Row row, LocalDate date) {
         return streamChanges(row)
                 .anyMatch(change -> change.cause() instanceof OpeningPosition opening
-                        && change.position() > upgradePosition
+                        && (change.position() > upgradePosition || opening.equals(importedOpenings.get(row)))
                         && !reversedIds.contains(opening.id())
                         && opening.id().tradeDate().isAfter(date));
     }
 
     boolean hasChangeBefore(Row row, LocalDate date) {
+        OpeningPosition imported = importedOpenings.get(row);
         return streamChanges(row)
+                .filter(change -> imported == null
+                        || change.position() > version3Position
+                        || imported.id().tradeDate().isBefore(date))
                 .map(change -> change.cause() instanceof OpeningPosition && change.position() < upgradePosition
                         ? change.unitsDate()
-                        : change.cause().id().tradeDate())
+                        : change.date())
                 .anyMatch(date::isAfter);
     }
 
     boolean hasOpenChange(Row row) {
         return !streamChanges(row)
-                .map(change -> change.position() < upgradePosition
-                        ? upgradeDate
-                        : change.cause().id().tradeDate())
+                .map(change -> change.position() < upgradePosition ? upgradeDate : change.date())
                 .allMatch(firstOpenDate::isAfter);
     }
 
     <A extends CorporateAction> List<A> findActions(int instrumentId, Class<A> actionClass, Predicate<Booked> filter) {
         return actions.stream()
                 .filter(filter)
+                .sorted(Comparator.comparing(Booked::getTradeDate).thenComparingLong(Booked::position))
                 .map(Booked::booking)
                 .filter(actionClass::isInstance)
                 .map(actionClass::cast)
@@ -184,23 +221,47 @@ final class Book {
 
     /** Stages a change, and its conversion by every split after {@code unitsDate}. */
     void stageChange(Booking cause, LocalDate unitsDate, Row amounts) {
-        requireRepresentable(amounts);
-        require(!isOpenedAfter(amounts, cause.id().tradeDate()));
-        stagedChanges.add(new Change(position, cause, unitsDate, amounts));
+        stageChange(cause, cause.id().tradeDate(), unitsDate, amounts);
+    }
+
+    void stageChange(Booking cause, LocalDate date, LocalDate unitsDate, Row amounts) {
+        require(!isOpenedAfter(amounts, date));
+        stageUnconverted(cause, date, unitsDate, amounts);
         BigDecimal quantity = amounts.quantity();
         for (Split split : findSplitsAfter(amounts.instrumentId(), unitsDate)) {
-            quantity = stageConversion(split, amounts.accountId(), quantity);
+            quantity = stageConversion(split, date, amounts.accountId(), quantity);
         }
     }
 
-    /** Returns {@code quantity} in the new units. */
-    BigDecimal stageConversion(Split split, int accountId, BigDecimal quantity) {
+    void stageUnconverted(Booking cause, LocalDate date, LocalDate unitsDate, Row amounts) {
+        requireRepresentable(amounts);
+        stagedChanges.add(new Change(position, cause, date, unitsDate, amounts));
+    }
+
+    /** Returns whether a rule refuses what {@code staging} stages, and keeps that only if valid and {@code isKept}. */
+    boolean isRefused(Runnable staging, boolean isKept) {
+        int count = stagedChanges.size();
+        boolean isRefused = false;
+        try {
+            staging.run();
+        } catch (RejectionException | ArithmeticException rejection) {
+            isRefused = true;
+        }
+        if (isRefused || !isKept) {
+            stagedChanges.subList(count, stagedChanges.size()).clear();
+        }
+        return isRefused;
+    }
+
+    /** Returns {@code quantity}, which was booked under {@code date}, in the new units. */
+    BigDecimal stageConversion(Split split, LocalDate date, int accountId, BigDecimal quantity) {
         BigDecimal converted = quantity.multiply(BigDecimal.valueOf(split.numerator()))
                 .divide(BigDecimal.valueOf(split.denominator()));
         if (quantity.signum() != 0) {
             Row difference = new Row(accountId, split.instrumentId(), converted.subtract(quantity), BigDecimal.ZERO);
-            requireRepresentable(difference);
-            stagedChanges.add(new Change(position, split, split.id().tradeDate(), difference));
+            LocalDate exDate = split.id().tradeDate();
+            boolean isLater = isAtLeastVersion3() && date.isAfter(exDate);
+            stageUnconverted(split, isLater ? date : exDate, isLater ? exDate.minusDays(1) : exDate, difference);
         }
         return converted;
     }
@@ -220,7 +281,7 @@ final class Book {
             changesByRow
                     .computeIfAbsent(change.amounts(), key -> new ArrayList<>())
                     .add(change);
-            lastPositions.put(change.cause().id().tradeDate(), position);
+            lastPositions.put(change.date(), position);
         }
         stagedRemovals.forEach(changesByRow::remove);
         clearStagedChanges();

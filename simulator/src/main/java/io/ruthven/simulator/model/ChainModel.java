@@ -10,11 +10,18 @@ import io.ruthven.protocol.command.Trade;
 import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +37,14 @@ final class ChainModel {
     /** The amendments that were attached under version 1. */
     private final Set<FillId> version1Ids = new HashSet<>();
 
+    private final Set<FillId> version3Ids = new HashSet<>();
+
+    /** The attached amendments that a pending cancel names, from version 3 on. */
+    private final Set<FillId> waitingIds = new HashSet<>();
+
+    /** By fill, the contents that the current command has seen. */
+    private final Map<Fill, List<Execution>> seenContents = new HashMap<>();
+
     ChainModel(Book book) {
         this.book = book;
     }
@@ -39,6 +54,8 @@ final class ChainModel {
         copy.attached.addAll(attached);
         copy.pending.addAll(pending);
         copy.version1Ids.addAll(version1Ids);
+        copy.version3Ids.addAll(version3Ids);
+        copy.waitingIds.addAll(waitingIds);
         return copy;
     }
 
@@ -52,7 +69,11 @@ final class ChainModel {
 
     void addFill(Fill fill) {
         book.stageChange(fill, fill.id().tradeDate(), evaluateExecution(fill.execution()));
-        attachAmendments(fill, fill, findChildren(pending, List.of(fill.id())));
+        if (book.isAtLeastVersion3()) {
+            attachPending(fill, fill);
+        } else {
+            attachAmendments(fill, fill, findChildren(pending, List.of(fill.id())));
+        }
     }
 
     void addAmendment(Amendment amendment) {
@@ -71,6 +92,11 @@ final class ChainModel {
         }
         Fill fill = (Fill) root.booking();
         Book.require(!book.isClosed(fill.id()) && matchesFill(amendment, fill));
+        if (book.isAtLeastVersion3()) {
+            Book.require(tryAttach(fill, amendment, amendment));
+            attachPending(fill, amendment);
+            return;
+        }
         requireUndoable(root, findContents(fill));
         if (!book.isVersion1()) {
             attached.add(amendment);
@@ -107,12 +133,133 @@ final class ChainModel {
         }
     }
 
+    private void attachPending(Fill fill, Trade arrived) {
+        List<Amendment> candidates = new ArrayList<>(findChildren(pending, List.of(arrived.id())));
+        List<Amendment> waiting = new ArrayList<>(pending.stream()
+                .filter(amendment -> arrived instanceof Amendment
+                        && amendment instanceof Cancel
+                        && !book.isClosed(amendment.originalId())
+                        && (amendment.originalId().equals(fill.id())
+                                || (waitingIds.contains(amendment.originalId())
+                                        && Objects.equals(
+                                                findRoot(amendment.originalId()), book.booked.get(fill.id())))))
+                .toList());
+        for (int attachedCount = -1; attachedCount < attached.size(); ) {
+            attachedCount = attached.size();
+            candidates.addAll(waiting);
+            waiting.clear();
+            while (!candidates.isEmpty()) {
+                candidates.sort(Comparator.<Amendment, LocalDate>comparing(
+                                candidate -> candidate.id().tradeDate())
+                        .thenComparing(Amendment::id));
+                Amendment amendment = candidates.remove(0);
+                if (matchesFill(amendment, fill) && tryAttach(fill, amendment, arrived)) {
+                    pending.remove(amendment);
+                    candidates.addAll(findChildren(pending, List.of(amendment.id())));
+                } else if (amendment instanceof Cancel) {
+                    waiting.add(amendment);
+                    waitingIds.add(amendment.originalId());
+                }
+            }
+        }
+    }
+
+    /** Under version 3, replaces the changes of each date by those that the chain has with {@code amendment}. */
+    private boolean tryAttach(Fill fill, Amendment amendment, Trade arrived) {
+        Execution previous = findContents(fill);
+        Set<LocalDate> dates = new TreeSet<>(Set.of(selectDate(fill, amendment)));
+        findMembers(fill).forEach(member -> dates.add(selectDate(fill, member)));
+        Map<Map.Entry<LocalDate, Execution>, Integer> counts = new LinkedHashMap<>();
+        countContents(fill, dates, -1, counts);
+        attached.add(amendment);
+        version3Ids.add(amendment.id());
+        countContents(fill, dates, 1, counts);
+        counts.values().removeIf(count -> count == 0);
+        Book.Booked root = Objects.requireNonNull(book.booked.get(fill.id()));
+        boolean isRefused = (amendment instanceof Correction correction
+                        && !isCancelledBeforeVersion3(fill)
+                        && book.isRefused(
+                                () -> book.stageChange(
+                                        correction,
+                                        selectDate(fill, correction),
+                                        root.getTradeDate(),
+                                        evaluateExecution(correction.execution())),
+                                false))
+                || book.isRefused(
+                        () -> {
+                            if (arrived instanceof Amendment) {
+                                requireUndoable(root, previous);
+                                counts.keySet().forEach(key -> requireUndoable(root, key.getValue()));
+                            }
+                            counts.forEach((key, count) -> {
+                                Row row = evaluateExecution(key.getValue());
+                                Collections.nCopies(Math.abs(count), count < 0 ? row.negate() : row)
+                                        .forEach(amounts -> book.stageChange(
+                                                amendment, key.getKey(), root.getTradeDate(), amounts));
+                            });
+                        },
+                        true);
+        if (isRefused) {
+            attached.remove(amendment);
+            return false;
+        }
+        List<Execution> seen = seenContents.computeIfAbsent(fill, key -> new ArrayList<>());
+        Stream.of(previous, amendment instanceof Correction correction ? correction.execution() : null)
+                .filter(Objects::nonNull)
+                .forEach(seen::add);
+        return true;
+    }
+
+    private void countContents(
+            Fill fill, Set<LocalDate> dates, int sign, Map<Map.Entry<LocalDate, Execution>, Integer> counts) {
+        for (LocalDate date : dates) {
+            Stream.ofNullable(findContents(fill, date))
+                    .forEach(contents -> counts.merge(Map.entry(date, contents), sign, Integer::sum));
+            Stream.ofNullable(findContents(fill, date.minusDays(1)))
+                    .forEach(contents -> counts.merge(Map.entry(date, contents), -sign, Integer::sum));
+        }
+    }
+
+    private static LocalDate selectDate(Fill fill, Amendment amendment) {
+        return Collections.max(List.of(fill.id().tradeDate(), amendment.id().tradeDate()));
+    }
+
+    /** Returns the attached amendments by depth, and within one depth in the order of their attachment. */
+    private List<Amendment> findMembers(Fill fill) {
+        List<Amendment> members = new ArrayList<>();
+        for (List<Amendment> level = findChildren(attached, List.of(fill.id()));
+                !level.isEmpty();
+                level = findChildren(attached, level.stream().map(Amendment::id).toList())) {
+            members.addAll(level);
+        }
+        return members;
+    }
+
+    private int computeDepth(Amendment amendment) {
+        return Objects.requireNonNull(book.booked.get(amendment.originalId())).booking() instanceof Amendment parent
+                ? computeDepth(parent) + 1
+                : 1;
+    }
+
+    private boolean isCancelledBeforeVersion3(Fill fill) {
+        return findMembers(fill).stream()
+                .anyMatch(member -> member instanceof Cancel && !version3Ids.contains(member.id()));
+    }
+
     private boolean matchesFill(Amendment amendment, Fill fill) {
         Execution contents = findContents(fill);
         return !(amendment instanceof Cancel cancel)
                 || contents == null
-                || Stream.of(contents, fill.execution())
-                        .anyMatch(execution -> List.of(0, execution.accountId()).contains(cancel.accountId())
+                || Stream.concat(
+                                Stream.of(contents, fill.execution()),
+                                seenContents.getOrDefault(fill, List.of()).stream())
+                        .anyMatch(execution -> (cancel.quantity().signum() == 0
+                                        || cancel.quantity()
+                                                        .compareTo(execution
+                                                                .quantity()
+                                                                .abs())
+                                                == 0)
+                                && List.of(0, execution.accountId()).contains(cancel.accountId())
                                 && List.of(0, execution.instrumentId()).contains(cancel.instrumentId()));
     }
 
@@ -138,26 +285,38 @@ final class ChainModel {
         return entry;
     }
 
-    /** Any cancel in the chain yields null; otherwise the last of the deepest corrections counts. */
     private @Nullable Execution findContents(Fill fill) {
-        Execution contents = fill.execution();
-        List<Amendment> level = findChildren(attached, List.of(fill.id()));
-        while (!level.isEmpty()) {
-            if (level.stream().anyMatch(Cancel.class::isInstance)) {
-                return null;
-            }
-            contents = level.stream()
-                    .map(Correction.class::cast)
-                    .reduce(this::selectWinner)
-                    .orElseThrow()
-                    .execution();
-            level = findChildren(attached, level.stream().map(Amendment::id).toList());
+        return findContents(fill, LocalDate.MAX);
+    }
+
+    /** Any cancel yields null; otherwise the last of the deepest corrections counts. Before version 3 only the winner is kept. */
+    private @Nullable Execution findContents(Fill fill, LocalDate date) {
+        if (isCancelledBeforeVersion3(fill)) {
+            return null;
         }
-        return contents;
+        List<Amendment> members = findMembers(fill);
+        Optional<Correction> earlierWinner = members.stream()
+                .filter(member -> !version3Ids.contains(member.id()))
+                .map(Correction.class::cast)
+                .reduce(this::selectWinner);
+        List<Amendment> candidates = Stream.concat(
+                        earlierWinner.stream(), members.stream().filter(member -> version3Ids.contains(member.id())))
+                .filter(member -> !selectDate(fill, member).isAfter(date))
+                .toList();
+        return candidates.stream().anyMatch(Cancel.class::isInstance)
+                ? null
+                : candidates.stream()
+                        .map(Correction.class::cast)
+                        .reduce(this::selectWinner)
+                        .map(Correction::execution)
+                        .orElse(fill.execution());
     }
 
     /** The version that attached {@code later} decides, because an upgrade changes no position. */
     private Correction selectWinner(Correction earlier, Correction later) {
+        if (computeDepth(earlier) != computeDepth(later)) {
+            return computeDepth(later) > computeDepth(earlier) ? later : earlier;
+        }
         int order = version1Ids.contains(later.id()) ? 0 : formatSortKey(later).compareTo(formatSortKey(earlier));
         return (order == 0 ? later.id().compareTo(earlier.id()) : order) > 0 ? later : earlier;
     }

@@ -269,14 +269,17 @@ public final class ReferenceModel {
                 return false;
             }
             book.instruments.put(put.instrument().id(), put.instrument());
-        } else if (command instanceof Genesis genesis && book.isVersion1()) {
-            hasStartedAtVersion1 |= genesis.stateMachineVersion() == 1;
-            if (genesis.stateMachineVersion() > 2) {
+        } else if (command instanceof Genesis genesis) {
+            hasStartedAtVersion1 |= book.isVersion1() && genesis.stateMachineVersion() == 1;
+            if (book.isVersion1() && genesis.stateMachineVersion() > 2) {
                 marks.activateVersion3(endOfDayCuts.values());
             }
-            if (genesis.stateMachineVersion() > 1) {
+            if (book.isVersion1() && genesis.stateMachineVersion() > 1) {
                 book.activateVersion2();
                 activationPosition = position;
+            }
+            if (!book.isAtLeastVersion3() && genesis.stateMachineVersion() >= 3) {
+                book.activateVersion3();
             }
         } else if (command instanceof RestoreMarks fragment && fragment.isLast()) {
             marks.loadVersion(fragment.version());

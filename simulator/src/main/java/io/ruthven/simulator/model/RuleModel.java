@@ -16,9 +16,14 @@ import io.ruthven.protocol.command.Transfer;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Stages the bookings of one command in the {@link Book}, or throws if a rule refuses one. */
 final class RuleModel implements Booking.Visitor, CorporateAction.ActionVisitor {
@@ -51,6 +56,13 @@ final class RuleModel implements Booking.Visitor, CorporateAction.ActionVisitor 
         Row row = new Row(opening.accountId(), opening.instrumentId(), opening.quantity(), opening.cash());
         Book.require(!book.isOpenedAfter(row, LocalDate.MIN)
                 && !book.hasChangeBefore(row, opening.id().tradeDate()));
+        Instrument instrument = book.requireInstrument(opening.instrumentId());
+        Book.require(!book.lockedIds.contains(instrument.id())
+                || book.getRowsAt(book.position).stream()
+                        .noneMatch(other -> other.accountId() == row.accountId()
+                                && book.requireInstrument(other.instrumentId())
+                                        .symbol()
+                                        .equals(formatCashSymbol(instrument))));
         book.stageChange(opening, opening.id().tradeDate().minusDays(1), row);
     }
 
@@ -88,16 +100,31 @@ final class RuleModel implements Booking.Visitor, CorporateAction.ActionVisitor 
             book.requireUndoable(action.instrumentId(), original.position(), originalId.tradeDate());
         }
         if (original.booking() instanceof Expiry expiry && expiry.delivery() != null) {
-            book.requireUndoable(expiry.delivery().instrumentId(), original.position(), originalId.tradeDate());
+            book.requireUndoable(expiry.delivery().instrumentId(), original.position(), findTermsDate(expiry));
         }
+        LocalDate date = reversal.id().tradeDate();
+        Book.require(!(book.isAtLeastVersion3()
+                && original.booking() instanceof Split
+                && date.isAfter(originalId.tradeDate())));
         for (Book.Change change : book.findChanges(originalId)) {
+            if (book.isAtLeastVersion3() && original.booking() instanceof CorporateAction) {
+                Book.require(change.date().isAfter(date) || !book.isOpenedAfter(change.amounts(), date));
+                book.stageUnconverted(
+                        reversal,
+                        Collections.max(List.of(date, change.date())),
+                        change.unitsDate(),
+                        change.amounts().negate());
+                continue;
+            }
             book.requireUndoable(change.amounts().instrumentId(), original.position(), change.unitsDate());
             book.stageChange(reversal, change.unitsDate(), change.amounts().negate());
         }
         commitActions.add(() -> {
             book.reversedIds.add(originalId);
             book.actions.remove(original);
-            book.latestVersion1Actions.values().remove(original);
+            if (!book.isAtLeastVersion3()) {
+                book.latestVersion1Actions.values().remove(original);
+            }
         });
     }
 
@@ -131,12 +158,13 @@ final class RuleModel implements Booking.Visitor, CorporateAction.ActionVisitor 
         Book.require(findExpiries(split).isEmpty()
                 && book.findSplitsAfter(split.instrumentId(), exDate.minusDays(1))
                         .isEmpty());
-        for (Row row : findAffectedRows(split)) {
-            BigDecimal oldQuantity = book.streamChanges(row)
-                    .filter(change -> book.isVersion1() || change.unitsDate().isBefore(exDate))
-                    .map(change -> change.amounts().quantity())
-                    .reduce(BigDecimal.ZERO, BigDecimal::add);
-            book.stageConversion(split, row.accountId(), oldQuantity);
+        for (Row row : book.isAtLeastVersion3() ? book.getRowsOf(split.instrumentId()) : findAffectedRows(split)) {
+            sumByDate(
+                            split,
+                            book.streamChanges(row)
+                                    .filter(change -> book.isVersion1()
+                                            || change.unitsDate().isBefore(exDate)))
+                    .forEach((date, quantity) -> book.stageConversion(split, date, row.accountId(), quantity));
         }
     }
 
@@ -159,6 +187,9 @@ final class RuleModel implements Booking.Visitor, CorporateAction.ActionVisitor 
             });
         } else {
             Book.require(!removed.isEmpty());
+            if (book.isAtLeastVersion3()) {
+                commitActions.add(() -> book.lockedIds.add(instrument.id()));
+            }
         }
         for (Row row : removed) {
             book.stageRemoval(row);
@@ -172,7 +203,7 @@ final class RuleModel implements Booking.Visitor, CorporateAction.ActionVisitor 
 
     /** The workload's cash scales are valid price scales. */
     private int defineCashInstrument(Instrument retired) {
-        String symbol = "CASH." + retired.currency() + "." + retired.getCashScale();
+        String symbol = formatCashSymbol(retired);
         for (int id = Integer.MAX_VALUE; ; id--) {
             Instrument cash = new Instrument(id, symbol, retired.currency(), BigDecimal.ONE, retired.getCashScale(), 0);
             if (!book.retiredIds.contains(id)
@@ -186,13 +217,40 @@ final class RuleModel implements Booking.Visitor, CorporateAction.ActionVisitor 
         book.requireValidPrice(instrumentId, price);
         Book.require(book.findSplitsAfter(instrumentId, expiry.id().tradeDate()).isEmpty());
         for (Row row : findAffectedRows(expiry)) {
-            if (row.quantity().signum() != 0) {
-                stageChange(
-                        expiry,
-                        book.evaluatePurchase(
-                                row.accountId(), instrumentId, row.quantity().multiply(quantityPerUnit), price));
-            }
+            sumByDate(expiry, book.streamChanges(row)).forEach((date, quantity) -> {
+                Row purchase =
+                        book.evaluatePurchase(row.accountId(), instrumentId, quantity.multiply(quantityPerUnit), price);
+                if (instrumentId == expiry.instrumentId()) {
+                    book.stageUnconverted(expiry, date, findTermsDate(expiry), purchase);
+                } else {
+                    book.stageChange(expiry, date, findTermsDate(expiry), purchase);
+                }
+            });
         }
+    }
+
+    /** Returns the non-zero quantities by the date under which {@code action} changes them. */
+    private Map<LocalDate, BigDecimal> sumByDate(CorporateAction action, Stream<Book.Change> changes) {
+        LocalDate date = action.id().tradeDate();
+        Map<LocalDate, BigDecimal> sums = new TreeMap<>();
+        changes.forEach(change -> sums.merge(
+                book.isAtLeastVersion3() && change.date().isAfter(date) ? change.date() : date,
+                change.amounts().quantity(),
+                BigDecimal::add));
+        sums.values().removeIf(quantity -> quantity.signum() == 0);
+        return sums;
+    }
+
+    private LocalDate findTermsDate(Expiry expiry) {
+        return Stream.concat(
+                        Stream.of(expiry), book.isAtLeastVersion3() ? findExpiries(expiry).stream() : Stream.empty())
+                .map(other -> other.id().tradeDate())
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    private static String formatCashSymbol(Instrument retired) {
+        return "CASH." + retired.currency() + "." + retired.getCashScale();
     }
 
     private List<Row> findAffectedRows(CorporateAction action) {

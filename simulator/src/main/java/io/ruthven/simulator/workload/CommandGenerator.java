@@ -124,6 +124,19 @@ public final class CommandGenerator {
         return command;
     }
 
+    /** Returns an amendment of any nearby date, or a cancel that states a quantity. Only version 3 books these correctly. */
+    public Command createIrregularAmendment() {
+        Trade original = trades.isEmpty() ? createFill() : drawRecent(trades);
+        FillId id = createId(original.id().source(), tradeDate.plusDays(random.nextInt(-1, 3)));
+        Execution stated = drawRecent(trades) instanceof Correction correction
+                ? correction.execution()
+                : original instanceof Fill fill ? fill.execution() : createExecution();
+        return recordTrade(
+                random.nextInt(4) == 0
+                        ? new Cancel(id, original.id(), stated.accountId(), 0, false, stated.quantity())
+                        : new Correction(id, original.id(), createExecution()));
+    }
+
     /** Returns fills whose IDs the index can keep as ranges. Some counters are skipped, and may be issued later. */
     List<Fill> createCounterBurst() {
         List<Fill> fills = new ArrayList<>();

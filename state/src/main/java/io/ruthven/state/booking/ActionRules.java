@@ -1,17 +1,26 @@
 package io.ruthven.state.booking;
 
+import static io.ruthven.state.booking.RejectionException.rejectIf;
+
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.InstrumentBooking;
+import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.position.Balance;
 import io.ruthven.state.position.DatedRows;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -80,14 +89,23 @@ final class ActionRules {
     }
 
     /** Rejects the reversal of the action at {@code position} if a later action has used its result. */
-    void checkReversal(CorporateAction action, long position) {
+    void checkReversal(Reversal reversal, CorporateAction action, long position) {
+        // The dates in between would keep the new units, although no later booking of theirs would be converted.
+        rejectIf(
+                context.isAtLeastVersion3()
+                        && action instanceof Split
+                        && reversal.id().getEpochDay() > action.id().getEpochDay(),
+                Reason.NOT_REVERSIBLE);
         // Retiring an instrument discards the later actions that would forbid the reversal.
         context.requireInstrument(action.instrumentId());
         context.rejectIfSuperseded(action.instrumentId(), position, action.id().getEpochDay());
-        Expiry.Delivery delivery = action instanceof Expiry expiry ? expiry.delivery() : null;
-        if (delivery != null) {
+        if (action instanceof Expiry expiry && expiry.delivery() != null) {
             context.rejectIfSuperseded(
-                    delivery.instrumentId(), position, action.id().getEpochDay());
+                    expiry.delivery().instrumentId(),
+                    position,
+                    context.isAtLeastVersion3()
+                            ? context.getActions().getTermsEpochDay(expiry)
+                            : expiry.id().getEpochDay());
         }
     }
 
@@ -132,6 +150,39 @@ final class ActionRules {
         }
     }
 
+    /** Registers the splits and opening positions of version 1 that version 2 does not know, if their dates are open. */
+    void importVersion1Bookings() {
+        long lastPosition = context.catalogs().getLog().getActivationPosition() - 1;
+        new OpenHistory(context, context.catalogs().copyWithoutClients(), context.getPosition() - 1)
+                .readBackOfficeEntries(lastPosition, entry -> {
+                    if (entry.continuation()
+                            || !(entry.command() instanceof InstrumentBooking booking)
+                            || !context.catalogs().getReference().hasInstrument(booking.instrumentId())
+                            || Transaction.findReversalPosition(context, booking.id()) != null) {
+                        return;
+                    }
+                    if (booking instanceof OpeningPosition opening) {
+                        importOpening(opening);
+                    } else if (booking instanceof Split split
+                            && context.getActions().getSplits(split.instrumentId()).stream()
+                                    .noneMatch(known -> known.position() == entry.position())) {
+                        registerAction(split, entry.position());
+                    }
+                });
+    }
+
+    /** Version 1 dates an opening position the day before. A row with an even earlier date has nothing left to protect. */
+    private void importOpening(OpeningPosition opening) {
+        int epochDay = opening.id().getEpochDay();
+        Balance balance = context.book().findBalance(opening.accountId(), opening.instrumentId());
+        if (balance != null && balance.firstTradeDate() == epochDay - 1) {
+            RowChange noChange =
+                    new RowChange(opening.accountId(), opening.instrumentId(), BigDecimal.ZERO, BigDecimal.ZERO);
+            context.book().addDelta(context.convertToDelta(noChange, opening));
+            context.book().raiseOpeningDate(opening.instrumentId(), epochDay);
+        }
+    }
+
     /** Captures the state, so that any thread may apply the result to the rows of the booking's instrument. */
     private Function<List<DatedRows>, BulkChanges> createPlanner(BackOfficeBooking booking, long position) {
         Catalogs catalogs = context.catalogs().copyWithoutClients();
@@ -142,7 +193,20 @@ final class ActionRules {
         BookedAction<?> reversed = booking instanceof Reversal reversal ? findAction(reversal.originalId()) : null;
         return rows -> {
             BulkChanges changes = new BulkChanges(booking);
-            if (reversed != null) {
+            if (reversed != null && catalogs.getLog().getVersion() >= 3) {
+                history.readDatedChanges(reversed, dated -> {
+                    RowChange negation = dated.change().negate();
+                    Instrument instrument = CorporateActionPlan.requireInstrument(catalogs, negation.instrumentId());
+                    if (dated.getEpochDay() > booking.id().getEpochDay()) {
+                        changes.addLaterChange(
+                                new DatedChange(dated.booking(), dated.unitsEpochDay(), position, negation),
+                                instrument);
+                    } else {
+                        changes.setUnitsEpochDay(dated.unitsEpochDay());
+                        changes.addChange(negation, instrument);
+                    }
+                });
+            } else if (reversed != null) {
                 history.readChanges(
                         reversed,
                         change -> changes.addChange(

@@ -108,6 +108,10 @@ record BookingContext(
         return catalogs.getLog().getVersion() == 1;
     }
 
+    boolean isAtLeastVersion3() {
+        return catalogs.getLog().getVersion() >= 3;
+    }
+
     long getPosition() {
         return catalogs.getLog().getPosition();
     }

@@ -7,7 +7,9 @@ import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.RowChange;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +22,30 @@ final class BulkChanges {
     private final EncodedChanges changes = new EncodedChanges();
     private final Map<Integer, DeltaSet> deltasByInstrument = new LinkedHashMap<>();
     private final RowRemovals removals = new RowRemovals();
+    private final List<DatedChange> laterChanges = new ArrayList<>();
+    private final List<DatedChange> deliveries = new ArrayList<>();
+    private int unitsEpochDay;
     private @Nullable Instrument generatedInstrument;
 
     BulkChanges(BackOfficeBooking booking) {
         this.booking = booking;
+        this.unitsEpochDay = booking.id().getEpochDay();
+    }
+
+    /** Sets the units of {@link #addChange}, which are otherwise those of the booking's trade date. */
+    void setUnitsEpochDay(int epochDay) {
+        unitsEpochDay = epochDay;
+    }
+
+    /** Adds a change under the later trade date of another booking, or throws {@link RejectionException}. */
+    void addLaterChange(DatedChange dated, Instrument instrument) {
+        Delta.of(dated.change(), instrument.getUnits(), dated.getEpochDay());
+        laterChanges.add(dated);
+    }
+
+    /** Makes the commit convert an added delivery by the splits after its units, and check its row's opening position. */
+    void addDelivery(DatedChange dated) {
+        deliveries.add(dated);
     }
 
     /** Adds a change and returns it in the units of {@code instrument}, or throws {@link RejectionException}. */
@@ -52,11 +74,17 @@ final class BulkChanges {
 
     /** Applies and records the changes, or throws {@link RejectionException} before it has changed anything. */
     void commit(BookingContext context, Result result, String principal) {
+        StagedChanges continuations = stageContinuations(context);
         for (DeltaSet deltas : deltasByInstrument.values()) {
             if (context.book().hasRows(deltas.getInstrumentId())) {
                 checkOpenings(context, deltas);
                 context.book().checkSetOverflow(deltas);
             }
+        }
+        if (!continuations.getDeltas().isEmpty()) {
+            List<Delta> allDeltas = new ArrayList<>(continuations.getDeltas());
+            deltasByInstrument.values().forEach(deltas -> allDeltas.addAll(deltas.toList()));
+            context.book().checkOverflow(allDeltas);
         }
         if (generatedInstrument != null) {
             context.defineInstrument(generatedInstrument);
@@ -64,8 +92,21 @@ final class BulkChanges {
         }
         deltasByInstrument.values().forEach(context.book()::addDeltas);
         removals.flushTo(context.positions());
+        context.recorder().recordAnnotation(booking, changes, unitsEpochDay, 0);
         context.recorder().recordBooking(booking, result, principal, changes);
         context.countEntry(booking, false);
+        continuations.commitChecked(result, principal);
+    }
+
+    private StagedChanges stageContinuations(BookingContext context) {
+        StagedChanges continuations = new StagedChanges(context);
+        laterChanges.forEach(continuations::addActionChange);
+        for (DatedChange delivery : deliveries) {
+            RowChange change = delivery.change();
+            context.rejectIfOpenedAfter(change.accountId(), change.instrumentId(), delivery.getEpochDay());
+            continuations.applySplits(delivery.booking(), change, delivery.unitsEpochDay());
+        }
+        return continuations;
     }
 
     /** An action has seen the dates of its own instrument's rows, but not those of the rows that it delivers to. */

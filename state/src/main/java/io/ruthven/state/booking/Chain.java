@@ -9,7 +9,10 @@ import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +20,47 @@ import org.jspecify.annotations.Nullable;
  * maximum), so the outcome does not depend on arrival order.
  */
 final class Chain {
-    /** The state that a revision stores. {@code winner} is the deepest and then latest correction, if any. */
+    /** Keeps a state within one history record. */
+    private static final int MAX_WAITING_ID_COUNT = 8;
+
+    /**
+     * The state that a revision stores. The two lists are empty before version 3.
+     *
+     * @param winner the deepest and then latest correction, if any
+     * @param steps those of the {@link ChainTimeline}
+     * @param waitingIds the amendments of the chain that are named by a pending cancel which does not match yet
+     */
     record State(
-            boolean cancelled, int winnerDepth, @Nullable Correction winner) {
+            boolean cancelled,
+            int winnerDepth,
+            @Nullable Correction winner,
+            List<ChainTimeline.Step> steps,
+            List<FillId> waitingIds) {
         static final State UNAMENDED = new State(false, 0, null);
         static final State CANCELLED = new State(true, 0, null);
 
+        /** Takes the place of the first field of versions 1 and 2, which is 0 or 1. */
+        private static final int TIMELINE_TAG = 2;
+
+        State(boolean cancelled, int winnerDepth, @Nullable Correction winner) {
+            this(cancelled, winnerDepth, winner, List.of(), List.of());
+        }
+
+        /** Requires at least one step. */
+        static State ofSteps(List<ChainTimeline.Step> steps, List<FillId> waitingIds) {
+            ChainTimeline.Step last = steps.get(steps.size() - 1);
+            return last.amendment() instanceof Correction correction
+                    ? new State(false, last.depth(), correction, steps, waitingIds)
+                    : new State(true, 0, null, steps, waitingIds);
+        }
+
         void encode(ByteWriter writer) {
+            if (!steps.isEmpty()) {
+                writer.writeByte(TIMELINE_TAG)
+                        .writeList(steps, ChainTimeline.Step::encode)
+                        .writeList(waitingIds, FillId::encode);
+                return;
+            }
             writer.writeBoolean(cancelled).writeVarLong(winnerDepth);
             if (winner != null) {
                 winner.encodeBody(writer);
@@ -31,10 +68,13 @@ final class Chain {
         }
 
         static State decode(ByteReader reader) {
-            boolean cancelled = reader.readBoolean();
+            int tag = reader.readUnsignedByte();
+            if (tag == TIMELINE_TAG) {
+                return ofSteps(reader.readList(ChainTimeline.Step::decode), reader.readList(FillId::decode));
+            }
             int depth = reader.readVarInt(Integer.MAX_VALUE);
             return new State(
-                    cancelled, depth, depth == 0 ? null : (Correction) CommandType.CORRECTION.decodeBody(reader));
+                    tag == 1, depth, depth == 0 ? null : (Correction) CommandType.CORRECTION.decodeBody(reader));
         }
     }
 
@@ -43,6 +83,9 @@ final class Chain {
     private final int storedRevision;
     private final State storedState;
     private State state;
+
+    /** From version 3 on, the contents that a cancel may state besides the fill's own: those that this transaction has seen. */
+    private final List<Execution> seenContents = new ArrayList<>();
 
     Chain(Fill root, long rootPosition, int storedRevision, State storedState) {
         this.root = root;
@@ -75,15 +118,59 @@ final class Chain {
         return root.id().getEpochDay();
     }
 
-    /** Returns false for a cancel whose account or instrument is neither that first reported nor the current one. */
+    /** Returns false for a cancel whose account, instrument or quantity is neither that first reported nor the current one. */
     boolean acceptsAmendment(Amendment amendment) {
         Execution contents = getContents();
         return !(amendment instanceof Cancel cancel)
                 || contents == null
                 || cancel.matchesExecution(contents)
-                || cancel.matchesExecution(root.execution());
+                || cancel.matchesExecution(root.execution())
+                || seenContents.stream().anyMatch(cancel::matchesExecution);
     }
 
+    /** Returns null if the fill was cancelled before version 3, which did not store the date of that. */
+    @Nullable
+    ChainTimeline getTimeline() {
+        Correction winner = state.winner();
+        if (!state.steps().isEmpty()) {
+            return new ChainTimeline(root, state.steps());
+        }
+        return state.cancelled()
+                ? null
+                : new ChainTimeline(
+                        root,
+                        winner == null ? List.of() : List.of(new ChainTimeline.Step(winner, state.winnerDepth())));
+    }
+
+    /** Adopts {@code timeline}, which is the current one with {@code amendment}. */
+    void setTimeline(ChainTimeline timeline, Amendment amendment) {
+        if (seenContents.isEmpty() && getContents() != null) {
+            seenContents.add(getContents());
+        }
+        if (amendment instanceof Correction correction) {
+            seenContents.add(correction.execution());
+        }
+        state = State.ofSteps(timeline.steps(), state.waitingIds());
+    }
+
+    /** Returns the members that a pending cancel may name although they are attached. */
+    List<FillId> getWaitingIds() {
+        return Stream.concat(Stream.of(root.id()), state.waitingIds().stream()).toList();
+    }
+
+    /** Replaces the result of {@link #getWaitingIds}. Beyond the limit, a cancel is not tried again. */
+    void setWaitingIds(Stream<FillId> ids) {
+        if (!state.steps().isEmpty()) {
+            state = State.ofSteps(
+                    state.steps(),
+                    ids.filter(id -> !id.equals(root.id()))
+                            .distinct()
+                            .limit(MAX_WAITING_ID_COUNT)
+                            .toList());
+        }
+    }
+
+    /** Applies the rules of versions 1 and 2. */
     void addAmendment(Amendment amendment, int depth, Comparator<Correction> siblingOrder) {
         if (!(amendment instanceof Correction correction)) {
             state = State.CANCELLED;

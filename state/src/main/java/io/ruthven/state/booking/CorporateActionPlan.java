@@ -3,6 +3,7 @@ package io.ruthven.state.booking;
 import static io.ruthven.state.booking.RejectionException.rejectIf;
 
 import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Instrument;
@@ -22,7 +23,7 @@ import io.ruthven.state.position.RowDates;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -86,16 +87,27 @@ final class CorporateActionPlan implements CorporateAction.ActionVisitor {
             rejectIf(delivery.price().scale() > delivered.priceScale(), Reason.EXCESS_DECIMALS);
             rejectIfSplitAfter(delivered, expiry.id().getEpochDay());
         }
-        changeRows(Reason.EXCESS_DECIMALS, row -> settleRow(row, expiry));
+        int unitsEpochDay = isAtLeastVersion3()
+                ? actions.getTermsEpochDay(expiry)
+                : expiry.id().getEpochDay();
+        changes.setUnitsEpochDay(unitsEpochDay);
+        LaterQuantities later =
+                isAtLeastVersion3() ? history.findLaterQuantities(expiry, findLastEpochDay()) : new LaterQuantities();
+        changeRows(Reason.EXCESS_DECIMALS, row -> {
+            if (!isOpenedAfterAction(row)) {
+                changeQuantities(
+                        row,
+                        later,
+                        (booking, quantity) -> settleQuantity(row, booking, quantity, expiry, unitsEpochDay));
+            }
+        });
     }
 
-    private void settleRow(Row row, Expiry expiry) {
-        if (row.quantity() == 0) {
-            return;
-        }
-        BigDecimal quantity = getQuantity(row);
+    private void settleQuantity(Row row, Booking booking, BigDecimal quantity, Expiry expiry, int unitsEpochDay) {
         addRowChange(
                 row,
+                booking,
+                unitsEpochDay,
                 RowChange.ofPurchase(
                         row.accountId(),
                         instrument.id(),
@@ -105,14 +117,25 @@ final class CorporateActionPlan implements CorporateAction.ActionVisitor {
         Expiry.Delivery delivery = expiry.delivery();
         if (delivery != null) {
             Instrument delivered = requireInstrument(catalogs, delivery.instrumentId());
-            changes.addChange(
+            DatedChange purchase = new DatedChange(
+                    booking,
+                    unitsEpochDay,
+                    position,
                     RowChange.ofPurchase(
                             row.accountId(),
                             delivered.id(),
                             quantity.multiply(delivery.quantity()),
                             delivery.price(),
-                            delivered.multiplier()),
-                    delivered);
+                            delivered.multiplier()));
+            if (isLater(booking)) {
+                changes.addLaterChange(purchase, delivered);
+            } else {
+                changes.addChange(purchase.change(), delivered);
+            }
+            if (isLater(booking)
+                    || !actions.getSplitsAfter(delivered.id(), unitsEpochDay).isEmpty()) {
+                changes.addDelivery(purchase);
+            }
         }
     }
 
@@ -121,30 +144,51 @@ final class CorporateActionPlan implements CorporateAction.ActionVisitor {
         int exEpochDay = split.id().getEpochDay();
         RejectionException.rejectIfAny(actions.getExpiries(instrument.id()), Reason.ALREADY_EXPIRED);
         rejectIfSplitAfter(instrument, exEpochDay - 1);
-        int lastEpochDay = rowsByShard.stream()
-                .flatMapToInt(rows -> IntStream.range(0, rows.getRowCount()).map(rows::getLastTradeDate))
-                .max()
-                .orElse(-1);
-        Map<Integer, BigDecimal> newUnits =
-                isVersion1() || lastEpochDay < exEpochDay ? Map.of() : history.sumNewUnits(split, lastEpochDay);
+        int lastEpochDay = findLastEpochDay();
+        LaterQuantities later;
+        if (isAtLeastVersion3()) {
+            later = history.findLaterQuantities(split, lastEpochDay);
+        } else {
+            later = isVersion1() || lastEpochDay < exEpochDay
+                    ? new LaterQuantities()
+                    : history.sumNewUnits(split, lastEpochDay);
+        }
         changeRows(Reason.INEXACT_SPLIT, row -> {
-            BigDecimal quantity = getQuantity(row).subtract(newUnits.getOrDefault(row.accountId(), BigDecimal.ZERO));
-            BigDecimal converted = split.convertQuantity(quantity, instrument.quantityScale());
-            if (converted == null) {
-                throw new RejectionException(Reason.EXCESS_DECIMALS, 0);
-            }
-            if (quantity.signum() != 0) {
-                addRowChange(
-                        row,
-                        new RowChange(row.accountId(), instrument.id(), converted.subtract(quantity), BigDecimal.ZERO));
+            if (isAtLeastVersion3() || !isOpenedAfterAction(row)) {
+                changeQuantities(row, later, (booking, quantity) -> convertQuantity(row, booking, quantity, split));
             }
         });
+    }
+
+    private void convertQuantity(Row row, Booking booking, BigDecimal quantity, Split split) {
+        BigDecimal converted = split.convertQuantity(quantity, instrument.quantityScale());
+        if (converted == null) {
+            throw new RejectionException(Reason.EXCESS_DECIMALS, 0);
+        }
+        addRowChange(
+                row,
+                booking,
+                split.id().getEpochDay() - 1,
+                new RowChange(row.accountId(), instrument.id(), converted.subtract(quantity), BigDecimal.ZERO));
+    }
+
+    /** Passes each non-zero quantity that the action changes to {@code planner}, with a booking of its trade date. */
+    private void changeQuantities(Row row, LaterQuantities later, BiConsumer<Booking, BigDecimal> planner) {
+        BigDecimal quantity = getQuantity(row).subtract(later.getTotal(row.accountId()));
+        if (quantity.signum() != 0) {
+            planner.accept(action, quantity);
+        }
+        for (LaterQuantities.Part part : later.getParts(row.accountId())) {
+            if (part.quantity().signum() != 0) {
+                planner.accept(part.booking(), part.quantity());
+            }
+        }
     }
 
     @Override
     public void visitRetirement(Retirement retirement) {
         ClosedDates closedDates = catalogs.getClosedDates();
-        Instrument cashInstrument = findCashInstrument();
+        Instrument cashInstrument = findCashInstrument(catalogs, instrument);
         rejectIf(cashInstrument.id() == instrument.id(), Reason.NOT_RETIRABLE);
         if (retirement.removesInstrument()) {
             List<BookedAction<Expiry>> expiries = actions.getExpiries(instrument.id());
@@ -178,7 +222,7 @@ final class CorporateActionPlan implements CorporateAction.ActionVisitor {
     }
 
     /** Returns the cash instrument with the highest ID that either is free or already has that definition. */
-    private Instrument findCashInstrument() {
+    static Instrument findCashInstrument(Catalogs catalogs, Instrument instrument) {
         int cashScale = instrument.getCashScale();
         int priceScale = Math.min(cashScale, Decimals.MAX_SCALE);
         String symbol = "CASH." + instrument.currency() + "." + cashScale;
@@ -193,15 +237,13 @@ final class CorporateActionPlan implements CorporateAction.ActionVisitor {
     }
 
     /**
-     * Runs {@code rowPlanner} for each row whose opening position does not already include the action. Excess decimals in
+     * Runs {@code rowPlanner} for each row. Excess decimals in
      * any row take precedence over an overflow in an earlier one.
      */
     private void changeRows(Reason inexactReason, Consumer<Row> rowPlanner) {
         mergeRows(row -> {
             try {
-                if (!RowDates.opensAfter(row.firstTradeDate(), action.id().getEpochDay())) {
-                    rowPlanner.accept(row);
-                }
+                rowPlanner.accept(row);
             } catch (RejectionException e) {
                 if (e.getResult().reason() == Reason.OVERFLOW) {
                     hasOverflow = true;
@@ -217,7 +259,12 @@ final class CorporateActionPlan implements CorporateAction.ActionVisitor {
         rejectIf(hasOverflow, Reason.OVERFLOW);
     }
 
-    private void addRowChange(Row row, RowChange change) {
+    /** {@code unitsEpochDay} applies only if {@code booking} has a later date than the action. */
+    private void addRowChange(Row row, Booking booking, int unitsEpochDay, RowChange change) {
+        if (isLater(booking)) {
+            changes.addLaterChange(new DatedChange(booking, unitsEpochDay, position, change), instrument);
+            return;
+        }
         new RowTotal(row.quantity(), row.cash())
                 .addDelta(changes.addChange(change, instrument))
                 .rejectIfOutOfRange();
@@ -262,6 +309,26 @@ final class CorporateActionPlan implements CorporateAction.ActionVisitor {
 
     private BigDecimal getQuantity(Row row) {
         return BigDecimal.valueOf(row.quantity(), instrument.quantityScale());
+    }
+
+    private int findLastEpochDay() {
+        return rowsByShard.stream()
+                .flatMapToInt(rows -> IntStream.range(0, rows.getRowCount()).map(rows::getLastTradeDate))
+                .max()
+                .orElse(-1);
+    }
+
+    /** Such a row's opening position already includes the action. */
+    private boolean isOpenedAfterAction(Row row) {
+        return RowDates.opensAfter(row.firstTradeDate(), action.id().getEpochDay());
+    }
+
+    private boolean isLater(Booking booking) {
+        return booking.id().getEpochDay() > action.id().getEpochDay();
+    }
+
+    private boolean isAtLeastVersion3() {
+        return catalogs.getLog().getVersion() >= 3;
     }
 
     private boolean isVersion1() {

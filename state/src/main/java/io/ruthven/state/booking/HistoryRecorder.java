@@ -4,6 +4,7 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Fill;
@@ -127,6 +128,19 @@ public final class HistoryRecorder {
         }
     }
 
+    /** Precedes the entries of {@code changes}, unless their booking's trade date tells all. */
+    void recordAnnotation(Booking booking, EncodedChanges changes, int unitsEpochDay, long actionPosition) {
+        int epochDay = booking.id().getEpochDay();
+        if (log.getVersion() >= 3
+                && changes.getChunkCount() > 0
+                && (unitsEpochDay != epochDay || actionPosition != 0)) {
+            record.clear();
+            new EntryAnnotation(changes.getChunkCount(), unitsEpochDay, actionPosition)
+                    .encode(RecordKind.CHAIN.writeTag(record));
+            appendRecord(epochDay, 0);
+        }
+    }
+
     /** Records chain state under the key ({@code id}, {@code revision}), which no booking's key can equal. */
     void recordChain(FillId id, int revision, Consumer<ByteWriter> encoder) {
         recentFills.evictFill(hashWrittenKey(writeBookingKey(id)));
@@ -221,8 +235,10 @@ public final class HistoryRecorder {
         return record.writeVarLong(revision).getLength();
     }
 
+    /** Omits a cancel's quantity, which readers of release 0.2.0 cannot decode. */
     private void writeEntryHead(Command command, Result result, String principal) {
-        HistoryEntry.writeHead(record, log.getTimestampMicros(), truncatePrincipal(principal), command, result);
+        Command recorded = command instanceof Cancel cancel ? cancel.downgradeTo(2) : command;
+        HistoryEntry.writeHead(record, log.getTimestampMicros(), truncatePrincipal(principal), recorded, result);
     }
 
     private static String truncatePrincipal(String principal) {

@@ -144,6 +144,11 @@ public final class Ledger {
         actions.importVersion1Actions();
     }
 
+    /** Follows {@link #activateVersion2}, directly or in a later upgrade. */
+    public void activateVersion3() {
+        actions.importVersion1Bookings();
+    }
+
     /** Locks every instrument whose rows version 2 may have retired, because its checkpoints do not list them. */
     public void lockVersion2Units() {
         if (version2Units.mayHaveRetiredRows()) {

@@ -7,6 +7,7 @@ import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CorporateAction;
+import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
@@ -22,7 +23,6 @@ import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.HistorySegment;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,11 +34,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Reads the recorded changes of open trade dates, up to one position, on any thread. All replicas have these records. */
 final class OpenHistory {
     /** Later commands wait for a scan, so its length has a limit. */
     private static final long MAX_SCANNED_POSITION_COUNT = 10_000_000;
+
+    /** Inclusive log positions. */
+    private record Range(long first, long last) {}
 
     private final FillHistory history;
     private final Catalogs catalogs;
@@ -65,21 +70,21 @@ final class OpenHistory {
     }
 
     /**
-     * Returns for each account the quantity that is already in the new units, although {@code split} is not booked yet.
+     * Under version 2, returns the quantities that are already in the new units, although {@code split} is not booked yet.
      * No row of the instrument has a booking after {@code lastEpochDay}.
      */
-    Map<Integer, BigDecimal> sumNewUnits(Split split, int lastEpochDay) {
+    LaterQuantities sumNewUnits(Split split, int lastEpochDay) {
         int exEpochDay = split.id().getEpochDay();
         long firstPosition = firstPositions.subMap(exEpochDay, true, lastEpochDay, true).values().stream()
                 .reduce(lastPosition, Math::min);
         UnitDates unitDates = new UnitDates();
-        Map<Integer, BigDecimal> quantities = new HashMap<>();
+        LaterQuantities quantities = new LaterQuantities();
         readEntries(firstPosition, lastPosition, split.instrumentId(), (booking, changes) -> {
             unitDates.addBooking(booking);
             for (RowChange change : changes) {
                 if (change.instrumentId() == split.instrumentId()
                         && unitDates.findEpochDay(booking.id()) >= exEpochDay) {
-                    quantities.merge(change.accountId(), change.quantity(), BigDecimal::add);
+                    quantities.excludeChange(new DatedChange(booking, exEpochDay, 0, change));
                 }
             }
         });
@@ -94,30 +99,121 @@ final class OpenHistory {
 
     /** Passes the back-office entries of open dates, up to {@code maxPosition}, to {@code consumer}. */
     void readBackOfficeEntries(long maxPosition, Consumer<HistoryEntry> consumer) {
-        long end = 0;
-        for (SourceStatistics source : sources.stream()
-                .filter(source -> source.source() == FillId.BACK_OFFICE_SOURCE)
-                .sorted(Comparator.comparingLong(SourceStatistics::firstPosition))
-                .toList()) {
-            scanEntries(
-                    Math.max(end + 1, source.firstPosition()),
-                    Math.min(maxPosition, source.lastPosition()),
-                    0,
-                    consumer);
-            end = Math.max(end, source.lastPosition());
+        for (Range range : mergeRanges(streamRanges(source -> source.source() == FillId.BACK_OFFICE_SOURCE))) {
+            scanEntries(range.first(), Math.min(maxPosition, range.last()), 0, consumer);
         }
+    }
+
+    /** Does {@link #readChanges} under version 3. It has no limit, because nothing else undoes a wrong split. */
+    void readDatedChanges(BookedAction<?> booked, Consumer<DatedChange> consumer) {
+        scanChanges(
+                List.of(new Range(booked.position(), booked.lastPosition())),
+                DatedChangeReader.ALL_INSTRUMENTS,
+                dated -> {
+                    if (dated.actionPosition() == 0
+                            ? dated.booking().id().equals(booked.action().id())
+                            : dated.actionPosition() == booked.position()) {
+                        consumer.accept(dated);
+                    }
+                });
+    }
+
+    /** Under version 3, finds the changes that are in the new units or dated after the ex-date. See {@link #sumNewUnits}. */
+    LaterQuantities findLaterQuantities(Split split, int lastEpochDay) {
+        int exEpochDay = split.id().getEpochDay();
+        List<Range> dateRanges = findDateRanges(exEpochDay, lastEpochDay);
+        // Before version 3, an amendment's changes could have an earlier trade date than their units.
+        long firstPosition =
+                firstPositions.tailMap(exEpochDay, true).values().stream().reduce(Long.MAX_VALUE, Math::min);
+        List<Range> extendedRanges = mergeRanges(Stream.concat(
+                dateRanges.stream(),
+                Stream.of(new Range(firstPosition, catalogs.getLog().getVersion3Position()))));
+        LaterQuantities later = new LaterQuantities();
+        scanChanges(
+                isWithinLimit(extendedRanges) ? extendedRanges : requireWithinLimit(dateRanges),
+                split.instrumentId(),
+                dated -> {
+                    if (dated.unitsEpochDay() >= exEpochDay) {
+                        later.excludeChange(dated);
+                    } else if (dated.getEpochDay() > exEpochDay) {
+                        later.deferChange(dated);
+                    }
+                });
+        return later;
+    }
+
+    /** Under version 3, finds the changes that are dated after {@code expiry}, and at most {@code lastEpochDay}. */
+    LaterQuantities findLaterQuantities(Expiry expiry, int lastEpochDay) {
+        int epochDay = expiry.id().getEpochDay();
+        LaterQuantities later = new LaterQuantities();
+        scanChanges(requireWithinLimit(findDateRanges(epochDay + 1, lastEpochDay)), expiry.instrumentId(), dated -> {
+            if (dated.getEpochDay() > epochDay) {
+                later.deferChange(dated);
+            }
+        });
+        return later;
+    }
+
+    private List<Range> findDateRanges(int firstEpochDay, int lastEpochDay) {
+        return mergeRanges(streamRanges(source -> source.tradeDate().toEpochDay() >= firstEpochDay
+                && source.tradeDate().toEpochDay() <= lastEpochDay));
+    }
+
+    private Stream<Range> streamRanges(Predicate<SourceStatistics> filter) {
+        return sources.stream().filter(filter).map(source -> new Range(source.firstPosition(), source.lastPosition()));
+    }
+
+    private static List<Range> mergeRanges(Stream<Range> ranges) {
+        List<Range> merged = new ArrayList<>();
+        for (Range range : ranges.filter(range -> range.first() <= range.last())
+                .sorted(Comparator.comparingLong(Range::first))
+                .toList()) {
+            boolean overlaps = !merged.isEmpty()
+                    && range.first() <= merged.get(merged.size() - 1).last();
+            Range previous = overlaps ? merged.remove(merged.size() - 1) : range;
+            merged.add(new Range(previous.first(), Math.max(previous.last(), range.last())));
+        }
+        return merged;
+    }
+
+    private List<Range> requireWithinLimit(List<Range> ranges) {
+        rejectIf(!isWithinLimit(ranges), Reason.SPLIT_TOO_LATE);
+        return ranges;
+    }
+
+    private boolean isWithinLimit(List<Range> ranges) {
+        return ranges.stream()
+                        .flatMap(range -> selectOpenRanges(range).stream())
+                        .mapToLong(range -> range.last() - range.first() + 1)
+                        .sum()
+                <= MAX_SCANNED_POSITION_COUNT;
+    }
+
+    /** Includes closed dates. An amendment shares a segment with its chain's state, which has the fill's open date. */
+    private void scanChanges(List<Range> ranges, int instrumentId, Consumer<DatedChange> consumer) {
+        DatedChangeReader reader = new DatedChangeReader(instrumentId, consumer);
+        ranges.forEach(range -> scanRecords(range, reader));
+        reader.finishPosition();
     }
 
     private void scanEntries(long first, long last, int instrumentId, Consumer<HistoryEntry> consumer) {
         ByteReader value = new ByteReader(new byte[0]);
-        for (HistoryCursor cursor : openCursors(first, last)) {
-            for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-                value.wrap(record.getBuffer(), record.getValueOffset(), record.getValueLength());
-                boolean isNeeded =
-                        !catalogs.getClosedDates().isClosed(record.getTradeDate()) && !isOtherFill(value, instrumentId);
-                HistoryEntry entry = isNeeded ? HistoryRecorder.decodeEntry(record) : null;
-                if (entry != null && entry.result().status() == Status.APPLIED && entry.command() instanceof Booking) {
-                    consumer.accept(entry);
+        scanRecords(new Range(first, last), record -> {
+            value.wrap(record.getBuffer(), record.getValueOffset(), record.getValueLength());
+            boolean isNeeded = !catalogs.getClosedDates().isClosed(record.getTradeDate())
+                    && (RecordKind.readTag(value) != RecordKind.FILL || !isOtherFill(value, instrumentId));
+            HistoryEntry entry = isNeeded ? HistoryRecorder.decodeEntry(record) : null;
+            if (entry != null && entry.result().status() == Status.APPLIED && entry.command() instanceof Booking) {
+                consumer.accept(entry);
+            }
+        });
+    }
+
+    private void scanRecords(Range range, Consumer<HistoryRecord> consumer) {
+        for (Range openRange : selectOpenRanges(range)) {
+            for (HistoryCursor cursor : history.openParallelCursors(openRange.first(), openRange.last())) {
+                for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+                    consumer.accept(record);
                 }
             }
         }
@@ -135,28 +231,26 @@ final class OpenHistory {
     }
 
     /** Skips the segments that have only closed dates, which a replica may lack. */
-    private List<HistoryCursor> openCursors(long first, long last) {
-        List<HistoryCursor> cursors = new ArrayList<>();
+    private List<Range> selectOpenRanges(Range range) {
+        List<Range> ranges = new ArrayList<>();
         for (HistorySegment segment :
                 catalogs.getCheckpoints().getOpenSegments(catalogs.getClosedDates(), lastPosition)) {
-            long start = Math.max(first, segment.startPosition() + 1);
-            long end = Math.min(last, segment.endPosition());
+            long start = Math.max(range.first(), segment.startPosition() + 1);
+            long end = Math.min(range.last(), segment.endPosition());
             if (start <= end) {
-                cursors.addAll(history.openParallelCursors(start, end));
+                ranges.add(new Range(start, end));
             }
         }
-        return cursors;
+        return ranges;
     }
 
-    private static boolean isOtherFill(ByteReader value, int instrumentId) {
-        if (RecordKind.readTag(value) != RecordKind.FILL) {
-            return false;
-        }
+    /** {@code value} is at the start of a fill record's value. */
+    static boolean isOtherFill(ByteReader value, int instrumentId) {
         value.readVarLong(); // The account ID.
         return value.readVarLong() != instrumentId;
     }
 
-    /** An amendment or a reversal is in the units of the booking that it leads to, whatever its own trade date. */
+    /** For version 2. An amendment or a reversal is in the units of the booking that it leads to, whatever its own trade date. */
     private static final class UnitDates {
         private final Map<FillId, FillId> originalIds = new HashMap<>();
         private final Set<FillId> openingIds = new HashSet<>();

@@ -14,7 +14,8 @@ import java.util.List;
 
 /** The row changes of a {@link Transaction}, as the history entries that will record them. */
 final class StagedChanges {
-    private record Entry(Booking booking, List<RowChange> changes, boolean isContinuation) {}
+    private record Entry(
+            Booking booking, List<RowChange> changes, boolean isContinuation, int unitsEpochDay, long actionPosition) {}
 
     private final BookingContext context;
     private final List<Entry> entries = new ArrayList<>();
@@ -37,9 +38,31 @@ final class StagedChanges {
         }
     }
 
+    /** Stages a change of a corporate action, or of its reversal, that no split converts. */
+    void addActionChange(DatedChange dated) {
+        RowChange change = dated.change();
+        deltas.add(Delta.of(change, context.requireInstrument(change.instrumentId()), dated.getEpochDay()));
+        entries.add(new Entry(dated.booking(), List.of(change), true, dated.unitsEpochDay(), dated.actionPosition()));
+    }
+
+    void addAll(StagedChanges other) {
+        entries.addAll(other.entries);
+        deltas.addAll(other.deltas);
+        convertingSplits.addAll(other.convertingSplits);
+    }
+
+    List<Delta> getDeltas() {
+        return deltas;
+    }
+
     /** Applies and records the changes, or throws {@link RejectionException} before it has changed anything. */
     void commit(Result result, String principal) {
         context.book().checkOverflow(deltas);
+        commitChecked(result, principal);
+    }
+
+    /** Requires that {@link #getDeltas} cause no overflow. */
+    void commitChecked(Result result, String principal) {
         deltas.forEach(context.book()::addDelta);
         for (BookedAction<Split> split : convertingSplits) {
             BookedAction<Split> extended = new BookedAction<>(split.position(), context.getPosition(), split.action());
@@ -49,17 +72,20 @@ final class StagedChanges {
     }
 
     private void addEntry(Booking booking, List<RowChange> changes, int unitsEpochDay, boolean isContinuation) {
-        entries.add(new Entry(booking, changes, isContinuation));
+        entries.add(new Entry(booking, changes, isContinuation, unitsEpochDay, 0));
         for (RowChange change : changes) {
             deltas.add(context.convertToDelta(change, booking));
             context.rejectIfOpenedAfter(
                     change.accountId(), change.instrumentId(), booking.id().getEpochDay());
-            applySplits(change, unitsEpochDay);
+            applySplits(booking, change, unitsEpochDay);
         }
     }
 
-    /** Each split adds its difference in an entry of its ex-date, so every trade date's positions are in its own units. */
-    private void applySplits(RowChange change, int unitsEpochDay) {
+    /**
+     * Each split adds its difference under its ex-date or, from version 3 on, under the later date of {@code booking}. So
+     * every trade date's positions are in its own units.
+     */
+    void applySplits(Booking booking, RowChange change, int unitsEpochDay) {
         BigDecimal quantity = change.quantity();
         for (BookedAction<Split> split : context.getActions().getSplitsAfter(change.instrumentId(), unitsEpochDay)) {
             BigDecimal converted = split.action()
@@ -72,8 +98,10 @@ final class StagedChanges {
             if (quantity.signum() != 0) {
                 RowChange difference = new RowChange(
                         change.accountId(), change.instrumentId(), converted.subtract(quantity), BigDecimal.ZERO);
-                deltas.add(context.convertToDelta(difference, split.action()));
-                entries.add(new Entry(split.action(), List.of(difference), true));
+                addActionChange(
+                        context.isAtLeastVersion3() && booking.id().getEpochDay() > split.getEpochDay()
+                                ? new DatedChange(booking, unitsEpochDay, split.position(), difference)
+                                : new DatedChange(split.action(), split.getEpochDay(), 0, difference));
                 convertingSplits.add(split);
             }
             quantity = converted;
@@ -83,7 +111,9 @@ final class StagedChanges {
     private void recordEntry(Entry entry, Result result, String principal) {
         HistoryRecorder recorder = context.recorder();
         if (entry.isContinuation()) {
-            recorder.recordContinuations(entry.booking(), result, principal, EncodedChanges.of(entry.changes()), 0);
+            EncodedChanges encoded = EncodedChanges.of(entry.changes());
+            recorder.recordAnnotation(entry.booking(), encoded, entry.unitsEpochDay(), entry.actionPosition());
+            recorder.recordContinuations(entry.booking(), result, principal, encoded, 0);
         } else if (entry.booking() instanceof Fill fill) {
             BigDecimal multiplier =
                     context.requireInstrument(fill.execution().instrumentId()).multiplier();

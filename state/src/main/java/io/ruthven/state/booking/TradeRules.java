@@ -3,7 +3,9 @@ package io.ruthven.state.booking;
 import static io.ruthven.state.booking.RejectionException.rejectIf;
 
 import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
@@ -21,11 +23,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fills, cancels and corrections of one {@link Transaction}. */
@@ -47,6 +53,8 @@ final class TradeRules {
 
     /** The identities whose sets of pending amendments have changed. */
     private final Set<FillId> changedOriginalIds = new HashSet<>();
+
+    private final List<FillId> stagedIds = new ArrayList<>();
 
     private PendingAmendments pending;
     private boolean correctsCancelledFill;
@@ -75,11 +83,17 @@ final class TradeRules {
                     && chains.getChain(link.rootId()).getContents() == null) {
                 reason = Reason.CANCELLED;
             }
+            if (booking instanceof BackOfficeBooking
+                    && context.isAtLeastVersion3()
+                    && Transaction.findReversalPosition(context, booking.id()) != null) {
+                reason = Reason.ALREADY_REVERSED;
+            }
         }
         return new Result(Status.DUPLICATE, position, reason);
     }
 
     void stageFill(Fill fill) {
+        stagedIds.add(fill.id());
         RowChange change = context.evaluateExecution(fill.execution());
         Chain chain = chains.createChain(fill, context.getPosition());
         if (context.isVersion1()) {
@@ -94,6 +108,7 @@ final class TradeRules {
     }
 
     void stageAmendment(Amendment amendment) {
+        stagedIds.add(amendment.id());
         context.rejectIfClosed(amendment.originalId());
         if (amendment instanceof Correction correction) {
             // Checked even if the correction loses or waits, so that validity does not depend on arrival order.
@@ -110,6 +125,12 @@ final class TradeRules {
             throw new RejectionException(Reason.ORIGINAL_MISMATCH, chain.getRootPosition());
         }
         Execution previous = chain.getContents();
+        if (context.isAtLeastVersion3()) {
+            correctsCancelledFill |= previous == null && amendment instanceof Correction;
+            stageOnTimeline(chain, amendment, amendment);
+            stageDescendants(chain, amendment);
+            return;
+        }
         attachAmendment(chain, amendment);
         if (context.isVersion1()) {
             attachDescendants(chain, amendment, (descendant, contents) -> {});
@@ -156,6 +177,9 @@ final class TradeRules {
     private void deferAmendment(Amendment amendment) {
         if (amendment.isOriginalDateAssumed() && context.recorder().findBooking(amendment.originalId()) == null) {
             rejectIfBookedEarlier(amendment.originalId());
+            rejectIf(
+                    context.isAtLeastVersion3() && isOnlyStagedEarlier(amendment.originalId()),
+                    Reason.ORIGINAL_DATE_REQUIRED);
         }
         pending = pending.withAmendment(new PendingAmendment(
                 context.getPosition(), context.catalogs().getLog().getTimestampMicros(), amendment));
@@ -179,8 +203,124 @@ final class TradeRules {
         }
     }
 
-    /** Each change has the trade date of its amendment or, if that is closed by now, of the {@code arrived} trade. */
+    private boolean isOnlyStagedEarlier(FillId id) {
+        return !stagedIds.contains(id)
+                && stagedIds.stream()
+                        .anyMatch(staged -> staged.source() == id.source()
+                                && staged.text().equals(id.text())
+                                && staged.getEpochDay() < id.getEpochDay());
+    }
+
+    /**
+     * Attaches the pending amendments that lead to {@code arrived} under version 3. One that cannot apply stays pending,
+     * as it would have been rejected in the other order. A cancel is tried again after each change of the chain.
+     */
+    private void stagePendingOnTimeline(Chain chain, Trade arrived) {
+        Queue<Amendment> attachable = new PriorityQueue<>(DATE_ORDER);
+        attachable.addAll(pending.getAmendmentsOf(arrived.id()));
+        Set<Amendment> waitingCancels = new TreeSet<>(DATE_ORDER);
+        if (arrived instanceof Amendment) {
+            // A member whose date has closed has no link any more.
+            chain.getWaitingIds().stream()
+                    .filter(id -> chains.findLink(id) != null)
+                    .flatMap(id -> pending.getAmendmentsOf(id).stream())
+                    .filter(Cancel.class::isInstance)
+                    .forEach(waitingCancels::add);
+        }
+        do {
+            attachable.addAll(waitingCancels);
+            waitingCancels.clear();
+        } while (attachQueued(chain, arrived, attachable, waitingCancels) && !waitingCancels.isEmpty());
+        chain.setWaitingIds(waitingCancels.stream().map(Amendment::originalId));
+    }
+
+    /** Drains {@code attachable}, and returns whether it attached any. */
+    private boolean attachQueued(
+            Chain chain, Trade arrived, Queue<Amendment> attachable, Set<Amendment> waitingCancels) {
+        boolean hasAttached = false;
+        for (Amendment amendment = attachable.poll(); amendment != null; amendment = attachable.poll()) {
+            if (chain.acceptsAmendment(amendment) && tryStageOnTimeline(chain, amendment, arrived)) {
+                hasAttached = true;
+                pending = pending.withoutAmendment(amendment);
+                changedOriginalIds.add(amendment.originalId());
+                attachable.addAll(pending.getAmendmentsOf(amendment.id()));
+            } else if (amendment instanceof Cancel) {
+                waitingCancels.add(amendment);
+            }
+        }
+        return hasAttached;
+    }
+
+    private boolean tryStageOnTimeline(Chain chain, Amendment amendment, Trade arrived) {
+        try {
+            stageOnTimeline(chain, amendment, arrived);
+            return true;
+        } catch (RejectionException e) {
+            return false;
+        }
+    }
+
+    /** Attaches {@code amendment} under version 3, or throws {@link RejectionException} before it has changed anything. */
+    private void stageOnTimeline(Chain chain, Amendment amendment, Trade arrived) {
+        int depth =
+                Objects.requireNonNull(chains.findLink(amendment.originalId())).depth() + 1;
+        ChainTimeline timeline = chain.getTimeline();
+        ChainTimeline next = timeline == null ? null : timeline.withStep(new ChainTimeline.Step(amendment, depth));
+        List<ChainTimeline.Replacement> replacements =
+                timeline == null || next == null ? List.of() : timeline.findReplacements(next);
+        if (arrived instanceof Amendment) {
+            rejectIfSuperseded(chain, chain.getContents());
+            replacements.stream()
+                    .flatMap(replacement -> Stream.concat(replacement.removed().stream(), replacement.added().stream()))
+                    .forEach(contents -> rejectIfSuperseded(chain, contents));
+        }
+        if (timeline != null && amendment instanceof Correction correction) {
+            // Staged and discarded even if the correction loses, so that validity does not depend on arrival order.
+            new StagedChanges(context)
+                    .addContinuation(
+                            timeline.getDatedBooking(correction),
+                            List.of(context.evaluateExecution(correction.execution())),
+                            chain.getEpochDay());
+        }
+        changes.addAll(
+                stageReplacements(replacements, amendment.equals(arrived) ? amendment : null, chain.getEpochDay()));
+        if (next != null) {
+            chain.setTimeline(next, amendment);
+        }
+        chains.addLink(amendment.id(), new ChainStore.Link(chain.getRootId(), depth));
+    }
+
+    /** {@code newAmendment} has no entry yet, and gets one even without a change under its own date. */
+    private StagedChanges stageReplacements(
+            List<ChainTimeline.Replacement> replacements, @Nullable Amendment newAmendment, int unitsEpochDay) {
+        Map<Trade, List<RowChange>> changesByBooking = new LinkedHashMap<>();
+        for (ChainTimeline.Replacement replacement : replacements) {
+            changesByBooking.put(
+                    replacement.booking(),
+                    Stream.concat(
+                                    replacement.removed().stream()
+                                            .map(context::evaluateExecution)
+                                            .map(RowChange::negate),
+                                    replacement.added().stream().map(context::evaluateExecution))
+                            .toList());
+        }
+        StagedChanges staged = new StagedChanges(context);
+        if (newAmendment != null) {
+            staged.addBooking(
+                    newAmendment,
+                    Objects.requireNonNullElse(changesByBooking.remove(newAmendment), List.of()),
+                    unitsEpochDay);
+        }
+        changesByBooking.forEach((booking, rowChanges) -> staged.addContinuation(booking, rowChanges, unitsEpochDay));
+        return staged;
+    }
+
+    /** Under version 2, each change has its amendment's date or, if that is closed by now, that of the {@code arrived} trade. */
     private void stageDescendants(Chain chain, Trade arrived) {
+        if (context.isAtLeastVersion3()) {
+            stagePendingOnTimeline(chain, arrived);
+            return;
+        }
         attachDescendants(chain, arrived, (amendment, previous) -> {
             boolean isClosed =
                     context.catalogs().getClosedDates().isClosed(amendment.id().getEpochDay());

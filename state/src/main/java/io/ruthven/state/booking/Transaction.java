@@ -10,6 +10,7 @@ import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -20,6 +21,8 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.Transfer;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
+import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.state.position.Balance;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +68,7 @@ final class Transaction implements Booking.Visitor {
         int epochDay = opening.id().getEpochDay();
         Balance balance = context.book().findBalance(opening.accountId(), opening.instrumentId());
         rejectIf(balance != null && balance.firstTradeDate() < epochDay, Reason.ROW_HAS_BALANCE);
+        rejectIf(mayHaveRetiredRow(opening), Reason.ROW_HAS_BALANCE);
         changes.addBooking(opening, List.of(change), epochDay - 1);
         if (!context.isVersion1()) {
             commitActions.add(() -> context.book().raiseOpeningDate(opening.instrumentId(), epochDay));
@@ -98,11 +102,14 @@ final class Transaction implements Booking.Visitor {
         FillId originalId = reversal.originalId();
         HistoryEntry original = findReversibleEntry(originalId);
         if (original.command() instanceof CorporateAction action) {
-            actions.checkReversal(action, original.position());
+            actions.checkReversal(reversal, action, original.position());
             bulkChanges = actions.takePlan(reversal);
-            commitActions.add(() -> context.catalogs()
-                    .getReference()
-                    .removeAction(action.instrumentId(), original.position(), context.getPosition()));
+            ReferenceCatalog reference = context.catalogs().getReference();
+            commitActions.add(
+                    () -> reference.removeAction(action.instrumentId(), original.position(), context.getPosition()));
+            if (!context.isAtLeastVersion3()) {
+                commitActions.add(() -> reference.removeVersion1Action(action.instrumentId(), original.position()));
+            }
         } else if (original.command() instanceof OpeningPosition opening) {
             negateChanges(reversal, original, originalId.getEpochDay() - 1);
             commitActions.add(() -> context.positions()
@@ -127,6 +134,26 @@ final class Transaction implements Booking.Visitor {
         return result;
     }
 
+    /** Returns the position at which the back-office booking {@code id} was reversed, or null. */
+    static @Nullable Long findReversalPosition(BookingContext context, FillId id) {
+        return context.recorder().findChain(id, REVERSAL_REVISION, ByteReader::readVarLong);
+    }
+
+    /** A retired row leaves no trace but its cash, so every row of such an account and instrument counts as one. */
+    private boolean mayHaveRetiredRow(OpeningPosition opening) {
+        Catalogs catalogs = context.catalogs();
+        if (!catalogs.getReference().hasLockedUnits(opening.instrumentId())) {
+            return false;
+        }
+        Instrument instrument = CorporateActionPlan.requireInstrument(catalogs, opening.instrumentId());
+        return context.book()
+                        .findBalance(
+                                opening.accountId(),
+                                CorporateActionPlan.findCashInstrument(catalogs, instrument)
+                                        .id())
+                != null;
+    }
+
     private HistoryEntry findReversibleEntry(FillId id) {
         context.rejectIfClosed(id);
         HistoryEntry entry = context.recorder().findBooking(id);
@@ -134,7 +161,7 @@ final class Transaction implements Booking.Visitor {
             throw new RejectionException(Reason.ORIGINAL_NOT_FOUND, 0);
         }
         rejectIf(entry.command() instanceof Reversal || entry.command() instanceof Retirement, Reason.NOT_REVERSIBLE);
-        Long reversalPosition = context.recorder().findChain(id, REVERSAL_REVISION, ByteReader::readVarLong);
+        Long reversalPosition = findReversalPosition(context, id);
         if (reversalPosition != null) {
             throw new RejectionException(Reason.ALREADY_REVERSED, reversalPosition);
         }

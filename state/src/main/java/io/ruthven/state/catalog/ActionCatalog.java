@@ -69,19 +69,20 @@ public final class ActionCatalog {
         this.expiries = expiries;
     }
 
-    /** Returns the splits of an instrument, in ascending order of both position and ex-date. */
+    /** Returns the splits of an instrument, in position order. Only those of version 1 may not ascend in ex-date. */
     public List<BookedAction<Split>> getSplits(int instrumentId) {
         return splits.getActions(instrumentId);
     }
 
-    /** Returns the splits whose ex-date is after {@code epochDay}, so that a quantity of that day is in older units. */
+    /** Returns by ex-date the splits whose ex-date is after {@code epochDay}, so that a quantity of that day is in older units. */
     public List<BookedAction<Split>> getSplitsAfter(int instrumentId, int epochDay) {
         List<BookedAction<Split>> all = getSplits(instrumentId);
-        int start = all.size();
-        while (start > 0 && all.get(start - 1).getEpochDay() > epochDay) {
-            start--;
-        }
-        return all.subList(start, all.size());
+        return all.isEmpty()
+                ? all
+                : all.stream()
+                        .filter(split -> split.getEpochDay() > epochDay)
+                        .sorted(Comparator.comparingInt(BookedAction::getEpochDay))
+                        .toList();
     }
 
     /** Returns every split, ordered by instrument ID and then position, in time linear in their number. */
@@ -97,6 +98,13 @@ public final class ActionCatalog {
     /** Returns the expiries of an instrument in position order. All have the same terms; later ones close late fills. */
     public List<BookedAction<Expiry>> getExpiries(int instrumentId) {
         return expiries.getActions(instrumentId);
+    }
+
+    /** Returns the date in whose units the terms of {@code expiry} are: that of its instrument's earliest expiry. */
+    public int getTermsEpochDay(Expiry expiry) {
+        return getExpiries(expiry.instrumentId()).stream()
+                .mapToInt(BookedAction::getEpochDay)
+                .reduce(expiry.id().getEpochDay(), Math::min);
     }
 
     /** Adds a split, or replaces the one at the same position. */

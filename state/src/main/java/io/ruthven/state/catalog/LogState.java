@@ -21,6 +21,7 @@ public final class LogState {
     private long timestampMicros;
     private long leaderTimeMicros;
     private long activationPosition;
+    private long version3Position;
     private List<TimeReset> timeResets = List.of();
     private long term;
     private long termStartPosition;
@@ -92,10 +93,18 @@ public final class LogState {
         return activationPosition;
     }
 
+    /** Returns the position of the genesis that raised the version above 2, or 0 before that. */
+    public long getVersion3Position() {
+        return version3Position;
+    }
+
     /** Adopts the cluster ID and any higher version of {@code next}. The first hash seed stays: indexes depend on it. */
     public void setGenesis(Genesis next) {
         if (getVersion() == 1 && next.stateMachineVersion() > 1) {
             activationPosition = position;
+        }
+        if (getVersion() < 3 && next.stateMachineVersion() >= 3) {
+            version3Position = position;
         }
         genesis = genesis == null
                 ? next
@@ -108,6 +117,7 @@ public final class LogState {
         copy.timestampMicros = timestampMicros;
         copy.timeResets = timeResets;
         copy.activationPosition = activationPosition;
+        copy.version3Position = version3Position;
         copy.term = term;
         copy.termStartPosition = termStartPosition;
         copy.termStarts = termStarts;
@@ -129,6 +139,9 @@ public final class LogState {
                             .writeLong(reset.fromMicros())
                             .writeLong(reset.toMicros()));
         }
+        if (getVersion() >= 3) {
+            writer.writeVarLong(version3Position);
+        }
     }
 
     static LogState decode(ByteReader reader) {
@@ -142,6 +155,9 @@ public final class LogState {
             log.activationPosition = reader.readVarLong();
             log.timeResets =
                     reader.readList(input -> new TimeReset(input.readVarLong(), input.readLong(), input.readLong()));
+        }
+        if (log.getVersion() >= 3) {
+            log.version3Position = reader.readVarLong();
         }
         return log;
     }

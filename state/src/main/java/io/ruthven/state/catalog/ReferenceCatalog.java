@@ -139,6 +139,10 @@ public final class ReferenceCatalog {
     /** Forgets the split or expiry at {@code position}, which was reversed. */
     public void removeAction(int instrumentId, long position, long reversalPosition) {
         actions = actions.withoutAction(instrumentId, position, reversalPosition);
+    }
+
+    /** Only version 2 forgets a reversed action of version 1, and with it that an earlier one may exist. */
+    public void removeVersion1Action(int instrumentId, long position) {
         if (getVersion1ActionPosition(instrumentId) == position) {
             version1Actions = version1Actions.remove(instrumentId);
         }
