@@ -323,21 +323,35 @@ public final class StateMachine {
         log.advancePosition(1);
         if (!state.getLedger().tryApplyCopy(batch, index, principal)
                 && !state.getLedger().tryApplyFills(batch, index)) {
-            Command command = batch.getCommand(index);
-            Result result = applyCommand(command, principal);
-            batch.setResult(index, result);
-            if (command != null) {
-                // A checkpoint, which the listener takes, includes the result of its own command.
-                catalogs.getClients().recordResult(log.getPosition(), command, result);
-                if (result.status() == Status.APPLIED) {
-                    notifyListener(command);
-                } else if (command instanceof CreatePastCut) {
-                    listener.onPastCutRequested();
-                }
-            }
-            // The first genesis replaces the hash seed, and a retirement frees the index of its instrument.
-            resolver.resolveBatch(batch);
+            applyDecodedCommand(batch, index, principal);
         }
+    }
+
+    /** Does {@link #applyBatch} by the general rules alone, as the reference for its shortcuts. */
+    void applyWithoutFastPaths(PreparedBatch batch, String principal) {
+        resolver.resolveBatch(batch);
+        state.getLedger().beginBatch(batch, principal);
+        for (int index = 0; index < batch.getCommandCount(); index++) {
+            log.advancePosition(1);
+            applyDecodedCommand(batch, index, principal);
+        }
+    }
+
+    private void applyDecodedCommand(PreparedBatch batch, int index, String principal) {
+        Command command = batch.getCommand(index);
+        Result result = applyCommand(command, principal);
+        batch.setResult(index, result);
+        if (command != null) {
+            // A checkpoint, which the listener takes, includes the result of its own command.
+            catalogs.getClients().recordResult(log.getPosition(), command, result);
+            if (result.status() == Status.APPLIED) {
+                notifyListener(command);
+            } else if (command instanceof CreatePastCut) {
+                listener.onPastCutRequested();
+            }
+        }
+        // The first genesis replaces the hash seed, and a retirement frees the index of its instrument.
+        resolver.resolveBatch(batch);
     }
 
     private Result applyCommand(@Nullable Command command, String principal) {

@@ -134,7 +134,13 @@ final class StateFixture implements StateListener {
 
     /** Takes a checkpoint and continues from its bytes. */
     void restartMachine(int shardCount) {
-        byte[] checkpoint = checkpoints.get(requireApplied(new Checkpoint()));
+        requireApplied(new Checkpoint());
+        restoreLastCheckpoint(shardCount);
+    }
+
+    /** Requires that the last command took a checkpoint. */
+    void restoreLastCheckpoint(int shardCount) {
+        byte[] checkpoint = checkpoints.get(machine.getPosition());
         StoredCatalog catalog = machine.getStoredCatalog();
         StoredCatalog fileList = machine.getCheckpoints().getFileList();
         machine = restoreMachine(checkpoint, history, shardCount);

@@ -1,0 +1,18 @@
+# A cancel's effect depended on arrival order
+
+**Found by** model testers of bookings and load. Cases: `bookings/cancel-of-corrected-fill-stays-pending`,
+`under-load/grouped-cancel-takes-next-day-fill`, `suspected/pending-correction-rejects-fill`.
+
+**Cause.** A pending cancel was tried once. The check for an ID of an earlier date ignored the group's own members. A pending
+correction that failed took its fill with it.
+
+**Fix**, under version 3. Waiting cancels are tried again after each change of their chain. The check includes the group.
+Each pending amendment is staged apart, and stays pending if it fails.
+
+**Tests.** `TradeDateRulesTest`, `BookingModelTest`.
+
+**Not fixed.** A pending correction that makes the sum of a row overflow still rejects its fill, with `overflow`, until it is
+dismissed.
+
+**A lead that does no harm.** An open date's amendment that changed no row does not prevent a retirement. By reading, such an
+amendment has lost for good, so nothing refers to its instrument again.

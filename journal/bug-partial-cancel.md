@@ -1,0 +1,12 @@
+# A partial cancel reversed the whole fill
+
+**Found by** a model tester. Case: `suspected/partial-cancel-reverses-whole-fill`.
+
+**Cause.** `Cancel` had no quantity, so CSV and HTTP dropped it.
+
+**Fix.** Under version 3 a cancel may state a quantity, which is checked like its account: otherwise `original_mismatch`.
+The sign is ignored, because brokers write a bust with either. The history omits the quantity, so older readers decode it.
+
+**Tests.** `BrokerFileTest.partialCancelDoesNotReverseWholeFill`, `TradeDateRulesTest`.
+
+**Cost.** One command type. Until version 3 is active, the quantity is still dropped.

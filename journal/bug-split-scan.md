@@ -1,0 +1,14 @@
+# A split was refused, or exhausted the heap, because of other bookings
+
+**Found by** model testers of bookings. Cases: `bookings/late-split-exhausts-heap`, `bookings/split-reversal-too-late`,
+`suspected/cancelled-future-fill-blocks-split`.
+
+**Cause.** The scan kept every amendment of every instrument, ran from the first booking of a later date to the end of
+the log, and limited reversals too.
+
+**Fix**, under version 3. `DatedChangeReader` keeps amendments for one log position. A split reads only the ranges of
+positions that hold bookings of the later dates. A reversal has no limit.
+
+**Tests.** `SplitScanTest`.
+
+**Cost.** Reversing a split reads the history up to its last conversion, and later commands wait meanwhile.

@@ -1,0 +1,93 @@
+package io.ruthven.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.state.history.HistoryCursor;
+import io.ruthven.state.prepare.PreparedBatch;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** One state machine never restarts and takes no fast path. The other applies batches and is restored at each checkpoint. */
+class DifferentialTest {
+    private static final int SEED_COUNT = Integer.getInteger("seeds", 40);
+    private static final int COMMAND_COUNT = 400;
+
+    private final Set<CommandType> generatedTypes = EnumSet.of(CommandType.GENESIS);
+
+    @Test
+    void resultsHistoryCheckpointsAndRebuiltCutsDependOnTheLogAlone() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            compareMachines(seed);
+        }
+
+        assertThat(generatedTypes).containsExactlyInAnyOrder(CommandType.values());
+    }
+
+    private void compareMachines(int seed) {
+        TinyBookGenerator generator = new TinyBookGenerator(seed);
+        StateFixture reference = new StateFixture();
+        StateFixture restored = new StateFixture();
+        ByteWriter batch = new ByteWriter();
+        List<Result> expected = new ArrayList<>();
+        for (boolean isLast = false; !isLast; ) {
+            isLast = reference.machine.getPosition() >= COMMAND_COUNT;
+            for (Command command : isLast
+                    ? List.<Command>of(new Checkpoint())
+                    : generator.generateCommands(reference.machine.getPosition())) {
+                generatedTypes.add(command.getType());
+                command.encode(batch);
+                expected.add(applyWithoutFastPaths(reference, command));
+                if (reference.checkpoints.containsKey(reference.machine.getPosition())) {
+                    assertThat(restored.applyBytes(batch.toByteArray()))
+                            .as("seed %d", seed)
+                            .isEqualTo(expected);
+                    assertThat(restored.checkpoints.lastEntry().getValue())
+                            .as("seed %d", seed)
+                            .isEqualTo(reference.checkpoints.lastEntry().getValue());
+                    restored.restoreLastCheckpoint(1 + seed % 3);
+                    // A checkpoint ends its log entry.
+                    long timeMicros = StateFixture.START_MICROS + reference.machine.getPosition() % 100 * 1_000_000;
+                    List.of(reference, restored).forEach(state -> state.machine.beginEntry(1, timeMicros));
+                    batch.clear();
+                    expected.clear();
+                }
+            }
+        }
+        assertThat(readRecords(restored)).as("seed %d", seed).isEqualTo(readRecords(reference));
+        restored.machine
+                .getCuts()
+                .streamRetainedCuts(0)
+                .map(CutInfo::position)
+                .filter(reference.cuts::containsKey)
+                .forEach(position -> assertThat(restored.rebuildCut(position).getChecksum())
+                        .as("seed %d, cut %d", seed, position)
+                        .isEqualTo(reference.cuts.get(position).getChecksum()));
+    }
+
+    private static Result applyWithoutFastPaths(StateFixture state, Command command) {
+        PreparedBatch batch = StateFixture.parseBatch(command.toBytes());
+        state.machine.applyWithoutFastPaths(batch, StateFixture.PRINCIPAL);
+        return Objects.requireNonNull(batch.getResult(0));
+    }
+
+    private static List<String> readRecords(StateFixture state) {
+        HistoryCursor cursor = state.history.openCursor(1, state.machine.getPosition());
+        return Stream.generate(cursor::readNext)
+                .takeWhile(Objects::nonNull)
+                .map(record -> record.getPosition() + " "
+                        + HexFormat.of().formatHex(record.copy().getBuffer()))
+                .toList();
+    }
+}

@@ -1,0 +1,193 @@
+package io.ruthven.state;
+
+import static io.ruthven.state.Commands.DATE;
+import static io.ruthven.state.Commands.OPTION;
+import static io.ruthven.state.Commands.STOCK;
+import static io.ruthven.state.Commands.createBackOfficeId;
+import static io.ruthven.state.Commands.createId;
+
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Adjustment;
+import io.ruthven.protocol.command.AdvanceLogTime;
+import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.protocol.command.CloseDates;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.CreatePastCut;
+import io.ruthven.protocol.command.DeleteHistory;
+import io.ruthven.protocol.command.DescribeCut;
+import io.ruthven.protocol.command.DismissPending;
+import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.FreezeDates;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Mark;
+import io.ruthven.protocol.command.MarksVersion;
+import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.command.ResetLogTime;
+import io.ruthven.protocol.command.RestoreMarks;
+import io.ruthven.protocol.command.Retirement;
+import io.ruthven.protocol.command.Reversal;
+import io.ruthven.protocol.command.SetRetention;
+import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.command.Trade;
+import io.ruthven.protocol.command.Transfer;
+import io.ruthven.protocol.command.UpdateAccount;
+import io.ruthven.protocol.command.UpdateInstrument;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.UUID;
+
+/** Generates every type of command for two accounts and few units, so that rows are often flat and dates end often. */
+final class TinyBookGenerator {
+    private static final List<Integer> INSTRUMENT_IDS = List.of(STOCK, OPTION, 9);
+
+    private final SplittableRandom random;
+    private final List<Command> bookings = new ArrayList<>();
+    private int day;
+
+    TinyBookGenerator(long seed) {
+        random = new SplittableRandom(seed);
+    }
+
+    /** Returns the next commands for a log whose last position is {@code position}. */
+    List<Command> generateCommands(long position) {
+        String name = "n" + random.nextInt(20);
+        long recentPosition = Math.max(1, position - random.nextInt(4));
+        return switch (random.nextInt(60)) {
+            case 0, 1, 2, 3 -> generateEndOfDay(position);
+            case 4, 5, 6 -> List.of(new Checkpoint());
+            case 7, 8 -> List.of(new PutInstrument(generateInstrument(name)));
+            case 9 ->
+                List.of(new UpdateInstrument(generateInstrument(name), Set.of(UpdateInstrument.Field.MULTIPLIER)));
+            case 10 ->
+                List.of(
+                        new PutAccount(new Account(1, name, "")),
+                        new UpdateAccount(new Account(2, name, name), Set.of(UpdateAccount.Field.DESK)));
+            case 11 -> generateMarks(name).toCommands();
+            case 12 ->
+                generateMarks(name)
+                        .toCommands("", DATE.plusDays(day).atStartOfDay().atOffset(ZoneOffset.UTC));
+            case 13, 14 -> List.of(new CreateCut("cut-" + position, ""));
+            case 15 -> List.of(generateMaintenance(name, recentPosition));
+            default -> List.of(generateBooking());
+        };
+    }
+
+    private List<Command> generateEndOfDay(long position) {
+        LocalDate date = DATE.plusDays(++day);
+        List<Command> commands = new ArrayList<>(List.of(
+                Commands.createPin(day, "eod-" + day, false, true),
+                random.nextInt(5) == 0
+                        ? new FreezeDates(date, true)
+                        : new CloseDates(date, position, "checksum", true)));
+        INSTRUMENT_IDS.forEach(id -> commands.add(
+                new Retirement(createBackOfficeId(day, "retire-" + id), id, random.nextInt(8) == 0, "flat")));
+        return commands;
+    }
+
+    private Command generateMaintenance(String name, long position) {
+        List<Command> commands = List.of(
+                new ReleaseCut(position),
+                new SetRetention(random.nextInt(2) * 1000L),
+                new DeleteHistory(position / 2),
+                new CreatePastCut(name, position),
+                new DescribeCut(position, new UUID(1, 2), StateFixture.START_MICROS, ""),
+                new AdvanceLogTime(),
+                new ResetLogTime(),
+                new DismissPending(generateId(), "never sent"),
+                new RestoreMarks(name, 1, false, new byte[1]),
+                new Genesis(new UUID(random.nextLong(), 0), 0, StateMachine.VERSION),
+                new ChecksumReport(ChecksumReport.Subject.CUT, position, 1 + random.nextInt(3), 0, "00"));
+        return commands.get(random.nextInt(commands.size()));
+    }
+
+    private Command generateBooking() {
+        FillId id = generateBackOfficeId();
+        FillId originalId = createBackOfficeId(day, "b" + random.nextInt(6));
+        int instrumentId = selectInstrument();
+        Command command = switch (random.nextInt(24)) {
+            case 0 -> new OpeningPosition(id, 2, instrumentId, generateQuantity(), BigDecimal.ONE, "opening");
+            case 1 -> new Adjustment(id, 1, instrumentId, generateQuantity(), BigDecimal.ONE, "break");
+            case 2 -> new Transfer(id, 1, 2, instrumentId, BigDecimal.ONE, BigDecimal.ONE, "give-up");
+            case 3 -> new Split(id, instrumentId, 2, 1, "split");
+            case 4 ->
+                new Expiry(
+                        id,
+                        instrumentId,
+                        BigDecimal.ONE,
+                        instrumentId == OPTION ? new Expiry.Delivery(STOCK, BigDecimal.ONE, BigDecimal.ONE) : null,
+                        "expiry");
+            case 5, 6 ->
+                new Reversal(
+                        createBackOfficeId(day + random.nextInt(2), "undo-" + originalId.text()), originalId, "error");
+            case 7, 8 -> Group.of(generateTrade(), generateTrade());
+            case 9, 10 ->
+                bookings.isEmpty()
+                        ? generateTrade()
+                        : bookings.get(Math.max(0, bookings.size() - 1 - random.nextInt(5)));
+            default -> generateTrade();
+        };
+        bookings.add(command);
+        return command;
+    }
+
+    private Trade generateTrade() {
+        FillId id = generateId();
+        FillId originalId = generateId();
+        Execution execution = new Execution(
+                1 + random.nextInt(2),
+                selectInstrument(),
+                generateQuantity(),
+                BigDecimal.valueOf(1 + random.nextInt(3)),
+                0);
+        return switch (id.equals(originalId) ? -1 : random.nextInt(8)) {
+            case 0 -> new Cancel(id, originalId, random.nextInt(3), 0, false, BigDecimal.valueOf(random.nextInt(2)));
+            case 1 -> new Correction(id, originalId, execution, random.nextBoolean());
+            default -> new Fill(id, execution);
+        };
+    }
+
+    private Instrument generateInstrument(String symbol) {
+        return new Instrument(selectInstrument(), symbol, BigDecimal.valueOf(1 + random.nextInt(2)));
+    }
+
+    private MarksVersion generateMarks(String name) {
+        return MarksVersion.of(name, List.of(new Mark(STOCK, BigDecimal.valueOf(random.nextInt(100)))), List.of());
+    }
+
+    private FillId generateId() {
+        return createId(generateDay(), "f" + random.nextInt(6));
+    }
+
+    private FillId generateBackOfficeId() {
+        return createBackOfficeId(generateDay(), "b" + random.nextInt(6));
+    }
+
+    private int generateDay() {
+        return day + (random.nextInt(4) == 0 ? random.nextInt(-1, 3) : 0);
+    }
+
+    private int selectInstrument() {
+        return INSTRUMENT_IDS.get(random.nextInt(INSTRUMENT_IDS.size()));
+    }
+
+    private BigDecimal generateQuantity() {
+        return BigDecimal.valueOf(random.nextBoolean() ? 1 : -1);
+    }
+}
