@@ -41,6 +41,7 @@ final class LoadReport implements ResultWindow.Listener {
     private long cancelledCount;
     private long closedDateCount;
     private long rebookedCount;
+    private long reversedCount;
     private long retiredCount;
 
     /** {@code locationPrefix} precedes the line number in a message, such as "fills.csv, line ". */
@@ -70,6 +71,15 @@ final class LoadReport implements ResultWindow.Listener {
             cancelledCount += rowCount;
         } else if (result.reason() == Reason.DATE_CLOSED && result.status() == Status.UNKNOWN) {
             closedDateCount += rowCount;
+        }
+        if (result.status() == Status.DUPLICATE && result.reason() == Reason.ALREADY_REVERSED) {
+            reversedCount += rowCount;
+            if (claimDescription(lineNumber)) {
+                printFailure(
+                        locationPrefix + lineNumber
+                                + ": this booking_id was booked and then reversed, so the row has no effect; remove the row or give it a new booking_id",
+                        result);
+            }
         }
         if (result.reason() == Reason.INSTRUMENT_RETIRED) {
             retiredCount += rowCount;
@@ -113,6 +123,7 @@ final class LoadReport implements ResultWindow.Listener {
 
     long getFailedRowCount() {
         return rebookedCount
+                + reversedCount
                 - retiredCount
                 + rowNumber
                 - rowCountsByStatus[Status.APPLIED.getCode()]

@@ -273,7 +273,7 @@ class EndOfDayJobTest {
         applyCommands(
                 client,
                 new Reversal(
-                        FillId.ofBackOffice(getDate(3), "undo"), FillId.ofBackOffice(getDate(2), "split"), "mistake"));
+                        FillId.ofBackOffice(getDate(2), "undo"), FillId.ofBackOffice(getDate(2), "split"), "mistake"));
         runJob(1, "out", Option.RESTATE);
         assertThat(readColumns(directory.resolve("out/trade-date-positions.csv"), columns))
                 .containsExactly("1,101,-1010,12,202");

@@ -58,6 +58,10 @@ class BackOfficeCommandsTest {
                             "trade_date,booking_id,original_booking_id,original_trade_date,reason\n2026-03-03,R,X1,2026-03-02,error\n")
                     .assertExitStatus(0);
             assertThat(readQuantities(cluster)).containsExactly("0", "2");
+            assertThat(cluster.loadCsv("expiries", EXPIRIES + "2026-03-02,X1,CALL,0,exercise,1,100,50\n")
+                            .assertExitStatus(1)
+                            .err())
+                    .contains("already_reversed", "new booking_id");
         }
     }
 

@@ -132,7 +132,8 @@ final class ActionRules {
             @Override
             public void visitRetirement(Retirement retirement) {
                 if (retirement.removesInstrument()) {
-                    reference.retireInstrument(retirement.instrumentId(), context.getPosition());
+                    reference.retireInstrument(
+                            retirement.instrumentId(), context.catalogs().getLog());
                     context.book().removeInstrument(retirement.instrumentId());
                 } else if (context.catalogs().getLog().getVersion() >= 3) {
                     reference.lockUnits(retirement.instrumentId());

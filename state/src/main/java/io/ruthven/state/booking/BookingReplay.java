@@ -81,7 +81,8 @@ public final class BookingReplay {
                     .forEach(split -> reference.removeAction(
                             split.action().instrumentId(), split.position(), context.getPosition()));
         } else if (booking instanceof Retirement retirement && retirement.removesInstrument()) {
-            reference.retireInstrument(retirement.instrumentId(), context.getPosition());
+            reference.retireInstrument(
+                    retirement.instrumentId(), context.catalogs().getLog());
         }
     }
 }

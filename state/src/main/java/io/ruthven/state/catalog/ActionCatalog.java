@@ -5,12 +5,14 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.RetiredSplit;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.state.collection.PersistentMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The splits and expiries of the instruments that are not retired. Immutable. */
 public final class ActionCatalog {
@@ -132,11 +134,21 @@ public final class ActionCatalog {
                         removalPosition));
     }
 
-    ActionCatalog withoutInstrument(int instrumentId, long removalPosition) {
+    /** The removed splits carry {@code symbol}, unless it is null. */
+    ActionCatalog withoutInstrument(int instrumentId, @Nullable String symbol, long removalPosition) {
         return new ActionCatalog(
                 splits.withActions(instrumentId, List.of()),
                 expiries.withActions(instrumentId, List.of()),
-                addRemovedSplits(getSplits(instrumentId), removalPosition));
+                addRemovedSplits(
+                        getSplits(instrumentId).stream()
+                                .map(split -> symbol == null
+                                        ? split
+                                        : new BookedAction<>(
+                                                split.position(),
+                                                split.lastPosition(),
+                                                RetiredSplit.addSymbol(split.action(), symbol)))
+                                .toList(),
+                        removalPosition));
     }
 
     private Index<Split> addRemovedSplits(List<BookedAction<Split>> removed, long removalPosition) {

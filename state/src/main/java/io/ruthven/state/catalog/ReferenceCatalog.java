@@ -101,10 +101,13 @@ public final class ReferenceCatalog {
     }
 
     /** Removes all that is known of an instrument, except that its ID is taken. */
-    public void retireInstrument(int instrumentId, long position) {
+    public void retireInstrument(int instrumentId, LogState log) {
+        String symbol = log.getVersion() >= 3
+                ? Objects.requireNonNull(findInstrument(instrumentId)).symbol()
+                : null;
         instruments = instruments.remove(instrumentId);
         version1Actions = version1Actions.remove(instrumentId);
-        actions = actions.withoutInstrument(instrumentId, position);
+        actions = actions.withoutInstrument(instrumentId, symbol, log.getPosition());
         retiredIds = retiredIds.withId(instrumentId);
     }
 
