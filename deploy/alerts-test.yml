@@ -75,7 +75,7 @@ tests:
       - {series: 'ruthven_source_last_fill_timestamp_seconds{source="2"}', values: 0x40}
       - {series: ruthven_last_cut_timestamp_seconds, values: 0x40}
       - {series: 'ruthven_disk_free_bytes{instance="host1"}', values: 1e11-1e9x40}
-      - {series: 'ruthven_heap_used_bytes{instance="host1"}', values: 90x40}
+      - {series: 'ruthven_heap_used_bytes{instance="host1"}', values: 69x40}
       - {series: 'ruthven_heap_max_bytes{instance="host1"}', values: 100x40}
       - {series: 'ruthven_certificate_expiry_timestamp_seconds{instance="host1"}', values: 1e6x40}
     promql_expr_test:

@@ -124,7 +124,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} will have less than 10 GB free within 4 hours."
       - alert: RuthvenHeapNearLimit
-        expr: min_over_time(ruthven_heap_used_bytes[10m]) / ruthven_heap_max_bytes > 0.75
+        expr: min_over_time(ruthven_heap_used_bytes[10m]) / ruthven_heap_max_bytes > 0.65
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is near its heap limit. Run `ruthven eod` or raise the limit."
