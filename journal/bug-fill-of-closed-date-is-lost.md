@@ -24,3 +24,7 @@ after the replicas, and promises only that old clients work with new replicas.
 
 **Cost.** None without the option. With it, one scan of the history from the closed date on. It needs that history, and
 leaves to an adjustment a fill that precedes a split or has a pending amendment.
+
+**Faults of the first version.** A model tester booked a fill twice in three ways. An opening position already held it; its
+amendment had been dismissed after an adjustment; or the file listed it under both IDs. The scan now also reads openings
+and all amendments, and files a trade under both keys. Tests: `refusesFillsThatAnOpening...` and `findsARebookedFill...`.

@@ -30,3 +30,7 @@ that repeats is now omitted.
 
 **Cost.** The checkpoint's origins change in version 3. A rounded mark is off by at most 5e-11 per unit. A late split
 after undated marks makes reports incomplete until the next mark.
+
+**Fault of the first version.** A model tester loaded a file with today's rows and one row from before its instrument's
+ex-date, which took today's units. The loader had kept only the latest date. It now checks each row's date against the
+splits (`MarksDateCheckTest.refusesARowFromTheOtherSideOfItsInstrumentsExDate`).

@@ -15,12 +15,14 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.LedgerSummary;
+import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.Trade;
-import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.history.HistoryFilter;
 import java.io.IOException;
 import java.time.LocalDate;
@@ -33,6 +35,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -46,6 +50,11 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
 
     /** A trade's source and its ID under any open date. */
     private record Key(int source, String text) {
+        /** Returns the key of the trade that was rebooked as {@code id}, if any was. */
+        static Key ofRebooked(FillId id) {
+            return new Key(id.source(), id.text());
+        }
+
         static Key of(FillId id) {
             String prefix = ID_PREFIX + id.tradeDate().format(DateTimeFormatter.BASIC_ISO_DATE);
             String text = prefix + ":" + id.text();
@@ -64,8 +73,11 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
     private final LocalDate firstOpenDate;
     private final Map<Integer, List<BookedAction<Split>>> splitsByInstrumentId;
 
-    /** The originals in closed dates that pending amendments wait for, which may be the IDs of an earlier run. */
-    private final Set<Key> pendingOriginals;
+    /** The originals in closed dates that amendments name. One that is not applied has a pending or dismissed amendment. */
+    private final Set<Key> amendedOriginals = new HashSet<>();
+
+    /** By row key, the identities of the opening positions in the scanned history that are not reversed. */
+    private final Map<Long, Set<FillId>> openingIdsByRow = new HashMap<>();
 
     private final Map<Key, AppliedTrade> appliedTrades = new HashMap<>();
 
@@ -81,16 +93,31 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
         firstOpenDate = summary.firstOpenDate();
         splitsByInstrumentId = context.client().listSplits().join().value().stream()
                 .collect(Collectors.groupingBy(split -> split.action().instrumentId()));
-        pendingOriginals = context.client().listPendingAmendments().join().value().stream()
-                .map(pending -> pending.amendment().originalId())
-                .filter(this::isClosed)
-                .flatMap(id -> Stream.of(Key.of(id), new Key(id.source(), id.text())))
-                .collect(Collectors.toSet());
-        Set<FillId> closedIds = collectClosedIds(input);
+        context.client()
+                .listPendingAmendments()
+                .join()
+                .value()
+                .forEach(pending -> addAmendedOriginal(pending.amendment()));
+
+        Set<FillId> closedIds = new HashSet<>();
+        Set<Long> rowKeys = new HashSet<>();
+        forEachCommand(
+                input,
+                trades -> trades.forEach(trade -> {
+                    Stream.of(trade.id(), getUnitsId(trade))
+                            .filter(this::isClosed)
+                            .forEach(closedIds::add);
+                    findExecution(trade).ifPresent(execution -> rowKeys.add(getRowKey(execution)));
+                }));
         closedIds.stream()
                 .map(FillId::tradeDate)
                 .min(Comparator.naturalOrder())
-                .ifPresent(firstDate -> findAppliedTrades(context, closedIds, firstDate, summary.position()));
+                .ifPresent(firstDate -> scanHistory(context, closedIds, rowKeys, firstDate, summary.position()));
+        forEachCommand(input, trades -> {
+            if (findObstacle(trades).isEmpty()) {
+                trades.stream().map(Trade::id).filter(this::isClosed).forEach(rebookableIds::add);
+            }
+        });
     }
 
     @Override
@@ -125,54 +152,65 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
         submitter.onUnknownName(lineNumber, reason, description);
     }
 
-    /** Returns the closed identities that {@code input} has or refers to, and fills {@link #rebookableIds}. */
-    private Set<FillId> collectClosedIds(CheckedInput input) throws IOException {
-        Set<FillId> closedIds = new HashSet<>();
+    private static void forEachCommand(CheckedInput input, Consumer<List<Trade>> consumer) throws IOException {
         input.replayCommands(new CommandSpool.Visitor() {
             @Override
             public void onCommand(long lineNumber, int rowCount, byte[] buffer, int offset, int length) {
-                List<Trade> trades = listTrades(Command.decode(new ByteReader(buffer, offset, length)));
-                boolean isRebookable = findObstacle(trades).isEmpty();
-                for (Trade trade : trades) {
-                    if (isClosed(trade.id())) {
-                        closedIds.add(trade.id());
-                        if (isRebookable) {
-                            rebookableIds.add(trade.id());
-                        }
-                    }
-                    if (trade instanceof Amendment amendment && isClosed(amendment.originalId())) {
-                        closedIds.add(amendment.originalId());
-                    }
-                }
+                consumer.accept(listTrades(Command.decode(new ByteReader(buffer, offset, length))));
             }
 
             @Override
             public void onRejection(long lineNumber, int rowCount, Reason reason, String description) {}
         });
-        return closedIds;
     }
 
-    private void findAppliedTrades(JobContext context, Set<FillId> closedIds, LocalDate firstDate, long lastPosition) {
+    /** Records the bookings that concern {@code closedIds} or {@code rowKeys}. */
+    private void scanHistory(
+            JobContext context, Set<FillId> closedIds, Set<Long> rowKeys, LocalDate firstDate, long lastPosition) {
         Set<Key> keys = closedIds.stream().map(Key::of).collect(Collectors.toSet());
+        Predicate<FillId> isInput = id -> closedIds.contains(id) || keys.contains(Key.ofRebooked(id));
+        Predicate<Command> isRelevant = command -> command instanceof Reversal
+                || (command instanceof OpeningPosition opening && rowKeys.contains(getRowKey(opening)))
+                || (command instanceof Trade trade && (isInput.test(trade.id()) || isInput.test(getUnitsId(trade))));
+        Set<FillId> reversedIds = new HashSet<>();
         context.openHistory()
                 .scanRange(
                         DateLocator.findFirstPosition(context, firstDate),
                         lastPosition,
                         HistoryFilter.ofDatesAfter(firstDate.minusDays(1)),
-                        entries -> {
-                            Map<Key, AppliedTrade> matches = new HashMap<>();
-                            for (HistoryEntry entry : entries) {
-                                if (!entry.continuation() && entry.command() instanceof Trade trade) {
-                                    FillId id = trade.id();
-                                    Key key = closedIds.contains(id) ? Key.of(id) : new Key(id.source(), id.text());
-                                    if (keys.contains(key)) {
-                                        matches.put(key, new AppliedTrade(entry.position(), trade));
-                                    }
-                                }
+                        entries -> entries.stream()
+                                .filter(entry -> !entry.continuation() && isRelevant.test(entry.command()))
+                                .toList(),
+                        entries -> entries.forEach(entry -> {
+                            if (entry.command() instanceof Reversal reversal) {
+                                reversedIds.add(reversal.originalId());
+                            } else if (entry.command() instanceof OpeningPosition opening) {
+                                openingIdsByRow
+                                        .computeIfAbsent(getRowKey(opening), key -> new HashSet<>())
+                                        .add(opening.id());
+                            } else {
+                                addAppliedTrade(new AppliedTrade(entry.position(), (Trade) entry.command()), keys);
                             }
-                            return matches;
-                        },
-                        appliedTrades::putAll);
+                        }));
+        openingIdsByRow.values().forEach(ids -> ids.removeIf(reversedIds::contains));
+    }
+
+    /** The input may list a rebooked trade under both of its identities. */
+    private void addAppliedTrade(AppliedTrade applied, Set<Key> keys) {
+        FillId id = applied.trade().id();
+        Stream.of(Key.of(id), Key.ofRebooked(id))
+                .filter(keys::contains)
+                .forEach(key -> appliedTrades.put(key, applied));
+        if (applied.trade() instanceof Amendment amendment) {
+            addAmendedOriginal(amendment);
+        }
+    }
+
+    private void addAmendedOriginal(Amendment amendment) {
+        if (isClosed(amendment.originalId())) {
+            amendedOriginals.add(Key.of(amendment.originalId()));
+            amendedOriginals.add(Key.ofRebooked(amendment.originalId()));
+        }
     }
 
     /** Returns what the cluster would answer if it still had the identities, unless it has applied none of them. */
@@ -198,17 +236,25 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
     /** Describes why one of {@code trades} would have another effect under the first open date, if it would. */
     private Optional<String> findObstacle(List<Trade> trades) {
         for (Trade trade : trades) {
-            if (isClosed(trade.id()) && pendingOriginals.contains(Key.of(trade.id()))) {
-                return Optional.of("a pending amendment names it; book their net effect as an adjustment,"
-                        + " and dismiss the amendment");
+            if (isClosed(trade.id()) && amendedOriginals.contains(Key.of(trade.id()))) {
+                return Optional.of(
+                        "a pending amendment names it, or a dismissed one; unless that is done, book their net effect as an adjustment and dismiss the amendment");
             }
-            if ((trade instanceof Fill fill && precedesSplit(fill.id(), fill.execution()))
-                    || (trade instanceof Correction correction
-                            && precedesSplit(correction.originalId(), correction.execution()))) {
+            FillId unitsId = getUnitsId(trade);
+            Optional<Execution> execution = findExecution(trade).filter(unused -> isClosed(unitsId));
+            if (execution.isPresent() && precedesOpening(unitsId, execution.get())) {
+                return Optional.of("an opening position of a later date already stands for it");
+            }
+            if (execution.isPresent() && precedesSplit(unitsId, execution.get())) {
                 return Optional.of("a split has changed its units since; book an adjustment in the current units");
             }
         }
         return Optional.empty();
+    }
+
+    private boolean precedesOpening(FillId id, Execution execution) {
+        return openingIdsByRow.getOrDefault(getRowKey(execution), Set.of()).stream()
+                .anyMatch(openingId -> openingId.getEpochDay() > id.getEpochDay());
     }
 
     private boolean precedesSplit(FillId id, Execution execution) {
@@ -252,5 +298,25 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
         return command instanceof Group group
                 ? group.members().stream().map(Trade.class::cast).toList()
                 : List.of((Trade) command);
+    }
+
+    /** Returns the identity whose date gives the units of {@code trade}. */
+    private static FillId getUnitsId(Trade trade) {
+        return trade instanceof Amendment amendment ? amendment.originalId() : trade.id();
+    }
+
+    private static Optional<Execution> findExecution(Trade trade) {
+        if (trade instanceof Correction correction) {
+            return Optional.of(correction.execution());
+        }
+        return trade instanceof Fill fill ? Optional.of(fill.execution()) : Optional.empty();
+    }
+
+    private static long getRowKey(Execution execution) {
+        return RowKey.pack(execution.accountId(), execution.instrumentId());
+    }
+
+    private static long getRowKey(OpeningPosition opening) {
+        return RowKey.pack(opening.accountId(), opening.instrumentId());
     }
 }

@@ -12,7 +12,11 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +38,14 @@ final class MarksDateCheck {
     /** Beyond any trade date that {@code eod} accepts, and short of a mistyped year. */
     private static final int MAX_DAYS_AHEAD = 30;
 
+    private record RowDate(LocalDate date, String location) {}
+
+    /** The date that the cluster gives all marks of the version. */
+    private final LocalDate versionDate;
+
+    private final Map<Integer, RowDate> otherDatesByInstrumentId = new HashMap<>();
+    private Supplier<String> describeLocation = () -> "";
+    private @Nullable CsvField dateField;
     private final @Nullable OffsetDateTime asOf;
     private final OffsetDateTime now;
 
@@ -44,71 +56,85 @@ final class MarksDateCheck {
     MarksDateCheck(@Nullable OffsetDateTime asOf, OffsetDateTime now) {
         this.asOf = asOf;
         this.now = now;
+        versionDate = (asOf != null ? asOf : now.withOffsetSameInstant(ZoneOffset.UTC)).toLocalDate();
         if (asOf != null && asOf.isAfter(now.plusDays(MAX_DAYS_AHEAD))) {
             throw new UsageException("--as-of " + asOf + " is more than " + MAX_DAYS_AHEAD + " days in the future");
         }
     }
 
-    /** Records the latest date in the rows of {@code input}. Other rows may have the older date of a last trade. */
-    void observeRows(CsvInput input) {
-        if (asOf != null) {
+    /** Selects the date column of {@code input}, if it has one. */
+    void selectColumn(CsvInput input) {
+        dateField = input.getField(DATE);
+        describeLocation = () -> input.getFileName() + ", line " + input.getLineNumber();
+    }
+
+    /** Records the date of the current row, which may be that of an instrument's last trade. */
+    void observeRow(int instrumentId) {
+        CsvField field = Objects.requireNonNull(dateField);
+        LocalDate date = field.isEmpty() ? null : findDate(field);
+        if (date == null) {
+            if (asOf == null && !field.isEmpty()) {
+                throw field.createError("cannot tell the date of the marks; pass --as-of");
+            }
             return;
         }
-        CsvField field = input.getField(DATE);
-        input.addRowCheck(() -> {
-            LocalDate date = field.isEmpty() ? null : readDate(field);
-            if (date != null && (latestDate == null || date.isAfter(latestDate))) {
-                latestDate = date;
-                latestDateError = field.createError("the latest marks are not of today, " + now.toLocalDate()
-                        + "; pass --as-of with the time at which they were observed");
-            }
-        });
+        if (!date.equals(versionDate)) {
+            otherDatesByInstrumentId.put(instrumentId, new RowDate(date, describeLocation.get()));
+        }
+        LocalDate localDate = findLocalDate(field).orElse(date);
+        if (latestDate == null || localDate.isAfter(latestDate)) {
+            latestDate = localDate;
+            latestDateError = field.createError("the latest marks are not of today, " + now.toLocalDate()
+                    + "; pass --as-of with the time at which they were observed");
+        }
     }
 
     /** Call it after the last row. {@code splits} supplies the booked splits. */
     void checkMarks(List<Mark> marks, Supplier<List<BookedAction<Split>>> splits) {
-        if (asOf != null) {
-            return;
-        }
-        LocalDate localDate = now.toLocalDate();
-        if (latestDateError != null && !localDate.equals(latestDate)) {
+        LocalDate localDate = asOf == null ? now.toLocalDate() : versionDate;
+        if (asOf == null && latestDateError != null && !localDate.equals(latestDate)) {
             throw latestDateError;
         }
-        LocalDate utcDate = now.withOffsetSameInstant(ZoneOffset.UTC).toLocalDate();
-        if (localDate.equals(utcDate)) {
+        if (localDate.equals(versionDate) && otherDatesByInstrumentId.isEmpty()) {
             return;
         }
         for (BookedAction<Split> booked : splits.get()) {
-            Split split = booked.action();
-            LocalDate exDate = split.id().tradeDate();
-            if (localDate.isBefore(exDate) != utcDate.isBefore(exDate)
-                    && marks.stream().anyMatch(mark -> mark.instrumentId() == split.instrumentId())) {
-                throw new UsageException("instrument " + split.instrumentId() + " has a split on " + exDate
-                        + ", and the date is " + localDate + " here but " + utcDate
+            int instrumentId = booked.action().instrumentId();
+            LocalDate exDate = booked.action().id().tradeDate();
+            String subject = "instrument " + instrumentId + " has a split on " + exDate;
+            RowDate row = otherDatesByInstrumentId.get(instrumentId);
+            if (row != null && row.date().isBefore(exDate) != versionDate.isBefore(exDate)) {
+                throw new UsageException(
+                        row.location() + ": " + subject + ", and the row has the date " + row.date()
+                                + " but the version " + versionDate
+                                + "; load that row in a base version with its own --as-of, or pass --ignore-column for the dates if it has the version's units");
+            }
+            if (localDate.isBefore(exDate) != versionDate.isBefore(exDate)
+                    && marks.stream().anyMatch(mark -> mark.instrumentId() == instrumentId)) {
+                throw new UsageException(subject + ", and the date is " + localDate + " here but " + versionDate
                         + " in UTC; pass --as-of with the market's offset");
             }
         }
     }
 
-    /** Returns the date of a date or a time. A local time starts with its date. */
-    private LocalDate readDate(CsvField field) {
-        String text = field.getText();
+    /** Returns the date on this machine of a time that has an offset. */
+    private Optional<LocalDate> findLocalDate(CsvField field) {
         try {
-            return field.getInstant().atOffset(now.getOffset()).toLocalDate();
+            return field.getText().contains(":")
+                    ? Optional.of(field.getInstant().atOffset(now.getOffset()).toLocalDate())
+                    : Optional.empty();
         } catch (CsvException e) {
-            try {
-                return LocalDate.parse(text.split("[ T]", 2)[0]);
-            } catch (DateTimeParseException parseError) {
-                return readFormattedDate(field);
-            }
+            return Optional.empty();
         }
     }
 
-    private static LocalDate readFormattedDate(CsvField field) {
+    /** Returns the date as it is written, also that of an ISO 8601 time. */
+    private static @Nullable LocalDate findDate(CsvField field) {
         try {
-            return field.getDate();
-        } catch (CsvException e) {
-            throw field.createError("cannot tell the date of the marks; pass --as-of");
+            String text = field.getText();
+            return text.contains(":") ? LocalDate.parse(text.split("[ T]", 2)[0]) : field.getDate();
+        } catch (CsvException | DateTimeParseException e) {
+            return null;
         }
     }
 }

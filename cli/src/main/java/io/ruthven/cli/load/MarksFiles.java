@@ -64,7 +64,7 @@ final class MarksFiles {
             CsvField instrument = input.getField(INSTRUMENT_COLUMN);
             CsvField price = input.getField(MARK);
             ColumnChecks.checkInstrument(input, instrument, instruments);
-            dateCheck.observeRows(input);
+            dateCheck.selectColumn(input);
             input.requireOverridesUsed();
             List<String> retiredNames = new ArrayList<>();
             KeyedRows<Integer, Mark> marks = new KeyedRows<>(instrument);
@@ -75,6 +75,7 @@ final class MarksFiles {
                     } else {
                         Mark mark = new Mark(instruments.getId(instrument), price.getDecimal());
                         marks.addRow(mark.instrumentId(), mark);
+                        dateCheck.observeRow(mark.instrumentId());
                     }
                 } catch (InvalidCommandException e) {
                     throw price.createError(e);

@@ -106,6 +106,37 @@ class ClosedDateRebookingTest {
                 .hasMessageContaining("\"8\"");
     }
 
+    @Test
+    void refusesFillsThatAnOpeningOrTheAdjustmentOfADismissedAmendmentHolds() {
+        loadFills("2026-03-02,1,fix,1,1,60,10,correct,wrong,\n").assertExitStatus(0);
+        cluster.loadCsv(
+                        "positions",
+                        "account_id,instrument_id,quantity,cash\n1,2,100,-1000\n",
+                        "--trade-date=2026-03-03")
+                .assertExitStatus(0);
+        runEndOfDay("2026-03-03");
+        cluster.runJson(
+                "pending", "dismiss", "--trade-date=2026-03-02", "--source=1", "--fill-id=fix", "--reason=adjusted");
+
+        CommandResult result =
+                loadFills("2026-03-02,1,wrong,1,1,100,10,,,\n2026-03-02,1,opened,1,2,100,10,,,\n", OPTION);
+
+        assertThat(result.getJson().get("applied").asInt()).isZero();
+        assertThat(result.err()).contains("a pending amendment names it", "an opening position");
+    }
+
+    @Test
+    void findsARebookedFillThatTheFileAlsoListsUnderItsNewId() {
+        runEndOfDay("2026-03-03");
+        String row = "2026-03-02,1,late,1,1,4,10,,,\n";
+        loadFills(row + "2026-03-04,1,next,1,1,8,10,,,\n", OPTION).assertExitStatus(0);
+        runEndOfDay("2026-03-04");
+
+        loadFills(row + "2026-03-03,1,late-20260302:late,1,1,4,10,,,\n", OPTION).assertExitStatus(0);
+
+        assertThat(getQuantity()).isEqualTo("15");
+    }
+
     private CommandResult loadFills(String rows, Object... options) {
         return cluster.loadCsv("fills", HEADER + rows, options);
     }

@@ -44,6 +44,18 @@ class MarksDateCheckTest {
                 .doesNotThrowAnyException();
     }
 
+    @Test
+    void refusesARowFromTheOtherSideOfItsInstrumentsExDate() {
+        for (String rows : List.of("2026-03-02,1,5\n2026-03-03,2,5\n", "2026-03-02T23:59:00-05:00,1,5\n")) {
+            assertThatThrownBy(() -> checkFile("date,instrument_id,mark\n" + rows, "2026-03-03T08:00Z"))
+                    .hasMessageContaining("line 2")
+                    .hasMessageContaining("--as-of");
+        }
+        assertThatCode(() ->
+                        checkFile("date,instrument_id,mark\n2026-03-03,1,5\n2026-03-02,2,5\n", "2026-03-03T08:00Z"))
+                .doesNotThrowAnyException();
+    }
+
     private void checkFile(String contents, String now) throws IOException {
         MarksDateCheck check = new MarksDateCheck(null, OffsetDateTime.parse(now));
         ReferenceIndex instruments = ReferenceIndex.ofInstruments(
