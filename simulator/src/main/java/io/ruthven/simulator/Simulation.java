@@ -25,8 +25,10 @@ public final class Simulation {
     private static final List<Integer> VOTER_COUNTS = List.of(1, 3, 3, 3, 3, 3, 3, 3, 3, 5, 5, 5);
 
     private final SimulatedCluster cluster;
+    private final int versionBeforeUpgrade;
 
     public Simulation(long seed) {
+        versionBeforeUpgrade = 1 + Math.floorMod(seed, StateMachine.VERSION - 1);
         Scheduler scheduler = new Scheduler(seed);
         SplittableRandom random = scheduler.getRandom();
         cluster = new SimulatedCluster(
@@ -38,9 +40,9 @@ public final class Simulation {
         return cluster.getRandom().nextInt(10) == 0 ? runWithUpgrade() : runPhases(List.of(() -> {}));
     }
 
-    /** Starts at state machine version 1, and upgrades the voters between two phases of faults. */
+    /** Starts at an earlier state machine version, and upgrades the voters between two phases of faults. */
     private Trace runWithUpgrade() {
-        cluster.getReplicas().forEach(replica -> replica.restartWithVersion(1));
+        cluster.getReplicas().forEach(replica -> replica.restartWithVersion(versionBeforeUpgrade));
         return runPhases(List.of(() -> {}, this::upgradeReplicas));
     }
 

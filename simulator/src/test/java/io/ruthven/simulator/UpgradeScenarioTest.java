@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.consensus.RaftSettings;
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Reversal;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.command.UpdateAccount;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
@@ -18,6 +22,7 @@ import io.ruthven.storage.sealed.SealedFileNames;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +62,22 @@ class UpgradeScenarioTest {
         }
 
         assertThat(submitReversal(workload).reason()).isEqualTo(Reason.ORIGINAL_NOT_FOUND);
+        auditCluster(workload);
+    }
+
+    @Test
+    void version3IsActivatedAfterVersion2UnderLoad() {
+        Workload workload = startAtVersion1();
+        UpdateAccount update = new UpdateAccount(new Account(1, "unused", ""), Set.of());
+        for (int version = 2; version <= 3; version++) {
+            for (SimulatedReplica replica : replicas) {
+                assertThat(submitCommand(update).reason()).isEqualTo(Reason.VERSION_NOT_ACTIVE);
+                replica.restartWithVersion(version);
+                awaitLeader();
+            }
+        }
+
+        assertThat(submitCommand(update).status()).isEqualTo(Status.APPLIED);
         auditCluster(workload);
     }
 
@@ -161,7 +182,11 @@ class UpgradeScenarioTest {
         LocalDate date = workload.getGenerator().getTradeDate();
         Reversal reversal =
                 new Reversal(FillId.ofBackOffice(date, "probe"), FillId.ofBackOffice(date, "absent"), "probe");
-        return cluster.awaitResult(cluster.startClient(ClientSettings.DEFAULT).submitCommand(reversal));
+        return submitCommand(reversal);
+    }
+
+    private Result submitCommand(Command command) {
+        return cluster.awaitResult(cluster.startClient(ClientSettings.DEFAULT).submitCommand(command));
     }
 
     private void auditCluster(Workload workload) {

@@ -135,8 +135,8 @@ public final class FillParser {
     private Execution parseExecution() {
         BigDecimal quantityValue = signedQuantity.getValue();
         BigDecimal priceValue = price.getDecimal();
-        checkSynonym(quantity);
-        checkSynonym(price);
+        SynonymCheck.checkAmount(quantity);
+        SynonymCheck.checkAmount(price);
         Instant time = executionTime.isEmpty() ? Instant.EPOCH : executionTime.getInstant();
         long timeMicros = EpochMicros.fromInstant(time);
         return new Execution(
@@ -145,14 +145,5 @@ public final class FillParser {
                 quantityValue,
                 priceValue,
                 timeMicros);
-    }
-
-    /** Beside "fill price" and "filled quantity", "price" and "quantity" are those of the order. */
-    private static void checkSynonym(InputField field) {
-        InputField synonym = field.getSynonym();
-        if (synonym != null && !synonym.isEmpty() && synonym.getDecimal().compareTo(field.getDecimal()) != 0) {
-            throw synonym.createError("this contradicts " + field.getNormalizedName() + " " + field.getText()
-                    + "; select one of the two with --column");
-        }
     }
 }

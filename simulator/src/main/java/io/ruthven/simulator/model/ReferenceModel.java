@@ -24,6 +24,7 @@ import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.command.UpdateAccount;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -264,6 +265,13 @@ public final class ReferenceModel {
         if (command instanceof PutAccount put) {
             book.accountIds.add(put.account().id());
             accountDefinitions.put(position, put.account());
+        } else if (command instanceof UpdateAccount update) {
+            Account stated = update.account();
+            Account current = getAccountsAt(position).getOrDefault(stated.id(), stated);
+            return applySimpleCommand(new PutAccount(new Account(
+                    stated.id(),
+                    (update.statedFields().contains(UpdateAccount.Field.NAME) ? stated : current).name(),
+                    (update.statedFields().contains(UpdateAccount.Field.DESK) ? stated : current).desk())));
         } else if (command instanceof PutInstrument put) {
             if (book.retiredIds.contains(put.instrument().id())) {
                 return false;
