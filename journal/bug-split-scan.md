@@ -9,6 +9,6 @@ the log, and limited reversals too.
 **Fix**, under version 3. `DatedChangeReader` keeps amendments for one log position. A split reads only the ranges of
 positions that hold bookings of the later dates. A reversal has no limit.
 
-**Tests.** `SplitScanTest`.
+**Tests.** `SplitScanTest`. Only the shared case measures the heap.
 
 **Cost.** Reversing a split reads the history up to its last conversion, and later commands wait meanwhile.

@@ -153,6 +153,18 @@ class TradeDateRulesTest {
     }
 
     @Test
+    void cancelWithAnotherQuantityIsAConflict() {
+        Cancel whole = new Cancel(createId("x"), createId("a"), 0, 0, false, BigDecimal.TEN);
+        Cancel partial = new Cancel(createId("x"), createId("a"), 0, 0, false, BigDecimal.ONE);
+        long position = state.requireApplied(createFill("a", "10", "1"), whole);
+
+        assertThat(state.admitCommand(partial)).contains(Result.ofConflict(position));
+        assertThat(state.applyCommand(partial)).isEqualTo(Result.ofConflict(position));
+        assertThat(state.applyCommand(whole)).isEqualTo(Result.ofDuplicate(position));
+        assertThat(state.applyCommand(whole.downgradeTo(2))).isEqualTo(Result.ofDuplicate(position));
+    }
+
+    @Test
     void pendingCancelKeepsItsQuantityAcrossARestart() {
         state.requireApplied(new Cancel(createId("x"), createId("a"), 0, 0, false, BigDecimal.TEN));
         state.restartMachine(1);

@@ -62,14 +62,16 @@ public record Cancel(
         return version == 1 ? toVersion1() : new Cancel(id, originalId, accountId, instrumentId, isOriginalDateAssumed);
     }
 
-    /** The quantity is not compared, because the history does not keep it. */
     @Override
     public boolean hasSameContents(Booking other) {
         return other instanceof Cancel cancel
                 && id.equals(cancel.id)
                 && originalId.equals(cancel.originalId)
                 && areCompatible(accountId, cancel.accountId)
-                && areCompatible(instrumentId, cancel.instrumentId);
+                && areCompatible(instrumentId, cancel.instrumentId)
+                && (quantity.signum() == 0
+                        || cancel.quantity.signum() == 0
+                        || quantity.compareTo(cancel.quantity) == 0);
     }
 
     @Override

@@ -150,7 +150,7 @@ final class DuplicateDetector {
                 .thenCompose(unused -> {
                     List<Optional<HistoryEntry>> originals = new ArrayList<>();
                     for (int index = 0; index < bookings.size(); index++) {
-                        originals.add(records.get(index).join().map(HistoryRecorder::decodeEntry));
+                        originals.add(records.get(index).join().map(HistoryRecorder::decodeBooking));
                     }
                     Result result = IdentityCheck.findResult(
                             bookings, originals, context.catalogs().getClosedDates());

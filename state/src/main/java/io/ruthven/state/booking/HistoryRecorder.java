@@ -22,6 +22,7 @@ import io.ruthven.state.prepare.FillEffects;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -108,6 +109,9 @@ public final class HistoryRecorder {
         int keyLength = writeBookingKey(booking.id());
         writeEntryHead(booking, result, principal);
         HistoryEntry.writeTail(record, changes, 0, false);
+        if (booking instanceof Cancel cancel && cancel.quantity().signum() != 0) {
+            Decimals.writeDecimal(record, cancel.quantity());
+        }
         appendRecord(booking.id().getEpochDay(), keyLength);
         recordContinuations(booking, result, principal, changes, 1);
     }
@@ -185,7 +189,35 @@ public final class HistoryRecorder {
     @Nullable
     HistoryEntry findBooking(FillId id) {
         HistoryRecord found = findRecord(writeBookingKey(id));
-        return found == null ? null : decodeEntry(found);
+        return found == null ? null : decodeBooking(found);
+    }
+
+    /** Does {@link #decodeEntry} for a booking's own record, where a cancel's quantity follows what other readers decode. */
+    static HistoryEntry decodeBooking(HistoryRecord record) {
+        HistoryEntry entry = Objects.requireNonNull(decodeEntry(record));
+        if (!(entry.command() instanceof Cancel cancel)) {
+            return entry;
+        }
+        ByteWriter decoded = new ByteWriter();
+        HistoryEntry.writeHead(decoded, entry.timestampMicros(), entry.principal(), cancel, entry.result());
+        HistoryEntry.writeTail(decoded, EncodedChanges.of(entry.changes()), 0, false);
+        ByteReader value = openValue(record);
+        value.skip(decoded.getLength());
+        Cancel complete = new Cancel(
+                cancel.id(),
+                cancel.originalId(),
+                cancel.accountId(),
+                cancel.instrumentId(),
+                cancel.isOriginalDateAssumed(),
+                value.hasRemaining() ? Decimals.readDecimal(value) : BigDecimal.ZERO);
+        return new HistoryEntry(
+                entry.position(),
+                entry.timestampMicros(),
+                entry.principal(),
+                complete,
+                entry.result(),
+                entry.changes(),
+                false);
     }
 
     static boolean isFill(HistoryRecord record) {
