@@ -29,6 +29,7 @@ public final class SubmissionCodec {
     final Executor fromSequencer;
     final Executor toSequencer;
     final CopyFilter copyFilter;
+    final PreparationBudget budget = new PreparationBudget(Runtime.getRuntime().maxMemory());
     int replayLookupCount;
 
     private final Admission admission;

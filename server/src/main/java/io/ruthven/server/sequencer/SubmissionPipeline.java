@@ -6,6 +6,7 @@ import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.wire.SubmitHeader;
+import io.ruthven.state.prepare.PreparedBatch;
 import java.util.ArrayDeque;
 import java.util.function.ObjIntConsumer;
 
@@ -34,6 +35,8 @@ public final class SubmissionPipeline {
 
     private final Runnable turnTask = this::runScheduledTurn;
     private boolean isTurnScheduled;
+    private boolean isAwaitingBudget;
+    private int reservedCommandCount;
     private int lookupCount;
     private int replayLookupCount;
     private long statedClientId;
@@ -84,7 +87,10 @@ public final class SubmissionPipeline {
 
     void sendResponse(Submission submission) {
         mixedSubmissionCount -= submission.copies.hasOnlyFills() ? 0 : 1;
+        int commandCount = countReservedCommands(submission);
         responder.accept(codec.encodeResponse(submission, protocolVersion), submission.cost);
+        reservedCommandCount -= commandCount;
+        codec.budget.releaseCommands(commandCount);
     }
 
     /** Derives an ID that no other principal can state. A learner may name any principal, so its clients get other IDs. */
@@ -110,13 +116,38 @@ public final class SubmissionPipeline {
             if (batchCount == MAX_BATCHES_PER_TURN) {
                 isTurnScheduled = true;
                 codec.loop.execute(turnTask);
-            } else {
+            } else if (!unprepared.element().batches.isEmpty() || tryReserveBudget(unprepared.element())) {
                 prepareNextBatch();
+            } else {
+                break;
             }
         }
         while (!prepared.isEmpty() && prepared.element().lookupCount == 0) {
             codec.toSequencer.execute(prepared.remove().admissionTask);
         }
+    }
+
+    /** A connection may always have one batch, so that the backlogs of others do not delay it. */
+    private boolean tryReserveBudget(Submission submission) {
+        int commandCount = countReservedCommands(submission);
+        if (codec.budget.isExhausted() && reservedCommandCount + commandCount > PreparedBatch.MAX_COMMAND_COUNT) {
+            if (!isAwaitingBudget) {
+                isAwaitingBudget = true;
+                codec.budget.addWaiter(() -> {
+                    isAwaitingBudget = false;
+                    advanceSubmissions();
+                });
+            }
+            return false;
+        }
+        reservedCommandCount += commandCount;
+        codec.budget.reserveCommands(commandCount);
+        return true;
+    }
+
+    /** A batch has the arrays for its whole capacity. */
+    private static int countReservedCommands(Submission submission) {
+        return Math.max(submission.commandCount, PreparedBatch.MAX_COMMAND_COUNT);
     }
 
     private boolean canStartLookup() {

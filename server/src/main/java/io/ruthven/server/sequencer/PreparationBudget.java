@@ -1,0 +1,39 @@
+package io.ruthven.server.sequencer;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** Bounds the prepared commands of one session loop. Each takes about 100 bytes, however short it is in its frame. */
+final class PreparationBudget {
+    private static final int BYTES_PER_COMMAND = 100;
+    private static final int HEAP_DIVISOR = 32;
+    private static final long MIN_COMMAND_COUNT = 1 << 18;
+
+    private final long maxCommandCount;
+    private final Queue<Runnable> waiters = new ArrayDeque<>();
+    private long reservedCount;
+
+    PreparationBudget(long maxHeapBytes) {
+        maxCommandCount = Math.max(MIN_COMMAND_COUNT, maxHeapBytes / HEAP_DIVISOR / BYTES_PER_COMMAND);
+    }
+
+    boolean isExhausted() {
+        return reservedCount >= maxCommandCount;
+    }
+
+    void reserveCommands(int commandCount) {
+        reservedCount += commandCount;
+    }
+
+    /** Runs {@code waiter} once, after the earlier ones, when the budget is no longer exhausted. */
+    void addWaiter(Runnable waiter) {
+        waiters.add(waiter);
+    }
+
+    void releaseCommands(int commandCount) {
+        reservedCount -= commandCount;
+        while (!isExhausted() && !waiters.isEmpty()) {
+            waiters.remove().run();
+        }
+    }
+}
