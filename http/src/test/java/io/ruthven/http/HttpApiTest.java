@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -127,6 +128,20 @@ class HttpApiTest {
         assertThat(postFills(3, "/v1/fills?client_id=d&sequence=2", delayed, "status"))
                 .containsExactly("applied");
         gateway.postJson(1, "/v1/fills?sequence=4", body).assertError(400, "client_id and sequence");
+    }
+
+    @Test
+    @Tag("known-issue")
+    void retryWithoutSequenceAppliesNoFillAfterALaterOne() throws Exception {
+        String body = formatBody(formatFill("unnumbered-first", 30, ""), formatFill("unnumbered-last", 4, ""));
+        assertThat(postFills(1, "/v1/fills", body, "status")).containsExactly("rejected", "applied");
+        cluster.loadReferenceData(List.of(new Account(30, "unnumbered", "")), List.of());
+
+        String status = postFills(1, "/v1/fills", body, "status").get(0);
+
+        assertThatThrownBy(() -> assertThat(status).isEqualTo("rejected"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("applied");
     }
 
     @Test
