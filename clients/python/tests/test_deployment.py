@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 from collections.abc import Iterator
+from pathlib import Path
 from threading import Event, Thread
 from typing import Any
 
@@ -128,3 +129,10 @@ threading.Thread(target=run_job).start()
     environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
     output = subprocess.check_output([sys.executable, "-c", script, cluster.config_file], env=environment, text=True)
     assert output == "1 100000\n"
+
+
+def test_refuses_a_revoked_replica(tmp_path: Path) -> None:
+    with start_cluster(tmp_path, "--tls", "--replicas=1") as cluster:
+        cluster.run_command("credential", "revoke", "replica-1")
+        with Client(cluster.config_file, timeout=5) as client, pytest.raises(UnavailableError, match="revoked"):
+            client.create_cut()

@@ -25,6 +25,7 @@ class Config:
     cluster_id: str | None
     tls_context: ssl.SSLContext | None
     headers: dict[str, str] = field(repr=False)
+    revoked_fingerprints: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -89,7 +90,9 @@ def _create_config(settings: dict[str, str], directory: Path, selection: Replica
     context = ssl.create_default_context(cafile=(credentials / "ca.crt").resolve(strict=True))
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.load_cert_chain((credentials / f"{principal}.pem").resolve(strict=True))
-    return Config(addresses, replica_names, settings.get("cluster_id"), context, {})
+    revocation_file = credentials / "revoked.conf"
+    revoked = revocation_file.read_text("utf-8").split() if revocation_file.exists() else []
+    return Config(addresses, replica_names, settings.get("cluster_id"), context, {}, frozenset(revoked))
 
 
 def _requires_tls(settings: dict[str, str]) -> bool:

@@ -6,6 +6,7 @@ import os
 import socket
 import time
 from collections.abc import Callable
+from hashlib import sha256
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPMessage
 from pathlib import Path
@@ -127,6 +128,11 @@ class Transport:
         if self.config.tls_context is not None:
             connection.sock = self.config.tls_context.wrap_socket(connection.sock, server_hostname=connection.host)
             _verify_common_name(connection.sock.getpeercert(), self.config.replica_names[address])
+            if (
+                sha256(connection.sock.getpeercert(binary_form=True) or b"").hexdigest()
+                in self.config.revoked_fingerprints
+            ):
+                raise UnavailableError("the server's certificate is revoked")
         return connection
 
 

@@ -43,6 +43,7 @@ class ArchitectureTest {
             "server.security.ClusterInitializer",
             "server.security.CredentialStore",
             "client.config.ReloadingFile",
+            "client.config.RevocationList",
             "storage.file.TimeoutDirectory",
             "storage.file.DiskDirectory",
             "storage.file.DiskFile");

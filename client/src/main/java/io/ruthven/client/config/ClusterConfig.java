@@ -5,6 +5,7 @@ import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ public final class ClusterConfig {
     private final @Nullable Supplier<Token> token;
     private final @Nullable TlsCredentials tls;
     private final List<ReloadingFile<?>> files;
+    private final @Nullable RevocationList revocations;
 
     /** Every learner that {@link #getLearners} has returned, because a caller may dial it after its removal. */
     private final Map<Integer, ReplicaAddress> listedLearners = new ConcurrentHashMap<>();
@@ -43,6 +45,7 @@ public final class ClusterConfig {
         this.token = token;
         this.tls = tls;
         this.files = files;
+        this.revocations = tls == null ? null : new RevocationList(directory.getRevocationFile());
     }
 
     /** Loads {@code file} with the credential of the principal that it names. */
@@ -132,6 +135,11 @@ public final class ClusterConfig {
         return directory;
     }
 
+    /** Returns whether the credentials directory lists a replica's {@code certificate} as revoked. */
+    public boolean isRevoked(X509Certificate certificate) {
+        return revocations != null && revocations.containsCertificate(certificate);
+    }
+
     public boolean isTls() {
         return tls != null;
     }
@@ -159,6 +167,9 @@ public final class ClusterConfig {
     private void scheduleReload(Platform platform, Executor worker) {
         worker.execute(() -> {
             files.forEach(ReloadingFile::reloadValue);
+            if (revocations != null) {
+                revocations.reloadFile();
+            }
             platform.getClock().sleepNs(RELOAD_INTERVAL_NS);
             scheduleReload(platform, worker);
         });

@@ -29,6 +29,11 @@ public record CredentialsDirectory(Path path) {
         return path.resolve("ca.key");
     }
 
+    /** Returns the optional file with the fingerprint of each revoked replica certificate, one per line. */
+    public Path getRevocationFile() {
+        return path.resolve("revoked.conf");
+    }
+
     public Path getRegistryFile() {
         return path.resolve("principals.conf");
     }

@@ -35,10 +35,10 @@ public final class Dialer {
     private final Predicate<X509Certificate> isRevoked;
 
     public Dialer(Platform platform, ClusterConfig config) {
-        this(platform, config, certificate -> false);
+        this(platform, config, config::isRevoked);
     }
 
-    /** Creates a replica's dialer, which also closes a connection once the server's certificate is revoked. */
+    /** Creates a replica's dialer, for which its registry decides whether a server's certificate is revoked. */
     public Dialer(Platform platform, ClusterConfig config, Predicate<X509Certificate> isRevoked) {
         this.platform = platform;
         this.config = config;

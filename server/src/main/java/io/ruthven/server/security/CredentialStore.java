@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,16 @@ public final class CredentialStore implements Closeable {
     public List<Credential> revokeCredentials(String name, boolean keepNewest) throws IOException {
         List<Credential> credentials = findCredentials(name);
         List<Credential> revoked = credentials.subList(0, credentials.size() - (keepNewest ? 1 : 0));
+        if (properties.tls() && credentials.get(0).principal().role().isServer()) {
+            // Clients have no registry. This file is written first, so that an interrupted revocation can be repeated.
+            Path file = directory.getRevocationFile();
+            writePrivateFile(
+                    file,
+                    (Files.exists(file) ? Files.readString(file) : "")
+                            + revoked.stream()
+                                    .map(credential -> credential.fingerprint() + "\n")
+                                    .collect(Collectors.joining()));
+        }
         writeRegistry(readRegistry().withoutCredentials(revoked));
         return revoked;
     }
