@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.ScriptedReplica.Call;
+import io.ruthven.client.changes.ChangeCursor;
+import io.ruthven.client.changes.ChangeSubscription;
 import io.ruthven.client.history.HistoryClient;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.FillId;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class ReadTest {
@@ -231,5 +234,22 @@ class ReadTest {
         replica.isPaused = false;
         call.sendAnswer(4);
         assertThat(read).isCompletedWithValue(new Versioned<>(4, List.of()));
+    }
+
+    /** The abandoned scan still runs, so streams whose pages queue on one replica repeat each other's work. */
+    @Test
+    @Tag("known-issue")
+    void slowPageOfAStreamIsNotRequestedTwiceFromTheOnlyReplica() {
+        RuthvenClient pinned = cluster.connectClient(ClientSettings.DEFAULT.withReplica(2));
+        assertThat(pinned.query(new ChangeCursor(ChangeSubscription.after(0)).createQuery()))
+                .isNotDone();
+        cluster.takeCall();
+        cluster.advanceMs(300);
+
+        assertThatThrownBy(() -> assertThat(cluster.getReplica(2).hasCall())
+                        .as("second request")
+                        .isFalse())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("second request");
     }
 }
