@@ -168,10 +168,7 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
                 () -> cluster.awaitResult(
                         scenario.client.callAsOperator(client -> client.transferLeadership(b.getId()))));
 
-        // A learner briefly leaves a source that has had a single long delay.
-        cluster.runUntil(
-                "the roots to use different followers",
-                () -> Set.copyOf(List.of(l.getSourceId(), m.getSourceId())).equals(Set.of(a.getId(), c.getId())));
+        assertThat(List.of(l.getSourceId(), m.getSourceId())).containsExactlyInAnyOrder(a.getId(), c.getId());
     }
 
     @ParameterizedTest

@@ -177,6 +177,14 @@ public final class CredentialStore implements Closeable {
                 .distinct()
                 .toList();
         PrivateKeyEntry authority = ReloadingFile.parseFile(directory.getAuthorityIdentityFile(), Pem::parseIdentity);
+        if (ReloadingFile.parseFile(directory.getTrustedCertificatesFile(), Pem::parseCertificates).stream()
+                .noneMatch(trusted ->
+                        trusted.getPublicKey().equals(authority.getCertificate().getPublicKey()))) {
+            throw new ConfigException(
+                    directory.getTrustedCertificatesFile() + " does not list the authority of "
+                            + directory.getAuthorityIdentityFile()
+                            + ", so no replica would accept its certificate; pass --certificate with one from a listed authority");
+        }
         try {
             PrivateKeyEntry identity = new CertificateAuthority(authority).issueIdentity(principal.name(), hosts);
             Credential credential = Credential.ofCertificate(principal, (X509Certificate) identity.getCertificate());

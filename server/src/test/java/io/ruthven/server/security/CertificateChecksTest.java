@@ -9,6 +9,7 @@ import io.ruthven.client.config.TlsCredentials;
 import io.ruthven.runtime.nio.TlsEngine;
 import java.lang.reflect.Proxy;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore.PrivateKeyEntry;
 import java.security.cert.Certificate;
@@ -57,6 +58,25 @@ class CertificateChecksTest {
 
         assertThatThrownBy(() -> TlsEngine.verifyPeerCertificate(resumed))
                 .hasMessageContaining("CN=expired is not valid now");
+    }
+
+    @Test
+    void refusesToIssueFromAnAuthorityThatIsNoLongerTrusted(@TempDir Path directory) throws Exception {
+        List<ReplicaAddress> replicas =
+                List.of(new ReplicaAddress(1, ReplicaAddress.parseAddress("127.0.0.1:1"), null));
+        try (CredentialStore store =
+                new CredentialStore(ClusterInitializer.createCluster(directory, replicas, true, Map.of()))) {
+            Files.writeString(
+                    store.getDirectory().getTrustedCertificatesFile(),
+                    CertificateAuthority.formatCertificate(
+                            CertificateAuthority.generate().identity()));
+            String identity = Files.readString(store.getSecretFile("replica-1"));
+
+            assertThatThrownBy(() -> store.rotateCredential("replica-1", null))
+                    .hasMessageContaining("does not list the authority");
+
+            assertThat(store.getSecretFile("replica-1")).hasContent(identity);
+        }
     }
 
     @Test
