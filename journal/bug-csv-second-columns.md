@@ -12,3 +12,6 @@ Comparing every pair of synonyms would refuse ordinary files: `Exec ID` and `Tra
 Removing the apostrophe silently was rejected, because an ID may start with one.
 
 Tests: `BrokerFileTest.refusesAContradictionInAnyLoader` and four rows of `refusesWhatItCouldMisread`. The cost is one comparison per row of a file with two such columns.
+
+A model tester of this fix defined an instrument in USD with an empty `currency` beside `ccy=EUR`, and booked a row with `action=new` and
+`status=Cancelled`. Both are refused now. The second stays accepted in a file that has amendments, where the status may describe a later row.

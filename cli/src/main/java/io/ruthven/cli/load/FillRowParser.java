@@ -33,11 +33,12 @@ final class FillRowParser implements RowParser {
         if (!action.isPresent()) {
             input.requireColumns(FillParser.EXECUTION_COLUMNS);
         }
+        boolean hasAmendments = action.isPresent() && action.hasColumnValue(IS_AMENDMENT);
         // An amendment may state the opposite sign of its original.
-        if (!action.isPresent() || !action.hasColumnValue(IS_AMENDMENT)) {
+        if (!hasAmendments) {
             SideCheck.checkSaleSigns(input);
         }
-        ColumnChecks.checkActions(input, action);
+        ColumnChecks.checkActions(input, action, hasAmendments);
         ExecutedAmountCheck.checkExecutedAmounts(input);
     }
 

@@ -160,6 +160,7 @@ class BrokerFileTest {
             fill_id,symbol,Instrument,side,qty,price / a,ACME,Call,buy,1,1 | | underlying
             fill_id,symbol,qty,price,original_fill_id,exec_ref_id / a,ACME,-1,1,,b | | is read instead of this one
             fill_id,symbol,side,qty,price,action / a,ACME,sell,-4,1,new / b,ACME,sell,4,1, | | other sales
+            fill_id,symbol,qty,price,action,Status / a,ACME,-1,1,new,Cancelled | | --ignore-column 'Status'
             fill_id,symbol,qty,price / ="0012",ACME,4,1 | | quotation marks would become part
             """)
     void refusesWhatItCouldMisread(String lines, String options, String expectedMessage) {
@@ -226,6 +227,7 @@ class BrokerFileTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             instruments | instrument_id,symbol,Multiplier,Contract Multiplier / 39,M,1,50 | contradicts multiplier 1
+            instruments | instrument_id,symbol,multiplier,currency,ccy / 39,M,1,,EUR | is read instead of this one
             adjustments | trade_date,booking_id,account_id,symbol,Quantity,Shares,cash,reason / 2026-03-02,s,1,ACME,2,200,0,r | contradicts quantity 2
             expiries | trade_date,booking_id,symbol,price,reason,deliver_symbol,deliver_quantity,deliver_price / 2030-03-04,e,ACME,0,r,SAP,1,$50 | the currency $
             expiries | trade_date,booking_id,symbol,price,reason,deliver_symbol,deliver_quantity,deliver_price,deliver_currency / 2030-03-04,e,ACME,0,r,SAP,1,50,USD | the currency of SAP is EUR

@@ -107,11 +107,11 @@ public final class ColumnChecks {
         });
     }
 
-    /** Refuses a row without an {@code action} that an ignored column marks as cancelled or corrected. */
-    public static void checkActions(CsvInput input, CsvField action) {
+    /** Refuses a new fill that an ignored column marks as cancelled or corrected, unless it has an {@code action} and the file amends fills. */
+    public static void checkActions(CsvInput input, CsvField action, boolean hasAmendments) {
         CancelMarkers markers = CancelMarkers.ofFills(input);
         input.addIgnoredFieldCheck(field -> {
-            if (action.isEmpty() && markers.isMarked(field)) {
+            if ((action.isEmpty() || !hasAmendments) && markers.isMarked(field)) {
                 throw createRefusal(
                         field,
                         "cancels, corrections or unexecuted orders, which would be booked as new fills",

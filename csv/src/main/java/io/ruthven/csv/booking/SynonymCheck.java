@@ -12,8 +12,11 @@ public final class SynonymCheck {
     private static final List<CsvColumn> AMOUNTS = List.of(Columns.QUANTITY, Columns.PRICE, Columns.MULTIPLIER);
 
     /** An empty value of these has a meaning. Their synonyms may hold other IDs or names for the same thing. */
-    private static final List<CsvColumn> OPTIONAL_TEXTS =
-            List.of(CsvColumn.ofText("original_fill_id"), Columns.ORIGINAL_TRADE_DATE, CsvColumn.ofText("desk"));
+    private static final List<CsvColumn> OPTIONAL_TEXTS = List.of(
+            CsvColumn.ofText("original_fill_id"),
+            Columns.ORIGINAL_TRADE_DATE,
+            Columns.CURRENCY,
+            CsvColumn.ofText("desk"));
 
     private SynonymCheck() {}
 
