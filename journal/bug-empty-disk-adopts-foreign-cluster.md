@@ -12,3 +12,6 @@ showed one that does: an intact voter cannot reach the replacement (`RecoveryTes
 
 **Clients** had the same fault (`consensus/client-pins-foreign-cluster`): they pinned the ID of the first handshake. They now pin that of a
 serving replica or of a majority, and `status` lists a replica of another cluster as unreachable. Test: `ForeignDiskScenarioTest`.
+
+A model tester then showed that an old voter that never stopped still counts as serving, so a replica must also know a leader. The cost: a new
+client without a configured cluster ID reads nothing from a minority that has no leader.

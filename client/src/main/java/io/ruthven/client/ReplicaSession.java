@@ -215,8 +215,9 @@ final class ReplicaSession implements RequestConnection.Observer {
         return namedClusterId;
     }
 
+    /** A voter of a replaced cluster that still runs keeps serving, but has no leader. */
     boolean claimsToServe() {
-        return notice.isServing();
+        return notice.isServing() && knowsLeader();
     }
 
     /** Requires that the client has a cluster ID. */

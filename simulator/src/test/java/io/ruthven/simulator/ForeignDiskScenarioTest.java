@@ -10,6 +10,7 @@ import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import io.ruthven.simulator.platform.Scheduler;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ForeignDiskScenarioTest {
@@ -37,5 +38,25 @@ class ForeignDiskScenarioTest {
                         .orElseThrow()
                         .unreachable())
                 .containsOnlyKeys(foreign.getId());
+    }
+
+    @Test
+    void newClientDoesNotPinTheClusterOfOneVoterWithoutALeader() {
+        Scenario scenario = new Scenario(3);
+        SimulatedCluster cluster = scenario.cluster;
+        scenario.commitFills(1);
+        scenario.leader.kill();
+        scenario.followers.get(0).kill();
+        cluster.runFor(Duration.ofSeconds(1));
+
+        SimulatedClient client = cluster.startClient(ClientSettings.DEFAULT);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        var isPinned = client.callAsOperator(ForeignDiskScenarioTest::hasClusterId);
+        assertThat(cluster.awaitResult(isPinned)).contains(false);
+    }
+
+    private static CompletableFuture<Boolean> hasClusterId(RuthvenClient client) {
+        return CompletableFuture.completedFuture(client.getClusterId() != null);
     }
 }
