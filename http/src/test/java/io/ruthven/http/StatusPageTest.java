@@ -98,9 +98,28 @@ class StatusPageTest {
     /** Returns the checksum. An election answers with the retryable status 503. */
     private static String createCut(Curl curl, String requestId) throws Exception {
         Curl.Reply reply;
+        long term;
         do {
+            term = readTerm(curl);
             reply = curl.postJson(1, "/v1/cuts", "{\"request_id\": \"" + requestId + "\"}");
-        } while (reply.httpStatus() == 503);
+        } while (reply.httpStatus() == 503 && hasTermChanged(curl, term));
         return reply.getJson().get("checksum").asString();
+    }
+
+    /** The status 503 may precede the end of the election. */
+    private static boolean hasTermChanged(Curl curl, long term) throws Exception {
+        for (int count = 0; count < 50 && readTerm(curl) == term; count++) {
+            Thread.sleep(100);
+        }
+        return readTerm(curl) != term;
+    }
+
+    private static long readTerm(Curl curl) throws Exception {
+        return curl.sendRequest(1, "/v1/status")
+                .getJson()
+                .get("replicas")
+                .get(0)
+                .get("term")
+                .asLong();
     }
 }

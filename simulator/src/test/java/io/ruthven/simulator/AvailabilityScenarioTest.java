@@ -103,7 +103,7 @@ class AvailabilityScenarioTest extends ThreeReplicaFixture {
             assertThat(measureDuration(() -> scenario.commitFills(1))).isLessThan(Duration.ofMillis(900));
         }
         assertThat(b.getLeaderTerm()).isZero();
-        assertThat(countElections()).isLessThanOrEqualTo(2);
+        assertThat(countElections()).isEqualTo(1);
     }
 
     /** F34. */
