@@ -6,7 +6,7 @@
 | --- | --- | --- | --- |
 | `later-split-in-prices-of-old-cut`: ES 5,000 for 100 | Scenarios ran past the cut, but its splits did not | Rows after the cut's date are not used | `PriceHistoryTest.ignoresPricesAfterTheCut` |
 | `trade-date-view-takes-later-split`: VaR 25 for 100 | The view took the cluster's splits as applied | A split can be `later`: it converts prices, and differences go back to the old units | `ValuationTest.positionsByTradeDateTakeNoLaterSplit` |
-| `retired-proxy-loses-splits`: ES 5,000 for 100 | Retirement dropped the splits | The list keeps them. Without the symbol, a matching jump asks for `split_adjusted` | `PriceHistoryTest.proxyKeepsTheSplitsOfItsRetiredInstrument` |
+| `retired-proxy-loses-splits`: ES 5,000 for 100 | Retirement dropped the splits | The list keeps them, and version 3 the symbol, in the removed split's reason, so the wire is unchanged. Without the symbol, a matching jump asks for `split_adjusted` | `PriceHistoryTest.proxyKeepsTheSplitsOfItsRetiredInstrument` |
 | `report-names-checksum-of-unread-prices` | The path was opened again for the checksum | One private copy is hashed and parsed | `PriceHistoryTest.checksumIsThatOfThePricesThatWereParsed` |
 | `stale-price-history-has-status-ok` | Only a flag showed it | The status `stale` | `ValuationTest.staleHistoryChangesTheStatus` |
 | `duckdb-rounds-widened-parquet` | The type of quantities followed the values | It follows the reference data | `ExportTest.quantitiesOfOneReferenceDataHaveOneType` |

@@ -1,6 +1,7 @@
 package io.ruthven.cli.risk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
@@ -217,6 +218,22 @@ class ValuationTest {
                         .get("error")
                         .asString())
                 .contains("OLI");
+    }
+
+    @Test
+    void retiredProxyKeepsItsSplitsWithoutAStatement() throws IOException {
+        loadCsv("instruments", "instrument_id,symbol,multiplier\n2,NEW,1\n");
+        loadSplit("2026-03-03", 2);
+        loadCsv(
+                "expiries",
+                "trade_date,booking_id,instrument_id,settlement_price,deliver_instrument_id,deliver_quantity,deliver_price,reason\n2026-03-04,E1,1,50,2,1,50,merger\n");
+        loadCsv("marks", "instrument_id,mark\n2,50\n", "--marks-version=close", "--as-of=2026-03-04T21:00:00Z");
+        Files.writeString(
+                directory.resolve("prices.csv"), "date,ACME\n2026-02-27,100\n2026-03-02,99\n2026-03-03,49.5\n");
+        runEndOfDay("2026-03-05", "--confirm").assertExitStatus(0);
+        String figure = getFirmFigure("var", "--model=" + cluster.writeCsv("model", "symbol,proxy\nNEW,ACME\n"));
+
+        assertThat(Double.parseDouble(figure)).isCloseTo(100, within(1e-9));
     }
 
     @Test
