@@ -12,7 +12,7 @@
 | `duckdb-rounds-widened-parquet` | The type of quantities followed the values | It follows the reference data | `ExportTest.quantitiesOfOneReferenceDataHaveOneType` |
 | A price file that is rewritten in place | It was read at once | It must be unchanged for 1 s and during the read | `RiskWatcherTest.neverReportsOnAFileThatIsBeingRewritten` |
 | A split after an opening position | The opening's value was cached | Openings are valued again when the splits change | `RiskWatcherTest.convertsEarlierOpeningsWhenASplitIsBooked` |
-| A history adjusted for one of two splits | `split_adjusted` covered both | With several splits, the prices decide first | `PriceHistoryTest.historyMayBeAdjustedForOnlyOneOfTwoSplits` |
+| A history adjusted for one of two splits | `split_adjusted` covered both | With several splits, `no` skips a large one that the prices lack | `PriceHistoryTest.historyMayBeAdjustedForOnlyOneOfTwoSplits` |
 
 **No wrong figure.** A holding with weekend prices makes the other holdings' rows empty on those days. By the code, each
 is then a missing price, so the report is `incomplete`. This was not run.
@@ -26,3 +26,8 @@ status for stale prices: the released documents and `valuation/stale-price-histo
 defined between them, unless the query has `union_by_name`. No file can prevent that.
 
 **Cost.** Market data is copied to `TMPDIR` when it changes. The splits file has a new column, `cut_status`.
+
+**Faults of the first version**, found by a model tester. Letting the prices override `split_adjusted` for any of several
+splits erased a real 9% loss on the ex-date of a stock dividend (`statedAdjustmentKeepsARealLossOnAnExDate`). An `eod` after
+midnight UTC still used the next day's close (`MarketDataTest`). That remains open for a cut that already has bookings of
+that day, because it cannot tell whether the day has closed.

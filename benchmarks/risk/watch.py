@@ -39,7 +39,7 @@ def write_prices(path: Path, marks: dict[str, float]) -> None:
         writer = csv.writer(file)
         writer.writerow(["date", *marks])
         for age_days in range(251, 0, -1):
-            date = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(age_days)
+            date = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(age_days + 1)
             writer.writerow([date, *(f"{mark * random.uniform(0.97, 1.03):.4f}" for mark in marks.values())])
 
 

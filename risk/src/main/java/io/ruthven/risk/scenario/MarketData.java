@@ -9,14 +9,16 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The contents of the {@link MarketDataFiles}, which any number of reports may share. Thread-safe. */
@@ -25,6 +27,9 @@ public final class MarketData {
     private static final int ROWS_PER_SCENARIO = 2;
 
     private static final int SPARE_ROW_COUNT = 30;
+
+    /** A weekend with a holiday on each side. */
+    private static final int MAX_DAYS_BETWEEN_TRADE_DATES = 5;
 
     /**
      * Identifies a series of changes for given scenario dates.
@@ -75,18 +80,27 @@ public final class MarketData {
                         file -> new DateTable(file, files.options(), dates::contains, maxDateCount));
     }
 
-    /**
-     * Returns the last date whose prices a report on {@code cut} may use: its UTC date, or its first open trade date if that
-     * is later. A later price may follow a split that the cut does not know.
-     */
+    /** Returns the last date whose prices a report on {@code cut} may use. A later price may follow a split that it lacks. */
     public static LocalDate findLastPriceDate(Cut cut) {
-        LocalDate cutDate = LocalDate.ofEpochDay(
-                TimeUnit.MICROSECONDS.toDays(cut.getHeader().timestampMicros()));
-        return cut.decodeSources().stream()
-                .map(SourceStatistics::tradeDate)
-                .min(Comparator.naturalOrder())
-                .filter(cutDate::isBefore)
-                .orElse(cutDate);
+        return findLastPriceDate(
+                LocalDate.ofEpochDay(
+                        TimeUnit.MICROSECONDS.toDays(cut.getHeader().timestampMicros())),
+                cut.decodeSources().stream()
+                        .map(SourceStatistics::tradeDate)
+                        .collect(Collectors.toCollection(TreeSet::new)));
+    }
+
+    /** The UTC date of a cut has no close yet if its latest trade date is the previous one, as in an American evening. */
+    static LocalDate findLastPriceDate(LocalDate cutDate, NavigableSet<LocalDate> openDates) {
+        if (openDates.isEmpty()) {
+            return cutDate;
+        }
+        if (openDates.first().isAfter(cutDate)) {
+            return openDates.first();
+        }
+        boolean precedesTrading = openDates.last().isBefore(cutDate)
+                && !openDates.last().isBefore(cutDate.minusDays(MAX_DAYS_BETWEEN_TRADE_DATES));
+        return precedesTrading ? cutDate.minusDays(1) : cutDate;
     }
 
     /** Returns the SHA-256 of each file of {@link MarketDataFiles#listFiles}. */

@@ -8,6 +8,9 @@ import java.util.stream.IntStream;
 
 /** One column's prices at the start and at the end of each scenario. Methods throw {@link MissingDataException}. */
 final class PriceSteps {
+    /** Just below that of a 3-for-2 split, which no real move on the ex-date is expected to cancel. */
+    private static final double MIN_IMPLAUSIBLE_LOG_RETURN = 0.4;
+
     private final DateTable prices;
     private final ScenarioDates dates;
     private final double[] starts;
@@ -41,7 +44,7 @@ final class PriceSteps {
 
     /**
      * Converts the prices before each ex-date to the units after it, unless the vendor has done so. A history may be
-     * adjusted for only some of several splits, so {@code split_adjusted} then applies where the prices do not decide.
+     * adjusted for only some of several splits, so {@code split_adjusted} no exempts a large one that the prices lack.
      */
     void convertUnits(List<SplitHistory.Entry> splits, InstrumentModel model) {
         // A return has no unit, so only a step across the ex-date depends on the split.
@@ -50,11 +53,14 @@ final class PriceSteps {
                         model.absolute() ? dates.startDates().get(0).isBefore(split.exDate()) : findStep(split) >= 0)
                 .toList();
         for (SplitHistory.Entry split : relevantSplits) {
-            Optional<Boolean> stated = Optional.ofNullable(model.splitAdjusted());
-            Optional<Boolean> isAdjusted = stated.isPresent() && relevantSplits.size() == 1
-                    ? stated
-                    : inferAdjusted(split, splits).or(() -> stated);
-            if (!isAdjusted.orElseThrow(() -> createAmbiguityError(prices, split))) {
+            Boolean stated = model.splitAdjusted();
+            boolean isAdjusted = stated == null
+                    ? inferAdjusted(split, splits).orElseThrow(() -> createAmbiguityError(prices, split))
+                    : stated
+                            || (relevantSplits.size() > 1
+                                    && Math.abs(Math.log(split.getRatio())) >= MIN_IMPLAUSIBLE_LOG_RETURN
+                                    && inferAdjusted(split, splits).orElse(false));
+            if (!isAdjusted) {
                 convertSplit(split);
             }
         }

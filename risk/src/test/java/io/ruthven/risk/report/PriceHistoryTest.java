@@ -130,6 +130,17 @@ class PriceHistoryTest {
     }
 
     @Test
+    void statedAdjustmentKeepsARealLossOnAnExDate() throws IOException {
+        splits = new SplitHistory(
+                true,
+                List.of(
+                        new SplitHistory.Entry(1, EX_DATE.minusDays(1), 11, 10),
+                        new SplitHistory.Entry(1, EX_DATE, 11, 10)));
+        assertScenarios(
+                "date,A\n2024-01-01,100\n2024-01-02,100\n2024-01-03,91\n", "symbol,split_adjusted\nA,yes\n", 0, -9);
+    }
+
+    @Test
     void proxyKeepsTheSplitsOfItsRetiredInstrument() throws IOException {
         List<SplitHistory.Entry> entries = List.of(new SplitHistory.Entry(99, EX_DATE, 2, 1));
         String prices = UNADJUSTED.replace("A", "OLD");
