@@ -22,7 +22,7 @@ final class ReportBooker {
     private static final Logger LOG = LoggerFactory.getLogger(ReportBooker.class);
     private static final long RETRY_DELAY_MS = 100;
 
-    /** What replicas answer to a checked amendment before state machine version 2 is active. */
+    /** What replicas answer to an amendment whose checks need a later state machine version. */
     private static final Set<Reason> VERSION_REASONS =
             Set.of(Reason.VERSION_NOT_ACTIVE, Reason.UNSUPPORTED_VERSION, Reason.MALFORMED);
 
@@ -203,11 +203,13 @@ final class ReportBooker {
 
     /** Returns {@code result}, unless it shows that the cluster's version lacks {@code command}. */
     private Result resubmitOlderForms(Command command, Result result) {
-        return result.status() == Status.REJECTED
-                        && VERSION_REASONS.contains(result.reason())
-                        && command.getMinVersion() > 1
-                ? Futures.awaitResult(cluster.submit(convertToVersion1(command)))
-                : result;
+        if (result.status() != Status.REJECTED
+                || !VERSION_REASONS.contains(result.reason())
+                || command.getMinVersion() == 1) {
+            return result;
+        }
+        Command olderForm = downgradeCommand(command, command.getMinVersion() - 1);
+        return resubmitOlderForms(olderForm, Futures.awaitResult(cluster.submit(olderForm)));
     }
 
     private void awaitRetry(String problem, boolean isRetriable) {
@@ -218,11 +220,11 @@ final class ReportBooker {
         Futures.awaitDelay(RETRY_DELAY_MS);
     }
 
-    private static Command convertToVersion1(Command command) {
+    private static Command downgradeCommand(Command command, int version) {
         return command instanceof Group group
                 ? new Group(group.members().stream()
-                        .map(member -> ((Amendment) member).toVersion1())
+                        .map(member -> ((Amendment) member).downgradeTo(version))
                         .toList())
-                : ((Amendment) command).toVersion1();
+                : ((Amendment) command).downgradeTo(version);
     }
 }

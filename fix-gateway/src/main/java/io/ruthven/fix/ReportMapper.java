@@ -260,7 +260,23 @@ final class ReportMapper {
         int accountId = body.hasTag(settings.accountTag) ? names.getAccountId(body, settings.accountTag) : 0;
         int instrumentId =
                 trade.terms().hasTag(getKey(trade).symbolTag()) ? getInstrumentId(trade, selectKey(trade, false)) : 0;
-        return new Cancel(id, originalId, accountId, instrumentId, isDateAssumed);
+        return new Cancel(id, originalId, accountId, instrumentId, isDateAssumed, findCancelQuantity(trade));
+    }
+
+    /** Returns 0 if the cancel states no quantity. Its LegQty may be the order's, unless the report has a whole order. */
+    private BigDecimal findCancelQuantity(TradeFields trade) {
+        FieldList terms = trade.terms();
+        int tag = trade.isLeg() ? selectLegQuantityTag(terms) : Tags.LAST_QTY;
+        boolean isUncertain = tag == Tags.LEG_QTY
+                && settings.legQuantityTag.isEmpty()
+                && (!trade.body().hasTag(Tags.LAST_QTY) || isPartialFill(trade.body()));
+        return isUncertain || settings.ignoredTags.contains(Tags.LAST_QTY) || !terms.hasTag(tag)
+                ? BigDecimal.ZERO
+                : terms.getDecimal(tag);
+    }
+
+    private int selectLegQuantityTag(FieldList leg) {
+        return settings.legQuantityTag.orElse(leg.hasTag(Tags.LEG_LAST_QTY) ? Tags.LEG_LAST_QTY : Tags.LEG_QTY);
     }
 
     private String shortenId(String executionId) {
@@ -394,7 +410,7 @@ final class ReportMapper {
 
     /** LegQty is the leg's quantity in the order, which is the executed one only if this report fills the whole order. */
     private BigDecimal getLegQuantity(FieldList body, FieldList leg) {
-        int tag = settings.legQuantityTag.orElse(leg.hasTag(Tags.LEG_LAST_QTY) ? Tags.LEG_LAST_QTY : Tags.LEG_QTY);
+        int tag = selectLegQuantityTag(leg);
         if (settings.legQuantityTag.isEmpty() && tag == Tags.LEG_QTY && isPartialFill(body)) {
             throw leg.createError(tag, "may be the order's quantity in a partial fill; set RuthvenLegQuantityTag");
         }

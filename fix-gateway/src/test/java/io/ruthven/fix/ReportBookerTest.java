@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Instrument;
@@ -39,11 +40,22 @@ class ReportBookerTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void batchIsBookedInTheVenuesOrder(int version) throws Exception {
         cluster.version = version;
         bookReports(createBooker(), FILL, "17=C1|19=E1|150=H|" + PURCHASE, "17=E2|150=F|" + PURCHASE);
         assertThat(cluster.appliedIds).containsExactly("E1:1", "C1:1", "E2:1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,'',1,100", "3,RuthvenIgnoredTags=32,1,0", "2,'',1,0", "1,'',0,0"})
+    void cancelHasEveryCheckThatTheClustersVersionHas(int version, String setting, int accountId, int quantity)
+            throws Exception {
+        cluster.version = version;
+        bookReports(createBooker(setting), FILL, "17=C1|19=E1|150=H|" + PURCHASE);
+        Cancel cancel = (Cancel) cluster.bookings.get(createId("C1:1"));
+        assertThat(List.of(cancel.accountId(), cancel.quantity().intValueExact()))
+                .containsExactly(accountId, quantity);
     }
 
     @ParameterizedTest

@@ -192,7 +192,7 @@ class ReportMapperTest {
         assertThat(mapMessage("35=n|212=" + data.length() + "|213=" + data + "|", lines))
                 .isEqualTo(new Fill(id, EXECUTION));
         assertThat(mapReport("17=43TN0000017|19=TN0000017|37=O1|20=1|150=H|" + PURCHASE, lines))
-                .isEqualTo(new Cancel(createId("43TN0000017:O1"), id, 1, 10, true));
+                .isEqualTo(new Cancel(createId("43TN0000017:O1"), id, 1, 10, true, new BigDecimal(100)));
     }
 
     @Test

@@ -6,9 +6,11 @@ import io.ruthven.cli.Main;
 import io.ruthven.cli.local.LocalReplica;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.SourceStatistics;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -28,6 +30,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -198,6 +201,43 @@ class FixGatewayProcessTest {
         }
     }
 
+    @Test
+    void partialCancelIsUnbooked() throws Exception {
+        try (ClusterFixture fixture = ClusterFixture.start(directory);
+                RuthvenClient client =
+                        RuthvenClient.connect(fixture.getCluster().getConfigFile());
+                Venue venue = new Venue("FIX.4.4", "acceptor", getFixPort(client))) {
+            Path settings = prepareSession(fixture, "FIX.4.4", "initiator", getFixPort(client));
+            // The cluster accepts a cancel with a quantity once state machine version 3 is active.
+            waitUntil(() -> client.submit(new Cancel(createId("probe"), createId("none"), 0, 0, false, BigDecimal.ONE))
+                    .join()
+                    .isSuccess());
+            startGateway(fixture, settings, venue);
+            venue.sendReport(createFields("FIX.4.4", "E1", 100), false);
+            Map<Integer, String> cancel = createFields("FIX.4.4", "C1", 40);
+            cancel.putAll(Map.of(19, "E1", 150, "H"));
+            venue.sendReport(cancel, false);
+            for (String lastId : List.of("E2", "E3")) {
+                venue.sendReport(createFields("FIX.4.4", lastId, 1), false);
+                waitUntil(() -> isBooked(client, lastId));
+            }
+            assertThat(fixture.runJson("positions", "--account", 1)
+                            .get("rows")
+                            .get(0)
+                            .get("quantity")
+                            .asString())
+                    .isEqualTo("102");
+            assertThat(fixture.runJson("fix-gateway", "--settings", settings, "--list-unbooked")
+                            .get("reports")
+                            .toString())
+                    .contains("|17=C1|", "rejected");
+        }
+    }
+
+    private static FillId createId(String executionId) {
+        return new FillId(LocalDate.of(2026, 3, 3), 7, executionId + ":1");
+    }
+
     private static LongStream listSeeds() {
         return LongStream.rangeClosed(1, Long.getLong("ruthven.venue.seeds", 1));
     }
@@ -352,10 +392,7 @@ class FixGatewayProcessTest {
     }
 
     private static boolean isBooked(RuthvenClient client, String executionId) {
-        return client.getHistoryClient()
-                .findFill(new FillId(LocalDate.of(2026, 3, 3), 7, executionId + ":1"))
-                .join()
-                .isPresent();
+        return client.getHistoryClient().findFill(createId(executionId)).join().isPresent();
     }
 
     private Path prepareSession(ClusterFixture fixture, String version, String gatewayRole, int port)
@@ -396,7 +433,7 @@ class FixGatewayProcessTest {
             venue.sendReport(createFields(version, "E" + number, quantity), true);
         } else if (number % 10 <= 2) {
             boolean isCancel = number % 10 == 1;
-            Map<Integer, String> amendment = createFields(version, "A" + number, 1);
+            Map<Integer, String> amendment = createFields(version, "A" + number, isCancel ? quantity : 1);
             amendment.put(19, "E" + number);
             amendment.putAll(
                     version.equals("FIX.4.2") ? Map.of(20, isCancel ? "1" : "2") : Map.of(150, isCancel ? "H" : "G"));
