@@ -62,7 +62,8 @@ class BookingModelTest {
     @Test
     void resultsRowsCheckpointsAndRebuiltCutsAgreeBeforeAndAfterAnUpgrade() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            new Comparison(seed).runDates();
+            new Comparison(seed).runDates(false);
+            new Comparison(seed).runDates(true);
         }
         assertThat(appliedTypes)
                 .contains(
@@ -99,16 +100,16 @@ class BookingModelTest {
             this.generator = new CommandGenerator(new Scheduler(seed));
         }
 
-        void runDates() {
+        void runDates(boolean activatesVersion3) {
             applyCommand(new Genesis(new UUID(1, 1), seed, 1));
             CommandGenerator.createReferenceData().forEach(this::applyCommand);
             applyCommand(new Checkpoint());
             for (int step = 0; step < DATE_COUNT * BOOKINGS_PER_DATE; step++) {
                 if (step == seed % 4 * 100) {
-                    applyCommand(new Genesis(new UUID(1, 1), seed, seed % 5 == 0 ? 3 : 2));
+                    applyCommand(new Genesis(new UUID(1, 1), seed, activatesVersion3 && seed % 5 == 0 ? 3 : 2));
                     applyCommand(new Checkpoint());
                 }
-                if (step == seed % 4 * 100 + seed % 5 * 240) {
+                if (activatesVersion3 && step == seed % 4 * 100 + seed % 5 * 240) {
                     applyCommand(new Genesis(new UUID(1, 1), seed, 3));
                     applyCommand(new Checkpoint());
                 }
