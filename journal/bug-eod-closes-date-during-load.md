@@ -9,14 +9,18 @@ applied. The rest got `date_closed`, permanently.
 the evidence of an active source as the reason to refuse that source.
 
 **Fix.** Before it pins the cut, and before each attempt to close, the job waits until the control totals of the earlier
-dates are unchanged for 3 s. After 60 s it fails and names the sources. Only `--confirm` freezes, and only after that wait.
+dates are unchanged for 3 s. After 60 s it writes the extract, leaves those dates open and names the sources. Only `--confirm` freezes, and only after that wait.
 
 Removing the freeze alone was rejected by reasoning: a close can succeed between two batches of a slow source. Waiting
 only before the close would pin a cut that lacks the backlog. Comparing the last booking's log time with the job's clock
 would avoid the wait, but depends on two clocks.
 
 **Tests.** `EndOfDayJobTest.refusesNoFillOfAnActiveSourceWithoutConfirmation` and
-`pinsAndClosesNothingUntilEarlierDatesAreIdle`. In the simulator the interval has no duration.
+`writesTheExtractButClosesNothingWhileEarlierDatesAreActive`. In the simulator the interval has no duration.
 
 **Cost.** An `eod` that closes a date takes 3 s longer. No format or protocol changes. A source that is silent for the
 interval and the whole archive still looks finished, because sources do not declare the end of a date.
+
+**Two regressions, found by rerunning the earlier cases.** The first version failed after the 60 s, so two late fills a second withheld the
+whole extract (`lifecycle/late-fills-starve-eod`). Only the closing is irreversible, so only that is skipped now. And the check of another
+cluster's extract refused every such directory (`storage/wrong-history-file-spreads`); it now refuses only one that has more bookings.

@@ -14,6 +14,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -44,9 +45,9 @@ final class DateCloser {
 
     /**
      * Waits until the earlier dates have received no booking for {@link #IDLE_INTERVAL}, because closing them would refuse
-     * the rest of a source's backlog permanently. Throws at the timeout unless {@code confirmed}.
+     * the rest of a source's backlog permanently. Returns whether they may close: at the timeout, only if {@code confirmed}.
      */
-    void waitUntilIdle(boolean confirmed) {
+    boolean waitUntilIdle(boolean confirmed) {
         for (int intervalCount = 0; ; intervalCount++) {
             List<SourceStatistics> sources = context.readSummary().sources().stream()
                     .filter(source -> source.tradeDate().isBefore(tradeDate))
@@ -57,22 +58,26 @@ final class DateCloser {
                     .toList();
             observedSources = sources;
             if (activeSources.isEmpty() || (confirmed && intervalCount == MAX_INTERVAL_COUNT)) {
-                return;
+                return true;
             }
             if (intervalCount == MAX_INTERVAL_COUNT) {
-                throw new EndOfDayException("cannot close the dates before " + tradeDate + ": "
-                        + Reason.ARCHIVE_INCOMPLETE.getLabel() + ": bookings still arrive from "
-                        + String.join(", ", activeSources)
-                        + "; run eod again when they have ended, or pass --confirm to refuse the rest permanently");
+                context.onWarning()
+                        .accept(
+                                "the dates before " + tradeDate + " stay open, because bookings still arrive from "
+                                        + String.join(", ", activeSources)
+                                        + "; run eod again when they have ended, with --restate to include them in the cut, or pass --confirm to refuse the rest permanently");
+                return false;
             }
             context.sleeper().accept(IDLE_INTERVAL);
         }
     }
 
-    /** Returns the cluster's answer to the last attempt. */
-    Result closeEarlierDates(boolean confirmed) throws IOException {
+    /** Returns the cluster's answer to the last attempt, or nothing if a source is still active. */
+    Optional<Result> closeEarlierDates(boolean confirmed) throws IOException {
         for (int attempt = 1; ; attempt++) {
-            waitUntilIdle(confirmed);
+            if (!waitUntilIdle(confirmed)) {
+                return Optional.empty();
+            }
             LedgerSummary summary = context.readSummary();
             List<Path> files = new ArrayList<>();
             for (OpenDate date : OpenDate.groupSources(summary.sources(), tradeDate::isAfter)) {
@@ -84,7 +89,7 @@ final class DateCloser {
                     new CloseDates(tradeDate, summary.position(), FileChecksums.computeSha256(files), confirmed));
             if (result.reason() != Reason.ARCHIVE_INCOMPLETE || attempt == MAX_ATTEMPT_COUNT) {
 
-                return result;
+                return Optional.of(result);
             }
             if (attempt == 1 && confirmed) {
                 waitUntilIdle(confirmed);

@@ -46,14 +46,22 @@ public final class EndOfDayJob {
             Extract extract = new Extract(lock.getDirectory(), tradeDate);
             DateCloser closer = new DateCloser(context, lock.getDirectory(), tradeDate);
             extract.checkCluster(context, request);
-            closer.waitUntilIdle(request.hasOption(Option.CONFIRM));
+            boolean mayClose = closer.waitUntilIdle(request.hasOption(Option.CONFIRM));
             CutInfo pinnedCut = pinCut();
             EndOfDay endOfDay = getEndOfDay(pinnedCut);
             Manifest manifest;
             try (Cut cut = extract.findIntactCut(pinnedCut).orElseGet(() -> downloadCut(pinnedCut))) {
                 manifest = extract.writeCut(context, cut, endOfDay);
             }
-            Result closing = closer.closeEarlierDates(request.hasOption(Option.CONFIRM));
+            Result closing = mayClose
+                    ? closer.closeEarlierDates(request.hasOption(Option.CONFIRM))
+                            .orElse(null)
+                    : null;
+            if (closing == null) {
+                describeOpenItems(manifest, context.readSummary(), endOfDay);
+                extract.writeManifest(manifest);
+                return manifest;
+            }
             requireSuccess(closing, "close the dates before " + tradeDate);
             closer.addArchives(manifest, closing.position());
 

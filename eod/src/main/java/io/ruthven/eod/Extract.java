@@ -98,7 +98,7 @@ public final class Extract {
     }
 
     /**
-     * Refuses to replace another cluster's extract by accident, or to close a date for which that extract shows more
+     * Refuses to replace another cluster's extract, or to close a date, if that extract shows more
      * bookings than this cluster has, as after a restore whose resend is incomplete.
      */
     void checkCluster(JobContext context, EndOfDayRequest request) {
@@ -106,13 +106,16 @@ public final class Extract {
             return;
         }
         LedgerSummary summary = context.readSummary();
-        if (belongsToCluster(existing, context)) {
+        boolean lacksBookings = existing.getOpenDateFillCounts().entrySet().stream()
+                .anyMatch(entry -> !entry.getKey().isBefore(summary.firstOpenDate())
+                        && OpenDate.countFills(summary.sources(), entry.getKey()) < entry.getValue());
+        if (belongsToCluster(existing, context) || !lacksBookings) {
             return;
         }
         if (!request.hasOption(Option.RESTATE)) {
             throw new EndOfDayException(
                     "the output directory " + directory + " holds the extract of the cluster " + existing.getClusterId()
-                            + "; after a restore, resend the fills of the open dates and pass --restate");
+                            + ", which has more bookings; after a restore, resend the fills of the open dates and pass --restate");
         }
         existing.getOpenDateFillCounts().forEach((date, expectedCount) -> {
             long fillCount = OpenDate.countFills(summary.sources(), date);

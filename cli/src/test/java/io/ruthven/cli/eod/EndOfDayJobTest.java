@@ -89,11 +89,12 @@ class EndOfDayJobTest {
     }
 
     @Test
-    void pinsAndClosesNothingUntilEarlierDatesAreIdle() throws IOException {
+    void writesTheExtractButClosesNothingWhileEarlierDatesAreActive() throws IOException {
         startCluster(2);
         applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 1));
         AtomicInteger remainingCount = new AtomicInteger(25);
-        JobContext defaults = JobContext.of(client, unit -> count -> {}, warning -> {});
+        List<String> warnings = new ArrayList<>();
+        JobContext defaults = JobContext.of(client, unit -> count -> {}, warnings::add);
         JobContext context = new JobContext(
                 client,
                 defaults.cutReader(),
@@ -109,11 +110,12 @@ class EndOfDayJobTest {
         EndOfDayJob job =
                 new EndOfDayJob(context, new EndOfDayRequest(getDate(2), directory.resolve("out"), "", Set.of()));
 
-        assertThatThrownBy(job::run)
-                .hasMessageContaining("source 7 for 2026-03-01")
-                .hasMessageContaining("--confirm");
-        assertThat(client.getSummary().join().value().endOfDayCuts()).isEmpty();
-        job.run();
+        assertThat(job.run().getClosedDates()).isEmpty();
+        assertThat(warnings).singleElement().asString().contains("source 7 for 2026-03-01", "--confirm");
+        assertThat(readColumns(directory.resolve("out/positions.csv"), "quantity"))
+                .containsExactly("22");
+        new EndOfDayJob(context, new EndOfDayRequest(getDate(2), directory.resolve("out"), "", Set.of(Option.RESTATE)))
+                .run();
 
         assertThat(readArchive("out", 1)).hasSize(26);
         assertThat(readColumns(directory.resolve("out/positions.csv"), "quantity"))
@@ -361,7 +363,7 @@ class EndOfDayJobTest {
         assertThatThrownBy(() -> runJob(2, "out", Option.RESTATE))
                 .hasMessageContaining("2 bookings of 2026-03-01, but this cluster has 1");
         applyCommands(client, createFill(1, "lost", 1));
-        runJob(2, "out", Option.RESTATE);
+        runJob(2, "out");
 
         assertThat(readArchive("out", 1)).containsExactly("second", "lost");
         assertThat(readArchive(subdirectory, 1)).containsExactly("first", "lost");
