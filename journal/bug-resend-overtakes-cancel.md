@@ -21,3 +21,5 @@ change, are always decided by the log. No copy is removed behind an unanswered c
 **A second cause.** A second run of the failed load exited 0 (`connectors/repeated-rebooking-succeeds`), because `RebookingCheck`
 reported only a cancel that its own run applied. It now also reports a duplicate cancel whose position follows the fill's. That
 costs a write of 8 bytes to a temporary file per duplicate. An array would have grown with the input.
+
+The case `csv/cancel-and-rebook` showed the same fault now and then.

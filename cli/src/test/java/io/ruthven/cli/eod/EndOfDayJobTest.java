@@ -52,6 +52,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -120,6 +121,20 @@ class EndOfDayJobTest {
         assertThat(readArchive("out", 1)).hasSize(26);
         assertThat(readColumns(directory.resolve("out/positions.csv"), "quantity"))
                 .containsExactly("27");
+    }
+
+    @Test
+    @Tag("known-issue")
+    void keepsADateOpenForASourceThatIsStillResending() throws IOException {
+        startCluster(2);
+        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
+        runJob(2, "out", () -> client.submit(createFill(1, "a", 1)).join());
+
+        Reason reason = client.submit(createFill(1, "unsent", 4)).join().reason();
+
+        assertThatThrownBy(() -> assertThat(reason).isEqualTo(Reason.NONE))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("DATE_CLOSED");
     }
 
     @Test
