@@ -17,3 +17,6 @@ On a machine with a load average near 100 the longest gap with a majority was 1.
 
 `HistoryCheckerTest.detectsOtherBytesFromOneReplica` failed once, because it took the bytes of the third cut for wrong bytes of the second, and the
 live book and the cut requester can share a cut. It now uses the first cut, which precedes the load.
+
+Two more of its tests failed once on a busy machine. They assumed that the first early fill applies after fill 1, which another gateway sends.
+They now select an early fill with a higher position. That cause was found by reading; the failed history was not kept.

@@ -151,7 +151,7 @@ class HistoryCheckerTest {
 
     @Test
     void acceptsARefusedFillThatAnotherClientAppliedLater() {
-        int id = findOperationId(Operation.EarlyFill.class);
+        int id = findLaterEarlyFillId();
         outcomes.add(new Outcome(OTHER_CLIENT_INDEX, id, false, Status.DUPLICATE, findPosition(id), true));
         replaceOutcomes(FILL_ID, Status.APPLIED, findPosition(FILL_ID));
         assertThat(findViolations()).isEmpty();
@@ -159,7 +159,7 @@ class HistoryCheckerTest {
 
     @Test
     void detectsAFillThatOvertakesACopyThatCannotHaveBeenRefused() {
-        int id = findOperationId(Operation.EarlyFill.class);
+        int id = findLaterEarlyFillId();
         outcomes.add(new Outcome(OTHER_CLIENT_INDEX, id, false, Status.DUPLICATE, findPosition(id), false));
         replaceOutcomes(FILL_ID, Status.APPLIED, findPosition(FILL_ID));
         assertThat(findViolations()).containsExactly(Kind.OUT_OF_ORDER);
@@ -167,7 +167,7 @@ class HistoryCheckerTest {
 
     @Test
     void detectsARefusedFillThatItsOwnRetryAppliedLater() {
-        int id = findOperationId(Operation.EarlyFill.class);
+        int id = findLaterEarlyFillId();
         replaceOutcomes(id, Status.APPLIED, findPosition(id));
         replaceOutcomes(FILL_ID, Status.APPLIED, findPosition(FILL_ID));
         assertThat(findViolations()).containsExactly(Kind.OUT_OF_ORDER);
@@ -310,6 +310,17 @@ class HistoryCheckerTest {
         return outcomes.stream()
                 .map(Outcome::operationId)
                 .filter(id -> type.isInstance(recorded.script().getOperation(id)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns an early fill that applied after {@link #FILL_ID}. The order of different gateways is not fixed. */
+    private int findLaterEarlyFillId() {
+        long minPosition = findPosition(FILL_ID);
+        return outcomes.stream()
+                .filter(outcome -> outcome.isAcknowledged() && outcome.position() > minPosition)
+                .map(Outcome::operationId)
+                .filter(id -> recorded.script().getOperation(id) instanceof Operation.EarlyFill)
                 .findFirst()
                 .orElseThrow();
     }
