@@ -9,3 +9,16 @@ of the process plus the monotonic time since. That value is never continued afte
 
 **Limit.** If the only clock in the cluster is wrong when its process starts, nothing can show that. A clock that is corrected forwards
 holds log time back until a second voter is upgraded.
+
+## No rule removes that limit
+
+The upgraded voter's inputs are its own clock and the log, whose times are only lower bounds. A clock that is a day ahead, and a correct clock
+in a cluster that was idle for a day, give the same inputs, so any time that it chooses is wrong by a day in one of them.
+
+| Option | Why it fails |
+| --- | --- |
+| Continue from the last logged time | Every upgrade of an idle cluster then gives fills and cuts a time in the past, with no faulty clock |
+| Never lead while the peers run 0.1.0 | A 0.1.0 leader trusts its own clock without any check, so one wrong clock of three still moves log time, as it did before the upgrade |
+| Refuse commands until a second voter is upgraded | The rolling upgrade fails fills |
+
+The exposure ends with the second upgraded voter. Expected failure: `ClusterClockTest.ignoresAClockThatIsWrongFromItsStartWhileNoPeerHasAClock`.

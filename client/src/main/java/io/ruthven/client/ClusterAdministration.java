@@ -7,6 +7,7 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -95,8 +96,29 @@ final class ClusterAdministration {
             List<ReplicaStatus> activeFirst = members.stream()
                     .sorted(Comparator.comparing(member -> member.role() == ReplicaStatus.Role.RECOVERING))
                     .toList();
-            return callInOrder(activeFirst, request).thenApply(done -> memberIds);
+            return forceMembers(activeFirst, request, new ArrayList<>(memberIds));
         });
+    }
+
+    /** Removes from {@code forcedIds} each recovering member that distrusts its disk, as long as a majority remains. */
+    private CompletableFuture<List<Integer>> forceMembers(
+            List<ReplicaStatus> members, Request request, List<Integer> forcedIds) {
+        if (members.isEmpty()) {
+            return CompletableFuture.completedFuture(List.copyOf(forcedIds));
+        }
+        ReplicaStatus member = members.get(0);
+        return callInOrder(List.of(member), request)
+                .exceptionally(failure -> {
+                    RequestFailedException refusal = RequestFailedException.fromCause(failure);
+                    forcedIds.removeIf(id -> id == member.replicaId());
+                    if (refusal.getCode() != ErrorCode.FAILED_PRECONDITION
+                            || member.role() != ReplicaStatus.Role.RECOVERING
+                            || forcedIds.size() <= voterCount / 2) {
+                        throw refusal;
+                    }
+                    return new Response.Done();
+                })
+                .thenCompose(done -> forceMembers(members.subList(1, members.size()), request, forcedIds));
     }
 
     CompletableFuture<Integer> transferLeadership(int targetId) {

@@ -24,6 +24,17 @@ public interface RaftLog {
     /** Returns false while any call of {@link #saveHardState} is not yet durable. */
     boolean isHardStateDurable();
 
+    /**
+     * Returns whether a start has dropped an invalid last batch since {@link #clearDroppedBatch}. It was either torn
+     * before its acknowledgement or corrupted after it.
+     */
+    default boolean hasDroppedBatch() {
+        return false;
+    }
+
+    /** Reports that the log is known to hold every acknowledged entry. */
+    default void clearDroppedBatch() {}
+
     /** Returns the index before the first retained entry; 0 if the log was never compacted or reset. */
     long getBaseIndex();
 

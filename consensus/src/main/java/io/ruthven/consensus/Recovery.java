@@ -37,6 +37,9 @@ final class Recovery {
             }
             continueJoin();
         }
+        if (isActive()) {
+            context.log.clearDroppedBatch();
+        }
         if (clearingDamagedFlag && persistent.isDurable() && !persistent.isDamaged()) {
             clearingDamagedFlag = false;
             context.host.onStatusChanged("cleared the damaged flag");
@@ -75,6 +78,11 @@ final class Recovery {
             throw new IllegalStateException(
                     describeSelf()
                             + " cannot be part of a forced quorum: its disk lacks entries or a vote that it has acknowledged; start the missing replicas, which may have them");
+        }
+        if (context.log.hasDroppedBatch()) {
+            throw new IllegalStateException(describeSelf()
+                    + " cannot be part of a forced quorum: its log ended with a torn or corrupt write, which it may have acknowledged;"
+                    + " start the missing replicas, with an empty data directory only if theirs is lost");
         }
         // The voters outside the forced quorum would not learn of the move, and could elect a leader with that machine.
         if (persistent.hasForeignResumeRecord()) {

@@ -7,6 +7,7 @@ import io.ruthven.consensus.MemoryLog.Image;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Rules 10 and 11 of docs/recovery.md. */
@@ -148,6 +149,19 @@ class ResumptionTest extends ThreeVoterFixture {
         cluster.runUntilConverged();
         forceQuorumWithA(shortened);
         cluster.commitEntries(1);
+    }
+
+    /** The clone cannot be told from its original after a reboot. */
+    @Test
+    @Tag("known-issue")
+    void exactCloneIsNotForced() {
+        cluster.runForMillis(100);
+        cluster.isolateVoter(c);
+        TestVoter clone = cluster.cloneMachine(b);
+
+        assertThatThrownBy(() -> assertThatThrownBy(() -> forceQuorumWithA(clone)))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("Expecting code to raise a throwable");
     }
 
     private void forceQuorumWithA(TestVoter voter) {

@@ -112,6 +112,12 @@ final class TestCluster {
         return startProcess(voter, disk, createResumeMemory());
     }
 
+    /** Moves a voter to a machine with the same identity and a copy of its disk. The original keeps its resume record. */
+    TestVoter cloneMachine(TestVoter voter) {
+        UUID location = new ResumeRecord(voter.resumeMemory, voter.log).getLocation();
+        return startProcess(voter, voter.log.disk, ResumeRecord.setLocation(createResumeMemory(), location));
+    }
+
     /** Replaces the current process of a voter with one on the machine where {@code stopped} ran. */
     TestVoter returnToMachine(TestVoter stopped) {
         return startProcess(voters.get(stopped.id), stopped.log.disk, stopped.resumeMemory);

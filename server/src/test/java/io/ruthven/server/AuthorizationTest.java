@@ -68,6 +68,7 @@ class AuthorizationTest {
                 Arguments.of(new Request.GetCutPart(1, 0), List.of(Role.READER)),
                 Arguments.of(new Request.GetCutManifest(1), List.of(Role.READER)),
                 Arguments.of(new Request.GetReadIndex(), List.of()),
+                Arguments.of(new Request.RequestCheckpoint(), List.of()),
                 Arguments.of(new Request.SubscribeToLog(0), List.of()),
                 Arguments.of(new Request.ListFiles(0), List.of(Role.REPLICA)),
                 Arguments.of(new Request.FetchFile("checkpoints/1", 0, 4096), List.of(Role.REPLICA)),

@@ -11,10 +11,12 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.server.backup.OfflineBackup;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import io.ruthven.simulator.cluster.SimulatedSubscriber;
+import io.ruthven.simulator.platform.SimulatedProcess;
 import io.ruthven.storage.file.MemoryDirectory;
 import io.ruthven.storage.log.LogReader;
 import java.time.Duration;
@@ -331,5 +333,56 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
     private static SimulatedClient startPinnedClient(SimulatedCluster cluster, SimulatedReplica replica) {
         return cluster.startClient(
                 ClientSettings.DEFAULT.withTimeout(Duration.ofSeconds(5)).withReplica(replica.getId()));
+    }
+
+    /** A takeover can start at any instant of the repair, and uses the valid prefix of the log. */
+    @Test
+    void learnerKeepsItsIntactEntriesUntilItsCorruptLogIsReplaced() {
+        scenario.commitFills(20);
+        cluster.runFor(Duration.ofSeconds(1));
+        l.flipBit("log/000000000000000002", 400);
+        List<MemoryDirectory> images = new ArrayList<>(List.of(l.getDisk().copyImage()));
+        assertThat(readLog(l).getCorruption()).isNotNull();
+
+        for (int elapsedMs = 0; elapsedMs < 5000 && readLog(l).getCorruption() != null; elapsedMs++) {
+            long mutationCount = l.getDisk().getMutationCount();
+            cluster.runFor(Duration.ofMillis(1));
+            if (l.getDisk().getMutationCount() > mutationCount) {
+                images.add(l.getDisk().copyImage());
+            }
+        }
+
+        assertThat(readLog(l).getCorruption()).isNull();
+        List<Long> positions = images.stream().map(this::findBackupPosition).toList();
+        assertThat(positions).isSorted().doesNotContain(0L);
+    }
+
+    @Test
+    void learnerThatAnotherLearnerFeedsReplacesItsCorruptLog() {
+        scenario.commitFills(5);
+        cluster.runFor(Duration.ofSeconds(1));
+        SimulatedReplica leaf = learners.get(2);
+        assertThat(leaf.getSourceId()).isIn(l.getId(), m.getId());
+        leaf.flipBit("log/000000000000000001", 400);
+        assertThat(readLog(leaf).getCorruption()).isNotNull();
+
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(readLog(leaf).getCorruption()).isNull();
+    }
+
+    private static LogReader readLog(SimulatedReplica replica) {
+        return new LogReader(replica.getDisk().copyImage());
+    }
+
+    private long findBackupPosition(MemoryDirectory disk) {
+        SimulatedProcess process = new SimulatedProcess(cluster.getNetwork(), "backup", failure -> {
+            throw failure;
+        });
+        return cluster.awaitResult(OfflineBackup.startBackup(
+                process,
+                new OfflineBackup.Source(disk, new LogReader(disk), null),
+                new MemoryDirectory(1),
+                progress -> {}));
     }
 }

@@ -202,8 +202,8 @@ public final class BackupCommand extends BaseCommand {
         try (DataDirectory source = DiskDirectory.open(disk);
                 DataDirectory target = DiskDirectory.open(outputDirectory)) {
             LogReader log = new LogReader(source);
-            if (log.getCorruption() != null && !allowsDamagedLog) {
-                throw new CommandFailedException(log.getCorruption() + ", so --data-directory " + disk
+            if (log.describePossibleLoss() != null && !allowsDamagedLog) {
+                throw new CommandFailedException(log.describePossibleLoss() + ", so --data-directory " + disk
                         + " can lack acknowledged fills; use another replica's disk, or pass --allow-damaged-log");
             }
             Archive archive = archiveDirectory == null
@@ -226,8 +226,9 @@ public final class BackupCommand extends BaseCommand {
             }
             Backup backup = new Backup(target, position, this::printMessage);
             backup.verifyFiles();
-            if (log.getCorruption() != null) {
-                printMessage("ruthven: warning: " + log.getCorruption() + ", so the backup lacks the later entries");
+            if (log.describePossibleLoss() != null) {
+                printMessage(
+                        "ruthven: warning: " + log.describePossibleLoss() + ", so the backup lacks the later entries");
             }
             return completeBackup(backup);
         }

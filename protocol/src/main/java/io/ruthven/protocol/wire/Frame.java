@@ -46,6 +46,7 @@ public record Frame(long requestId, Message message) {
         new Type(18, Request.GetReadIndex.class, in -> new Request.GetReadIndex()),
         new Type(19, Request.SubscribeToLog.class, in -> new Request.SubscribeToLog(in.readVarLong())),
         new Type(20, Request.Ping.class, in -> new Request.Ping()),
+        new Type(22, Request.RequestCheckpoint.class, in -> new Request.RequestCheckpoint()),
         new Type(3, GetStatus.class, in -> new GetStatus()),
         new Type(4, Bootstrap.class, in -> new Bootstrap(in.readUuid())),
         new Type(5, ForceQuorum.class, in -> new ForceQuorum(in.readList(Frame::readVoter))),

@@ -151,6 +151,9 @@ public sealed interface Request extends Message {
     /** From a learner: answered by {@link Response.Data} once the replica has obtained a read index and applied it. */
     record GetReadIndex() implements Request {}
 
+    /** From a learner that needs a checkpoint for a repair: answered by {@link Response.Done}, and may have no effect. */
+    record RequestCheckpoint() implements Request {}
+
     /** Reads a byte range of a sealed file; answered by {@link Response.Data}. */
     record FetchFile(String name, long offset, int length) implements Request {
         @Override

@@ -1,5 +1,6 @@
 package io.ruthven.server.learner;
 
+import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.LogEntry;
@@ -10,7 +11,10 @@ import io.ruthven.consensus.RaftRole;
 import io.ruthven.consensus.RaftStatus;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.VoterState;
+import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.ClusterHealth;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.Clock;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -29,6 +33,7 @@ public final class LearnerNode implements ReplicatedLog {
     private static final long LAG_SAMPLE_INTERVAL_NS = 200_000_000;
 
     private static final long MAX_CURRENT_LAG_MS = 500;
+    private static final long CHECKPOINT_REQUEST_TIMEOUT_NS = 5_000_000_000L;
 
     private record LagSample(long readIndex, long receivedNs) {}
 
@@ -90,6 +95,7 @@ public final class LearnerNode implements ReplicatedLog {
             unappliedSamples.remove();
             if (!isServing && !isLagging()) {
                 isServing = true;
+                log.clearDroppedBatch();
                 if (hardState.damaged()) {
                     // Until now the flag was the only evidence of the loss, which an offline backup needs.
                     hardState = hardState.withDamaged(false);
@@ -162,17 +168,14 @@ public final class LearnerNode implements ReplicatedLog {
         copy.onCheckpointInstalled(checkpoint);
     }
 
-    /** Fetches the log again if a source is there to supply it. A learner cannot ask for the checkpoint that would compact it. */
-    public void replaceCorruptLog() {
-        SourceSession source = getSource();
-        if (source != null && isServing()) {
-            hardState = hardState.withDamaged(true);
-            log.saveHardState(hardState);
-            isServing = false;
-            unappliedSamples.clear();
-            copy.discardEntries();
-            source.close("this learner fetches its corrupt log again");
-            changeSource(null);
+    /** Asks the source, if any, for a checkpoint. Release 0.2.0 closes the connection instead, so it is a new one. */
+    public void requestCheckpoint() {
+        if (sourceId != 0) {
+            RequestConnection connection = new RequestConnection(
+                    environment.dialer(), environment.loop(), sourceId, Purpose.SESSION, getClusterId());
+            var unused = connection
+                    .call(new Request.RequestCheckpoint(), Response.Done.class, CHECKPOINT_REQUEST_TIMEOUT_NS)
+                    .whenComplete((done, failure) -> connection.close("the request for a checkpoint has ended"));
         }
     }
 

@@ -122,14 +122,6 @@ final class LogCopy {
         }
     }
 
-    void discardEntries() {
-        commitIndex = log.getBaseIndex();
-        log.reset(commitIndex, log.getTermAt(commitIndex));
-        pendingWrites.clear();
-        pendingBytes = 0;
-        requestCheckpoint(0);
-    }
-
     void onCheckpointInstalled(CheckpointMetadata checkpoint) {
         if (checkpoint.index() > log.getLastIndex()) {
             log.reset(checkpoint.index(), checkpoint.term());

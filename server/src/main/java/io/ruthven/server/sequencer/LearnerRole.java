@@ -55,6 +55,11 @@ final class LearnerRole implements ReplicaRole {
     }
 
     @Override
+    public void requestCheckpoint() {
+        learner.requestCheckpoint();
+    }
+
+    @Override
     public long advanceTime() {
         return clock.getEpochMicros();
     }

@@ -52,4 +52,7 @@ sealed interface ReplicaRole permits VoterRole, LearnerRole {
 
     /** Answers an operator's request to Raft. */
     Response answerOperatorRequest(Request request);
+
+    /** Asks the leader to log a checkpoint. The request may be lost. */
+    void requestCheckpoint();
 }

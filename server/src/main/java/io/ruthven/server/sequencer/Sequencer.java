@@ -7,13 +7,13 @@ import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.RaftHost;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.consensus.ReplicatedLog;
-import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.ChecksumReport.Subject;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Responder;
+import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Response.LeaderNotice;
 import io.ruthven.runtime.Clock;
@@ -49,6 +49,9 @@ import org.slf4j.LoggerFactory;
 /** Connects Raft, the state machine and their storage, and drives them from one event loop. */
 public final class Sequencer {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
+
+    /** Limits the writes that a learner's credential can cause on the voters. */
+    private static final long LEARNER_CHECKPOINT_INTERVAL_NS = 10_000_000_000L;
 
     /** What a sequencer is built from. */
     public record Environment(
@@ -101,6 +104,7 @@ public final class Sequencer {
     private LeaderNotice notice = new LeaderNotice(0, 0, false);
 
     private boolean isVersion2Active;
+    private long nextLearnerCheckpointNs;
     private volatile ReplicaActivity activity = ReplicaActivity.STARTING;
     private volatile ClockStatus clockStatus = new ClockStatus(0, 0);
     private volatile boolean isMemoryLow;
@@ -111,6 +115,7 @@ public final class Sequencer {
         ReplicaSettings settings = environment.settings;
         Callbacks callbacks = new Callbacks();
         clock = platform.getClock();
+        nextLearnerCheckpointNs = clock.getMonotonicNs();
         raft = environment.config.isLearner(environment.replicaId)
                 ? new LearnerNode(environment.toLearnerEnvironment(), callbacks)
                 : new RaftNode(
@@ -238,7 +243,15 @@ public final class Sequencer {
 
     /** Answers a request for the status, or an operator's request to Raft. */
     public void answerControlRequest(Request request, Responder responder) {
-        responder.respond(control.answerRequest(request));
+        if (request instanceof Request.RequestCheckpoint) {
+            if (clock.getMonotonicNs() - nextLearnerCheckpointNs >= 0) {
+                nextLearnerCheckpointNs = clock.getMonotonicNs() + LEARNER_CHECKPOINT_INTERVAL_NS;
+                role.requestCheckpoint();
+            }
+            responder.respond(new Response.Done());
+        } else {
+            responder.respond(control.answerRequest(request));
+        }
     }
 
     private boolean poll() {
@@ -417,10 +430,7 @@ public final class Sequencer {
 
         @Override
         public void requestCheckpoint() {
-            if (raft instanceof LearnerNode learner && environment.log.hasCorruptSegment()) {
-                learner.replaceCorruptLog();
-            }
-            raft.forwardProposal(EntryPayload.encodeInternal(new Checkpoint()));
+            role.requestCheckpoint();
         }
 
         @Override

@@ -4,6 +4,7 @@ import io.ruthven.consensus.Incarnation;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.consensus.RaftStatus;
 import io.ruthven.consensus.VoterState;
+import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReplicaStatus.Role;
@@ -42,6 +43,11 @@ final class VoterRole implements ReplicaRole {
     @Override
     public void flush() {
         peers.flush();
+    }
+
+    @Override
+    public void requestCheckpoint() {
+        raft.forwardProposal(EntryPayload.encodeInternal(new Checkpoint()));
     }
 
     @Override

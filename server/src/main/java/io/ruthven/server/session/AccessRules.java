@@ -30,7 +30,9 @@ public final class AccessRules {
         if (request instanceof Request.GetCutPart || request instanceof Request.GetCutManifest) {
             return role == Role.READER;
         }
-        if (request instanceof Request.SubscribeToLog || request instanceof Request.GetReadIndex) {
+        if (request instanceof Request.SubscribeToLog
+                || request instanceof Request.GetReadIndex
+                || request instanceof Request.RequestCheckpoint) {
             return role == Role.LEARNER;
         }
         return role.isServer() && (request instanceof Request.ListFiles || request instanceof Request.FetchFile);

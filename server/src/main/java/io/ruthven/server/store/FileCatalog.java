@@ -98,7 +98,7 @@ final class FileCatalog {
      * Hides the checkpoints that arrive from now on, because each arrives before the files that it lists.
      */
     void beginInstallation() {
-        if (directory.listFiles(INSTALLATION).isEmpty()) {
+        if (listInstallationMarkers().isEmpty()) {
             String scratchName = DataDirectory.SCRATCH + "/" + INSTALLATION;
             directory.createFile(scratchName).close();
             directory.renameFile(scratchName, SealedFileNames.formatName(INSTALLATION, findNewestCheckpoint()));
@@ -110,7 +110,7 @@ final class FileCatalog {
         directory.listFiles(SealedFileNames.CHECKPOINTS).stream()
                 .filter(name -> SealedFileNames.parseNumber(name) > position)
                 .forEach(this::deleteFile);
-        directory.listFiles(INSTALLATION).forEach(directory::deleteFile);
+        listInstallationMarkers().forEach(directory::deleteFile);
     }
 
     /** Deletes the checkpoints of an incomplete installation, if any. Its history stays for the next attempt. */
@@ -213,14 +213,19 @@ final class FileCatalog {
     /** Deletes the scratch files whose names start with {@code prefix}. Nothing may be writing them. */
     void deleteScratchFiles(String prefix) {
         directory.listFiles(DataDirectory.SCRATCH).stream()
-                .filter(name -> name.startsWith(DataDirectory.SCRATCH + "/" + prefix))
+                .filter(name -> name.startsWith(DataDirectory.SCRATCH + "/" + prefix) && directory.hasFile(name))
                 .forEach(this::deleteFile);
     }
 
-    private long getMaxInstalledPosition() {
+    private List<String> listInstallationMarkers() {
         return directory.listFiles(INSTALLATION).stream()
+                .filter(name -> SealedFileNames.parseNumber(name) >= 0)
+                .toList();
+    }
+
+    private long getMaxInstalledPosition() {
+        return listInstallationMarkers().stream()
                 .mapToLong(SealedFileNames::parseNumber)
-                .filter(position -> position >= 0)
                 .min()
                 .orElse(Long.MAX_VALUE);
     }

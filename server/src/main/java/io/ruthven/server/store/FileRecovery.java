@@ -462,7 +462,7 @@ final class FileRecovery {
 
     private void retryStep(String reason) {
         step = Step.AWAITING_RETRY;
-        setStatusText(reason);
+        setStatusText(reason + transfer.describeBackupErrors(catalog.listCorruptFiles()));
         environment.scheduleTask(environment.settings().retryIntervalNs(), executor, this::finishStep);
     }
 

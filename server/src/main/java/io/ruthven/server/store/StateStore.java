@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** A replica's state on disk. Methods and their callbacks run on the sequencer, unless a method states otherwise. */
 public final class StateStore {
     private static final long DISK_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long LOG_END_RECORD_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** A follower that is further behind downloads a checkpoint, instead of writing each one that the log asks for. */
     private static final int MAX_REPLAYED_CHECKPOINT_COUNT = 8;
@@ -80,6 +81,7 @@ public final class StateStore {
         scrubber = new Scrubber(environment, log, catalog, host, recovery::reportCorruption);
         scrubber.scheduleSlice();
         checkDisk();
+        scheduleLogEndRecord(environment.platform().startWorkerPool("log-end-recorder", 1));
     }
 
     /** Blocks to read the Raft metadata of each checkpoint on {@code disk} that has a readable header. */
@@ -268,5 +270,12 @@ public final class StateStore {
         log.requireFilesPresent();
         freeBytes = environment.directory().getFreeBytes();
         environment.scheduleTask(DISK_CHECK_INTERVAL_NS, fileServer.executor(), this::checkDisk);
+    }
+
+    private void scheduleLogEndRecord(Executor recorder) {
+        environment.scheduleTask(LOG_END_RECORD_INTERVAL_NS, recorder, () -> {
+            log.recordDurableEnd();
+            scheduleLogEndRecord(recorder);
+        });
     }
 }

@@ -1,9 +1,11 @@
 package io.ruthven.server.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.runtime.Clock;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,6 +90,20 @@ class ClusterClockTest implements Clock {
         clock.addSample(3, ClusterClock.NO_CLOCK);
 
         assertThat(clock.advanceTime()).isEqualTo(trueMicros);
+    }
+
+    /** A correct clock in a cluster that was idle for a day gives the same inputs. */
+    @Test
+    @Tag("known-issue")
+    void ignoresAClockThatIsWrongFromItsStartWhileNoPeerHasAClock() {
+        ownErrorMicros = DAY_MICROS;
+        ClusterClock started = new ClusterClock(this, List.of(2, 3), 2);
+        started.addSample(2, ClusterClock.NO_CLOCK);
+        started.addSample(3, ClusterClock.NO_CLOCK);
+
+        assertThatThrownBy(() -> assertThat(started.advanceTime()).isLessThanOrEqualTo(trueMicros))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining(String.valueOf(trueMicros + DAY_MICROS));
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.sealed.Blocks;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable range of a segment's blocks in memory, which converts between blocks and batches. Not thread-safe. */
@@ -111,6 +112,18 @@ final class BlockBuffer {
             }
         }
         return false;
+    }
+
+    /** Returns false if the blocks from {@code blockIndex} on look unused: zeros, or those of a recycled segment. */
+    boolean hasBatchRemains(int blockIndex) {
+        if (blockIndex >= endBlock) {
+            return false;
+        }
+        byte[] array = blocks.getArray();
+        int offset = getOffset(blockIndex);
+        boolean isCorrupt = !Blocks.isValid(array, offset, Blocks.LOG, blockIndex, fileName)
+                && IntStream.range(offset, offset + BLOCK_BYTES).anyMatch(index -> array[index] != 0);
+        return isCorrupt || IntStream.range(blockIndex, endBlock).anyMatch(index -> decodeHeader(index) != null);
     }
 
     /** Returns whether a read error hides all or part of a batch that may start at {@code blockIndex}. */

@@ -88,6 +88,12 @@ final class ExtentIndex {
         return entry == null || entry.getValue().lastIndex < index ? null : entry.getValue();
     }
 
+    synchronized @Nullable Extent findLastExtent() {
+        return extentsByPreviousIndex.isEmpty()
+                ? null
+                : extentsByPreviousIndex.lastEntry().getValue();
+    }
+
     synchronized List<Extent> listExtents() {
         return segments.stream().flatMap(state -> state.extents.stream()).toList();
     }

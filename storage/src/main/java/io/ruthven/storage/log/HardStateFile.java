@@ -29,11 +29,12 @@ final class HardStateFile {
 
     private final byte[] buffer = new byte[BLOCK_COUNT * BLOCK_BYTES];
     private final DataFile file;
-    private volatile long generation;
+    private long generation;
     private int formatVersion = 1;
     private @Nullable HardState hardState;
     private long compactedIndex;
     private UsedSegment usedSegment = UsedSegment.NONE;
+    private boolean hasDroppedBatch;
 
     HardStateFile(DataDirectory directory) {
         if (directory.hasFile(NAME)) {
@@ -65,9 +66,7 @@ final class HardStateFile {
     /** Without a hard state, {@code index} becomes durable with the first one. */
     synchronized void saveCompactedIndex(long index) {
         compactedIndex = index;
-        if (hardState != null) {
-            saveHardState(hardState, formatVersion);
-        }
+        saveIfInitialized();
     }
 
     UsedSegment getUsedSegment() {
@@ -77,6 +76,26 @@ final class HardStateFile {
     /** Without a hard state, {@code segment} becomes durable with the first one. */
     synchronized void saveUsedSegment(UsedSegment segment) {
         usedSegment = segment;
+        saveIfInitialized();
+    }
+
+    /** Records that {@code blockCount} blocks are synced, unless a later segment than {@code sequence} is in use. */
+    synchronized void raiseUsedBlockCount(long sequence, int blockCount) {
+        if (sequence == usedSegment.sequence() && blockCount > usedSegment.blockCount()) {
+            saveUsedSegment(new UsedSegment(sequence, usedSegment.size(), blockCount));
+        }
+    }
+
+    boolean hasDroppedBatch() {
+        return hasDroppedBatch;
+    }
+
+    synchronized void saveDroppedBatch(boolean isDropped) {
+        hasDroppedBatch = isDropped;
+        saveIfInitialized();
+    }
+
+    private void saveIfInitialized() {
         if (hardState != null) {
             saveHardState(hardState, formatVersion);
         }
@@ -89,6 +108,7 @@ final class HardStateFile {
         ByteWriter writer = new ByteWriter().writeLong(nextGeneration);
         newHardState.encode(writer);
         writer.writeLong(compactedIndex).writeLong(usedSegment.sequence()).writeLong(usedSegment.size());
+        writer.writeInt(usedSegment.blockCount()).writeBoolean(hasDroppedBatch);
         long firstBlock = nextGeneration % 2 * COPY_COUNT;
         for (int i = 0; i < COPY_COUNT; i++) {
             System.arraycopy(writer.getArray(), 0, buffer, i * BLOCK_BYTES, writer.getLength());
@@ -101,8 +121,8 @@ final class HardStateFile {
         hardState = newHardState;
     }
 
-    /** Blocks, on any thread. A concurrent update can make it return false too. */
-    boolean areAllCopiesIntact() {
+    /** Blocks, on any thread. */
+    synchronized boolean areAllCopiesIntact() {
         byte[] blocks = new byte[BLOCK_COUNT * BLOCK_BYTES];
         file.readOrZero(0, blocks, 0, blocks.length);
         return IntStream.range(0, BLOCK_COUNT)
@@ -132,8 +152,10 @@ final class HardStateFile {
                 hardState = HardState.decode(reader);
                 compactedIndex = reader.hasRemaining() ? reader.readLong() : UNKNOWN_INDEX;
                 usedSegment = reader.hasRemaining()
-                        ? new UsedSegment(reader.readLong(), reader.readLong())
+                        ? new UsedSegment(
+                                reader.readLong(), reader.readLong(), reader.hasRemaining() ? reader.readInt() : 0)
                         : UsedSegment.NONE;
+                hasDroppedBatch = reader.hasRemaining() && reader.readBoolean();
             }
         }
     }

@@ -15,12 +15,15 @@ public final class LogReader {
     private final BlockBuffer buffer = new BlockBuffer();
     private final @Nullable String corruption;
     private final @Nullable HardState hardState;
+    private final boolean hasDroppedBatch;
 
     public LogReader(DataDirectory directory) {
         HardStateFile file = directory.hasFile(HardStateFile.NAME) ? new HardStateFile(directory) : null;
         hardState = file == null ? null : file.getHardState();
         UsedSegment used = file == null ? UsedSegment.NONE : file.getUsedSegment();
-        corruption = new LogRecovery(directory, used, termIndex, extentIndex).getCorruption();
+        LogRecovery recovery = new LogRecovery(directory, used, termIndex, extentIndex);
+        corruption = recovery.getCorruption();
+        hasDroppedBatch = recovery.hasInvalidLastBatch() || (file != null && file.hasDroppedBatch());
     }
 
     public @Nullable HardState getHardState() {
@@ -32,6 +35,13 @@ public final class LogReader {
         return corruption == null && hardState != null && hardState.damaged() && hardState.clusterId() != null
                 ? "the replica found its log empty or corrupt and has not rejoined since"
                 : corruption;
+    }
+
+    /** Like {@link #getCorruption}, but also reports an invalid last batch, which may or may not have been synced. */
+    public @Nullable String describePossibleLoss() {
+        return getCorruption() == null && hasDroppedBatch
+                ? "the log ends with a torn or corrupt write"
+                : getCorruption();
     }
 
     public long getBaseIndex() {

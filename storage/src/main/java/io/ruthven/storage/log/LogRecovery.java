@@ -31,6 +31,7 @@ final class LogRecovery {
     private int liveEnd;
     private int tailBlockCount;
     private @Nullable String corruption;
+    private boolean hasInvalidLastBatch;
 
     /**
      * Scans {@code directory} and adds the valid batches to the two empty indexes.
@@ -49,12 +50,14 @@ final class LogRecovery {
         } else {
             replaySegments();
         }
-        UsedSegment tail = UsedSegment.describeSegment(getTailSegment());
+        UsedSegment tail = UsedSegment.describeSegment(getTailSegment(), tailBlockCount);
         if (corruption == null && tail.sequence() < used.sequence()) {
             corruption = "log segment " + used.sequence() + " is missing or has lost its entries";
         } else if (corruption == null && tail.sequence() == used.sequence() && tail.size() < used.size()) {
             corruption = "log segment " + used.sequence() + " is truncated from " + used.size() + " to " + tail.size()
                     + " bytes";
+        } else if (corruption == null && tail.sequence() == used.sequence() && tailBlockCount < used.blockCount()) {
+            corruption = "log segment " + used.sequence() + " has lost its synced blocks from block " + tailBlockCount;
         }
     }
 
@@ -62,6 +65,11 @@ final class LogRecovery {
     @Nullable
     String getCorruption() {
         return corruption;
+    }
+
+    /** Returns whether the remains of a torn or corrupt batch follow the valid prefix. */
+    boolean hasInvalidLastBatch() {
+        return hasInvalidLastBatch;
     }
 
     /** Returns whether the first segment continues another, which was either compacted or lost. */
@@ -140,6 +148,7 @@ final class LogRecovery {
                 tailBlockCount = blockCount;
             }
             if (blockCount == 0 || blockCount != blockLimit) {
+                hasInvalidLastBatch = buffer.hasBatchRemains(blockCount);
                 // An intact batch that does not continue the log is stale, or follows a stale one.
                 if (buffer.decodeBatch(blockCount) != null
                         || buffer.isBatchUnreadable(blockCount)

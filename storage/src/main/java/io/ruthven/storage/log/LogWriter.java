@@ -148,7 +148,7 @@ final class LogWriter {
             throw new CorruptFileException(target.getName(), DELETED_FILE_PROBLEM);
         }
         if (blockCount == 0) {
-            hardStateFile.saveUsedSegment(UsedSegment.describeSegment(target));
+            hardStateFile.saveUsedSegment(UsedSegment.describeSegment(target, batchBlockCount));
         }
         if (blockCount == 0 && previousSequence == BlockHeader.NO_SEGMENT) {
             extentIndex.removeAllSegments(allocator::releaseSegments);

@@ -36,6 +36,7 @@ public final class SegmentedLog implements RaftLog {
     private TailCache tailCache;
     private volatile @Nullable HardState hardState;
     private int formatVersion;
+    private boolean hasDroppedBatch;
     private long baseIndex;
     private long operationCount;
     private long lastHardStateOperation;
@@ -68,7 +69,12 @@ public final class SegmentedLog implements RaftLog {
             hardState = hardState.withDamaged(true);
             hardStateFile.saveHardState(hardState, formatVersion);
         }
-        UsedSegment used = UsedSegment.describeSegment(recovery.getTailSegment());
+        if (recovery.hasInvalidLastBatch()) {
+            LOG.warn("Dropping a torn or corrupt write after log index {}", termIndex.getLastIndex());
+            hardStateFile.saveDroppedBatch(true);
+        }
+        hasDroppedBatch = hardStateFile.hasDroppedBatch();
+        UsedSegment used = UsedSegment.describeSegment(recovery.getTailSegment(), recovery.getTailBlockCount());
         if (!used.equals(hardStateFile.getUsedSegment())) {
             hardStateFile.saveUsedSegment(used);
         }
@@ -132,6 +138,27 @@ public final class SegmentedLog implements RaftLog {
     @Override
     public boolean isHardStateDurable() {
         return writer.getProgress().operationCount() >= lastHardStateOperation;
+    }
+
+    @Override
+    public boolean hasDroppedBatch() {
+        return hasDroppedBatch;
+    }
+
+    @Override
+    public void clearDroppedBatch() {
+        if (hasDroppedBatch) {
+            hasDroppedBatch = false;
+            executors.allocator().execute(() -> hardStateFile.saveDroppedBatch(false));
+        }
+    }
+
+    /** Records the durable end of the log in the hard state, so that its loss cannot pass for a torn write. Blocks, on any thread. */
+    public void recordDurableEnd() {
+        ExtentIndex.Extent last = extentIndex.findLastExtent();
+        if (last != null) {
+            hardStateFile.raiseUsedBlockCount(last.segment().sequence(), last.endBlock());
+        }
     }
 
     @Override

@@ -77,6 +77,27 @@ class LogTailLossTest {
     }
 
     @Test
+    void reportsZeroedLastBatchAsDamageOnceItsEndIsRecorded() {
+        openLog(directory).recordDurableEnd();
+        directory.replaceBlock("log/000000000000000001", 1, new byte[DataFile.BLOCK_BYTES]);
+
+        assertDamaged(directory);
+    }
+
+    @Test
+    void keepsTheEvidenceOfACorruptLastBatchUntilItIsCleared() {
+        assertThat(new LogReader(directory).describePossibleLoss()).isNull();
+        directory.flipBit("log/000000000000000001", DataFile.BLOCK_BYTES * Byte.SIZE + 400);
+        assertThat(new LogReader(directory).describePossibleLoss()).contains("torn or corrupt");
+
+        openLog(directory).append(new LogEntry(2, 1, EntryType.COMMAND, new byte[8]));
+        assertThat(new LogReader(directory).describePossibleLoss()).contains("torn or corrupt");
+
+        openLog(directory).clearDroppedBatch();
+        assertThat(openLog(directory).hasDroppedBatch()).isFalse();
+    }
+
+    @Test
     void scrubFindsAnUnreadableBlockAfterTheLastBatch() {
         MemoryDirectory disk = new MemoryDirectory(1);
         SegmentedLog log = openLog(disk);
