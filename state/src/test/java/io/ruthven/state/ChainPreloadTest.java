@@ -5,50 +5,95 @@ import static io.ruthven.state.Commands.createCorrection;
 import static io.ruthven.state.Commands.createFill;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Reversal;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.prepare.PreparedBatch;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.util.HashSet;
+import java.math.BigDecimal;
 import java.util.List;
-import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ChainPreloadTest {
-    private final Set<Object> preloadedHashes = new HashSet<>();
-    private final Set<Object> foundHashes = new HashSet<>();
+    private static final FillId FEE_ID =
+            FillId.ofBackOffice(createFill("a", "1", "1").id().tradeDate(), "fee");
+    private static final Adjustment FEE = new Adjustment(FEE_ID, 1, 1, BigDecimal.ZERO, BigDecimal.ONE, "fee");
 
-    @Test
-    void preloadingRequestsEveryRecordThatApplyReads() {
-        StateFixture state = new StateFixture();
+    private final StateFixture state = new StateFixture();
+    private int blockingReadCount;
+
+    @BeforeEach
+    void bookFill() {
         byte[] checkpoint = state.checkpoints.get(state.requireApplied(new Checkpoint()));
         state.machine = StateFixture.restoreMachine(checkpoint, recordLookups(state.history), 1);
+        state.machine.setListener(state);
         state.requireApplied(createFill("a", "1", "1"));
+    }
 
-        for (Command command : List.of(
-                createCorrection("b", "a", "2", "1"),
-                createCorrection("c", "b", "3", "1"),
-                Group.of(createFill("x", "1", "1"), createCancel("d", "c")))) {
-            preloadedHashes.clear();
-            foundHashes.clear();
-            state.machine
-                    .preloadChains(StateFixture.parseBatch(command.toBytes()))
-                    .join();
-            state.requireApplied(command);
-
-            assertThat(foundHashes).isNotEmpty().isSubsetOf(preloadedHashes);
+    @Test
+    void amendmentsOfALongChainNeedNoBlockingRead() {
+        String previousId = "a";
+        for (int revision = 1; revision <= 20; revision++) {
+            assertThat(applyBatch(preloadBatch(createCorrection("c" + revision, previousId, "" + revision, "1")))
+                            .status())
+                    .isEqualTo(Status.APPLIED);
+            previousId = "c" + revision;
         }
+        assertThat(applyBatch(preloadBatch(Group.of(createFill("x", "1", "1"), createCancel("d", previousId))))
+                        .status())
+                .isEqualTo(Status.APPLIED);
+
+        assertThat(blockingReadCount).isZero();
+    }
+
+    @Test
+    void reversalAndRetryOfItsOriginalNeedNoBlockingRead() {
+        state.requireApplied(FEE);
+        Reversal reversal = new Reversal(FillId.ofBackOffice(FEE_ID.tradeDate(), "reversal"), FEE_ID, "error");
+
+        assertThat(applyBatch(preloadBatch(reversal)).status()).isEqualTo(Status.APPLIED);
+        assertThat(state.admitCommand(FEE).map(Result::reason)).contains(Reason.ALREADY_REVERSED);
+
+        assertThat(blockingReadCount).isZero();
+    }
+
+    @Test
+    void recordWhoseDateClosesAfterThePreloadIsNotUsed() {
+        Command[] commands = {createFill("a", "1", "1"), createCancel("b", "a")};
+        PreparedBatch batch = preloadBatch(commands);
+        state.closeDatesBefore(1);
+
+        assertThat(applyBatch(batch).reason()).isEqualTo(Reason.DATE_CLOSED);
+    }
+
+    private PreparedBatch preloadBatch(Command... commands) {
+        ByteWriter writer = new ByteWriter();
+        List.of(commands).forEach(command -> command.encode(writer));
+        PreparedBatch batch = StateFixture.parseBatch(writer.toByteArray());
+        state.machine.preloadChains(batch).join();
+        return batch;
+    }
+
+    private Result applyBatch(PreparedBatch batch) {
+        state.machine.applyBatch(batch, StateFixture.PRINCIPAL);
+        return StateFixture.getResults(batch).get(0);
     }
 
     private FillHistory recordLookups(FillHistory history) {
         InvocationHandler handler = (proxy, method, arguments) -> {
             Object result = method.invoke(history, arguments);
-            if (method.getName().equals("findAsync")) {
-                preloadedHashes.add(arguments[0]);
-            } else if (method.getName().equals("find") && result != null) {
-                foundHashes.add(arguments[0]);
+            if (method.getName().equals("find") && result != null) {
+                blockingReadCount++;
             }
             return result;
         };

@@ -174,6 +174,10 @@ final class Admission {
                 || !checkRepeats(queue, batch)) {
             return false;
         }
+        batch.classifyReversal();
+        if (batch.startsEntry() && !proposals.canStartEntry(batch)) {
+            return false;
+        }
         if (!batch.tryRestoreResults(applier.getState())) {
             batch.failSubmission(new Failure(ErrorCode.UNAVAILABLE, "the leader cannot read the history of a retry"));
             return true;

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has workers parse and resolve committed entries ahead of apply, as the session loops do for a leader's own entries.
- * It serves one state machine, on a follower and during replay. A backlog too small to repay the hand-off stays on the
- * sequencer.
+ * It serves one state machine, on a follower and during replay. A backlog too small to repay the hand-off is parsed on the
+ * sequencer. Either way, apply starts after the disk reads of the amendments and reversals.
  */
 final class EntryPreparer {
     private static final int MAX_BATCH_COUNT = 8;
@@ -54,13 +54,15 @@ final class EntryPreparer {
         while (assignedIndex < commitIndex && startedBatches.size() < MAX_BATCH_COUNT) {
             List<LogEntry> entries = environment.log.getEntries(assignedIndex + 1, commitIndex, environment.batchBytes);
             assignedIndex += entries.size();
-            boolean isWholeBacklog = startedBatches.isEmpty() && assignedIndex == commitIndex;
-            if (entries.isEmpty() || (isWholeBacklog && countBytes(entries) < environment.batchBytes / 2)) {
+            if (entries.isEmpty()) {
                 return;
             }
+            boolean isSmallBacklog = startedBatches.isEmpty()
+                    && assignedIndex == commitIndex
+                    && countBytes(entries) < environment.batchBytes / 2;
             Batch batch = spareBatches.isEmpty() ? new Batch() : spareBatches.pop();
             startedBatches.add(batch);
-            batch.start(entries);
+            batch.start(entries, isSmallBacklog);
         }
     }
 
@@ -117,12 +119,17 @@ final class EntryPreparer {
         /** Null while the worker has the batch. A failed read is left to apply, which repeats it. */
         private @Nullable CompletableFuture<Void> reads;
 
-        void start(List<LogEntry> entries) {
+        void start(List<LogEntry> entries, boolean isInline) {
             firstIndex = entries.get(0).index();
             lastIndex = firstIndex + entries.size() - 1;
             batchCount = 0;
             appliedBatchCount = 0;
             reads = null;
+            if (isInline) {
+                entries.forEach(this::prepareEntry);
+                preloadChains();
+                return;
+            }
             environment.workers.execute(() -> {
                 entries.forEach(this::prepareEntry);
                 environment.sequencer.execute(this::preloadChains);

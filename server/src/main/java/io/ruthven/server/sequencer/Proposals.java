@@ -26,6 +26,9 @@ final class Proposals {
     /** Keeps a file of corporate actions from filling the log ahead of other connections' fills. */
     private static final int MAX_UNDECIDED_ACTION_COUNT = 4;
 
+    /** The same for reversals whose original has not applied, each of which also takes a log entry. */
+    private static final int MAX_UNDECIDED_REVERSAL_COUNT = 256;
+
     /** An entry costs each follower a sync and two packets, so slow commits extend the interval to this fraction. */
     private static final int ENTRIES_PER_COMMIT_TIME = 8;
 
@@ -48,6 +51,7 @@ final class Proposals {
     private long restoredMarksIndex;
     private int undecidedUnloadCount;
     private int undecidedActionCount;
+    private int undecidedReversalCount;
     private boolean hasUndecidedCut;
     private boolean hasUndecidedCheckpoint;
     private boolean isCutSharingEnabled;
@@ -82,10 +86,24 @@ final class Proposals {
     boolean hasCapacityFor(SubmittedBatch batch) {
         return outstandingBytes < MAX_OUTSTANDING_BYTES
                 && raft.getAppliedIndex() >= upgradeIndex
-                && !(batch.startsEntry() && undecidedActionCount >= MAX_UNDECIDED_ACTION_COUNT)
                 && !(batch.endsEntry() && hasUndecidedCheckpoint)
                 && !(batch.namesMarks() && mayUnloadMarks())
                 && (!batch.hasCut() || !hasUndecidedCut || canShareOpenCut(batch));
+    }
+
+    /** Requires {@link SubmittedBatch#classifyReversal}. */
+    boolean canStartEntry(SubmittedBatch batch) {
+        return batch.hasAction()
+                ? undecidedActionCount < MAX_UNDECIDED_ACTION_COUNT
+                : undecidedReversalCount < MAX_UNDECIDED_REVERSAL_COUNT;
+    }
+
+    private void countEntryStart(SubmittedBatch batch, int increment) {
+        if (batch.hasAction()) {
+            undecidedActionCount += increment;
+        } else if (batch.startsEntry()) {
+            undecidedReversalCount += increment;
+        }
     }
 
     /** Returns whether an unapplied command may unload a marks version that the {@link MarksRestorer} finds loaded. */
@@ -136,7 +154,7 @@ final class Proposals {
         open.commandCount += batch.encodeSequenceRanges(payload.getSequenceRanges(), open.commandCount);
         open.batches.add(batch);
         batch.recordAdmission(copyTable);
-        undecidedActionCount += batch.startsEntry() ? 1 : 0;
+        countEntryStart(batch, 1);
         undecidedUnloadCount += batch.mayUnloadMarks() ? 1 : 0;
         hasUndecidedCheckpoint |= batch.endsEntry();
         if (batch.hasCut()) {
@@ -191,7 +209,7 @@ final class Proposals {
             for (SubmittedBatch batch : proposal.batches) {
                 hasUndecidedCut &= !batch.hasCut();
                 hasUndecidedCheckpoint &= !batch.endsEntry();
-                undecidedActionCount -= batch.startsEntry() ? 1 : 0;
+                countEntryStart(batch, -1);
                 undecidedUnloadCount -= batch.mayUnloadMarks() ? 1 : 0;
                 batch.getSubmission().getQueue().earlyResults.recordDecision(proposal.entryNumber, applied.position());
                 batch.complete(applied, nowNs, listener);
@@ -213,6 +231,7 @@ final class Proposals {
         restoredMarksIndex = 0;
         undecidedUnloadCount = 0;
         undecidedActionCount = 0;
+        undecidedReversalCount = 0;
         hasUndecidedCut = false;
         hasUndecidedCheckpoint = false;
         payload.finishEntry(0);

@@ -7,12 +7,15 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CommitDatedMarks;
+import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
@@ -21,8 +24,11 @@ import io.ruthven.server.copy.CopyList;
 import io.ruthven.server.copy.CopyTable;
 import io.ruthven.server.copy.PublishedBatch;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.booking.HistoryRecorder;
 import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.client.SequenceRange;
+import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.PreloadedRecords;
 import io.ruthven.state.prepare.BatchParser;
 import io.ruthven.state.prepare.FillResolver;
 import io.ruthven.state.prepare.PreparedBatch;
@@ -61,6 +67,7 @@ final class SubmittedBatch {
     private boolean mayUnloadMarks;
     private boolean needsPrincipal;
     private boolean startsEntry;
+    private boolean hasAction;
     private boolean endsEntry;
     private @Nullable CompletableFuture<Void> repeatCheck;
     private boolean hasOnlyTrades = true;
@@ -131,6 +138,7 @@ final class SubmittedBatch {
         namesMarks = false;
         mayUnloadMarks = false;
         startsEntry = false;
+        hasAction = false;
         endsEntry = false;
     }
 
@@ -176,6 +184,7 @@ final class SubmittedBatch {
                 || type == CommandType.CLOSE_DATES;
         needsPrincipal |= type != CommandType.FILL;
         startsEntry |= type.mayChangeManyRows();
+        hasAction |= type.mayChangeManyRows() && type != CommandType.REVERSAL;
         endsEntry = type.takesCheckpoint();
     }
 
@@ -218,6 +227,22 @@ final class SubmittedBatch {
     /** Only at the start of an entry can the {@link ActionPlanner} take a split or an expiry off the sequencer. */
     boolean startsEntry() {
         return startsEntry;
+    }
+
+    /** Returns whether the first command is known to be a corporate action or the reversal of one. */
+    boolean hasAction() {
+        return hasAction;
+    }
+
+    /** Requires {@link #hasCheckedRepeats}. An original that was not found may be an action that is yet to apply. */
+    void classifyReversal() {
+        PreloadedRecords records = commands.getPreloadedRecords();
+        if (startsEntry && !hasAction && records != null && commands.getCommand(0) instanceof Reversal reversal) {
+            HistoryRecord record = records.findRecord(reversal.originalId(), PreloadedRecords.BOOKING_REVISION);
+            HistoryEntry original = record == null ? null : HistoryRecorder.decodeEntry(record);
+            hasAction = original != null && original.command() instanceof CorporateAction;
+            startsEntry = original == null || hasAction;
+        }
     }
 
     boolean endsEntry() {

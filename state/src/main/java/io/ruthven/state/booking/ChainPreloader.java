@@ -3,37 +3,43 @@ package io.ruthven.state.booking;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Reversal;
 import io.ruthven.state.booking.ChainStore.Link;
+import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.PreloadedRecords;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads into the history's cache the records that amendments will need, so that apply does not block for the disk. */
+/** Reads the records that one batch's amendments and reversals will need, so that apply does not block for the disk. */
 final class ChainPreloader {
-    /** Apply reads the revisions of a longer chain itself. */
-    private static final int MAX_REVISION = 3;
-
     private static final CompletableFuture<Void> COMPLETED = CompletableFuture.allOf();
 
     private final HistoryRecorder recorder;
+    private final PreloadedRecords records = new PreloadedRecords();
 
     ChainPreloader(HistoryRecorder recorder) {
         this.recorder = recorder;
     }
 
-    /** The future completes on the sequencer, perhaps at once. */
-    CompletableFuture<Void> preloadChains(PreparedBatch batch) {
+    /** Leaves the records with {@code batch}. The future completes on the sequencer, perhaps at once. */
+    static CompletableFuture<Void> preloadChains(HistoryRecorder recorder, PreparedBatch batch) {
         if (batch.hasOnlyFills()) {
             return COMPLETED;
         }
+        ChainPreloader preloader = new ChainPreloader(recorder);
+        batch.setPreloadedRecords(preloader.records);
         List<CompletableFuture<?>> reads = new ArrayList<>();
         for (int index = 0; index < batch.getCommandCount(); index++) {
             if (!batch.hasOnlyFills(index) && !batch.hasEarlyResult(index)) {
                 for (Booking booking : IdentityCheck.getBookings(batch.getCommand(index))) {
                     if (booking instanceof Amendment amendment) {
                         recorder.prefetchKeys(amendment);
-                        reads.add(preloadChain(amendment.originalId()));
+                        reads.add(preloader.preloadChain(amendment.originalId()));
+                    } else if (booking instanceof Reversal reversal) {
+                        reads.add(preloader.preloadChain(reversal.originalId()));
                     }
                 }
             }
@@ -41,25 +47,43 @@ final class ChainPreloader {
         return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
     }
 
+    PreloadedRecords getRecords() {
+        return records;
+    }
+
+    /** A booking without a link is the root of its chain. The only revision of a back-office booking is its reversal. */
     CompletableFuture<Void> preloadChain(FillId id) {
-        return recorder.findBookingAsync(id).thenCompose(booking -> {
+        return preloadRecord(id, PreloadedRecords.BOOKING_REVISION).thenCompose(booking -> {
             if (booking.isEmpty()) {
                 return COMPLETED;
             }
-            return HistoryRecorder.isFill(booking.get()) ? preloadRevisions(id, 1) : preloadRoot(id);
+            return HistoryRecorder.isFill(booking.get()) ? preloadRevisions(id, 0, 1) : preloadRoot(id);
         });
     }
 
-    private CompletableFuture<Void> preloadRoot(FillId amendmentId) {
-        return recorder.findChainAsync(amendmentId, ChainStore.LINK_REVISION)
-                .thenCompose(link ->
-                        link.isPresent() ? preloadChain(Link.decode(link.get()).rootId()) : COMPLETED);
+    private CompletableFuture<Void> preloadRoot(FillId id) {
+        return preloadRecord(id, ChainStore.LINK_REVISION)
+                .thenCompose(link -> link.isPresent()
+                        ? preloadChain(Link.decode(HistoryRecorder.openChainValue(link.get()))
+                                .rootId())
+                        : preloadRevisions(id, 0, 1));
     }
 
-    private CompletableFuture<Void> preloadRevisions(FillId rootId, int revision) {
-        return recorder.findChainAsync(rootId, revision)
-                .thenCompose(state -> state.isPresent() && revision < MAX_REVISION
-                        ? preloadRevisions(rootId, revision + 1)
-                        : COMPLETED);
+    /** Visits the revisions that {@link ChainStore} visits in its search for the latest. */
+    private CompletableFuture<Void> preloadRevisions(FillId rootId, int revision, int step) {
+        if (step == 0) {
+            return COMPLETED;
+        }
+        return preloadRecord(rootId, revision + step)
+                .thenCompose(state -> state.isPresent()
+                        ? preloadRevisions(rootId, revision + step, step * 2)
+                        : preloadRevisions(rootId, revision, step / 2));
+    }
+
+    private CompletableFuture<Optional<HistoryRecord>> preloadRecord(FillId id, int revision) {
+        return recorder.findRecordAsync(id, revision).thenApply(found -> {
+            found.ifPresent(record -> records.addRecord(id, revision, record));
+            return found;
+        });
     }
 }

@@ -167,7 +167,10 @@ final class DuplicateDetector {
         return CompletableFuture.allOf(bookings.stream()
                         .map(booking -> preloader.preloadChain(booking.id()))
                         .toArray(CompletableFuture<?>[]::new))
-                .thenRun(() -> batch.setEarlyResult(
-                        commandIndex, TradeRules.explainDuplicate(context, bookings, result.position())));
+                .thenRun(() -> {
+                    context.recorder().setPreloadedRecords(preloader.getRecords());
+                    batch.setEarlyResult(
+                            commandIndex, TradeRules.explainDuplicate(context, bookings, result.position()));
+                });
     }
 }

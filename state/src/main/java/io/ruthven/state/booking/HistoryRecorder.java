@@ -1,5 +1,7 @@
 package io.ruthven.state.booking;
 
+import static io.ruthven.state.history.PreloadedRecords.BOOKING_REVISION;
+
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
@@ -18,6 +20,7 @@ import io.ruthven.protocol.number.Decimals;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.PreloadedRecords;
 import io.ruthven.state.prepare.FillEffects;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.math.BigDecimal;
@@ -45,6 +48,7 @@ public final class HistoryRecorder {
     private final long[] prefetchedHashes = new long[4];
     private final RecentFills recentFills = new RecentFills();
     private int maxEpochDay = NO_DATE;
+    private @Nullable PreloadedRecords preloadedRecords;
 
     public HistoryRecorder(FillHistory history, LogState log) {
         this.history = history;
@@ -76,6 +80,11 @@ public final class HistoryRecorder {
         result.encode(record);
         HistoryEntry.writeTail(record, NO_CHANGES, 0, false);
         appendRecord(NO_DATE, 0);
+    }
+
+    /** Makes the blocking lookups try {@code records} before the history. */
+    void setPreloadedRecords(@Nullable PreloadedRecords records) {
+        preloadedRecords = records;
     }
 
     RecentFills getRecentFills() {
@@ -154,8 +163,7 @@ public final class HistoryRecorder {
     }
 
     <T> @Nullable T findChain(FillId id, int revision, Function<ByteReader, T> decoder) {
-        int keyLength = writeChainKey(id, revision);
-        HistoryRecord found = findRecord(keyLength);
+        HistoryRecord found = findRecord(id, revision);
         return found == null ? null : decoder.apply(openChainValue(found));
     }
 
@@ -175,20 +183,20 @@ public final class HistoryRecorder {
         return history.mayContain(hashWrittenKey(record.getLength()));
     }
 
-    /** Finds the encoded chain state without blocking. */
-    CompletableFuture<Optional<ByteReader>> findChainAsync(FillId id, int revision) {
-        int keyLength = writeChainKey(id, revision);
-        return findRecordAsync(keyLength).thenApply(found -> found.map(HistoryRecorder::openChainValue));
+    /** Finds chain state, or with {@link PreloadedRecords#BOOKING_REVISION} a booking, without blocking. */
+    CompletableFuture<Optional<HistoryRecord>> findRecordAsync(FillId id, int revision) {
+        int keyLength = writeKey(id, revision);
+        return history.findAsync(hashWrittenKey(keyLength), record.getArray(), 0, keyLength);
     }
 
     CompletableFuture<Optional<HistoryRecord>> findBookingAsync(FillId id) {
-        return findRecordAsync(writeBookingKey(id));
+        return findRecordAsync(id, BOOKING_REVISION);
     }
 
     /** Returns the entry of the applied booking with this identity, or null if there is none in an open date. */
     @Nullable
     HistoryEntry findBooking(FillId id) {
-        HistoryRecord found = findRecord(writeBookingKey(id));
+        HistoryRecord found = findRecord(id, BOOKING_REVISION);
         return found == null ? null : decodeBooking(found);
     }
 
@@ -233,19 +241,24 @@ public final class HistoryRecorder {
                 record.getValueLength());
     }
 
-    private @Nullable HistoryRecord findRecord(int keyLength) {
+    private @Nullable HistoryRecord findRecord(FillId id, int revision) {
+        HistoryRecord preloaded = preloadedRecords == null ? null : preloadedRecords.findRecord(id, revision);
+        if (preloaded != null) {
+            return preloaded;
+        }
+        int keyLength = writeKey(id, revision);
         return history.find(hashWrittenKey(keyLength), record.getArray(), 0, keyLength);
     }
 
-    private CompletableFuture<Optional<HistoryRecord>> findRecordAsync(int keyLength) {
-        return history.findAsync(hashWrittenKey(keyLength), record.getArray(), 0, keyLength);
+    private int writeKey(FillId id, int revision) {
+        return revision == BOOKING_REVISION ? writeBookingKey(id) : writeChainKey(id, revision);
     }
 
     private static ByteReader openValue(HistoryRecord found) {
         return new ByteReader(found.getBuffer(), found.getValueOffset(), found.getValueLength());
     }
 
-    private static ByteReader openChainValue(HistoryRecord found) {
+    static ByteReader openChainValue(HistoryRecord found) {
         ByteReader value = openValue(found);
         RecordKind.readTag(value);
         return value;

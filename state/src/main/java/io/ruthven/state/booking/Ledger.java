@@ -21,6 +21,7 @@ import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.ClosedDates;
 import io.ruthven.state.catalog.PendingAmendments;
 import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.history.PreloadedRecords;
 import io.ruthven.state.position.PositionStore;
 import io.ruthven.state.prepare.FillList;
 import io.ruthven.state.prepare.PreparedBatch;
@@ -41,7 +42,6 @@ public final class Ledger {
     private final BookingContext context;
     private final Catalogs catalogs;
     private final FillFastPath fastPath;
-    private final ChainPreloader preloader;
     private final ActionRules actions;
     private final Version2Units version2Units;
 
@@ -80,7 +80,6 @@ public final class Ledger {
         this.actions = new ActionRules(context);
         this.version2Units = new Version2Units(context);
         this.fastPath = new FillFastPath(context);
-        this.preloader = new ChainPreloader(recorder);
     }
 
     /**
@@ -94,14 +93,19 @@ public final class Ledger {
         return batch.hasOnlyFills() ? repeats : CompletableFuture.allOf(repeats, preloadChains(batch));
     }
 
-    /** Starts the disk reads that the amendments of a parsed batch need. The future completes on the sequencer. */
+    /** Starts the disk reads that the amendments and reversals of a parsed batch need. The future completes on the sequencer. */
     public CompletableFuture<Void> preloadChains(PreparedBatch batch) {
-        return preloader.preloadChains(batch);
+        return ChainPreloader.preloadChains(context.recorder(), batch);
     }
 
     /** Prepares {@link #applySpan} and {@link #tryApplyFills} for a resolved batch, and loads the memory that they need. */
     public void beginBatch(PreparedBatch batch, String principal) {
         context.attribution().setPrincipal(principal);
+        PreloadedRecords records = batch.getPreloadedRecords();
+        if (records != null) {
+            records.removeDatesBefore(catalogs.getClosedDates().firstOpenEpochDay());
+        }
+        context.recorder().setPreloadedRecords(records);
         fastPath.prefetchBatch(batch);
     }
 
@@ -221,6 +225,7 @@ public final class Ledger {
     /** Closed dates from {@code firstUnarchivedDate} on keep their control totals. */
     public void closeDates(ClosedDates closedDates, LocalDate firstUnarchivedDate) {
         catalogs.setClosedDates(closedDates);
+        context.recorder().setPreloadedRecords(null);
         context.counters().removeDatesBefore((int) firstUnarchivedDate.toEpochDay());
         context.history().closeDatesBefore(closedDates.firstOpenEpochDay());
     }

@@ -9,6 +9,7 @@ import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.state.collection.Prefetch;
 import io.ruthven.state.history.KeyFilter;
+import io.ruthven.state.history.PreloadedRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +27,14 @@ public final class PreparedBatch {
     private final ParsedCommands commands = new ParsedCommands();
     private final Resolution resolution = new Resolution(commands.fills);
     private final BatchResults results = new BatchResults();
+    private @Nullable PreloadedRecords preloadedRecords;
 
     /** Empties the batch, whose first command will be at {@code offset}. */
     public void reset(byte[] newBuffer, int offset) {
         commands.reset(newBuffer, offset);
         resolution.clear();
         results.clear();
+        preloadedRecords = null;
     }
 
     /** Drops every reference, so that an idle batch retains neither its buffer nor a discarded state. */
@@ -87,6 +90,15 @@ public final class PreparedBatch {
     /** Returns the effects of the leading fills of a resolved batch, perhaps of none. The sequencer computes the others. */
     public FillEffects getEffects() {
         return resolution.effects;
+    }
+
+    /** Returns the history records that were requested for the amendments and reversals, or null if none were. */
+    public @Nullable PreloadedRecords getPreloadedRecords() {
+        return preloadedRecords;
+    }
+
+    public void setPreloadedRecords(PreloadedRecords records) {
+        preloadedRecords = records;
     }
 
     /** Returns a filter for the keys with which the fills were not compared when they were resolved. */
