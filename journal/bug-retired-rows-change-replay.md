@@ -63,3 +63,23 @@ leader, which asked for the setting and then resumed. `RetiredRowsTest` has the 
 **Cost.** An upgrade without the documented backup can stop a replica until the operator supplies the setting, also for
 an instrument that was never traded. An offline backup has no settings, so it fails at such a definition. A 0.2.0
 cluster that has served with the wrong units and checkpointed them still needs a restore.
+
+## That fix stopped ordinary upgrades
+
+**Found by** a model reviewer of the fix. Once a date was closed, new units for any instrument without rows stopped the upgraded replica, even
+if it had never traded. I had rejected the history and the peers because each can fail, although they rarely both do.
+
+**Fix.** Step 2 now reads all the history of version 2, if it is retained, readable and at most 100 million positions long. Without a retirement
+of the instrument, the result is `applied`. At step 3, a replica with other voters requests a checkpoint, which a 0.2.0 leader also grants, and
+installs it once two replicas offer the same bytes. One copy could come from a 0.2.0 voter that has replayed wrongly. Tests: `RetiredRowsTest`,
+`UnitChangeReplayTest`.
+
+**Rejected.** The absence of the generated cash instrument proves nothing, because a retirement of rows without cash generates none.
+
+**Cost.** One scan of the history, or one checkpoint and its download. The setting remains for a cluster in which no voter knows the result.
+
+## A wrong checkpoint of 0.2.0 cannot be repaired
+
+A replica of 0.2.0 that replays the definition as applied also rewrites its open history with that result, and its next checkpoint seals both. Those
+are the files that the first run of "No rule can decide it" writes correctly. The answer that the client received is on no disk, and the
+compaction then deletes the log. Expected failure: `RetiredRowsTest.checkpointWithWronglyReplayedUnitsIsRepaired`.

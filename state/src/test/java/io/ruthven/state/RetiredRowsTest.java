@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutInstrument;
@@ -17,15 +18,19 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.state.booking.UnknownResultException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A restart must not change the result of a definition of an instrument whose rows were all retired. */
 class RetiredRowsTest {
     private static final PutInstrument NEW_UNITS = new PutInstrument(new Instrument(STOCK, "STOCK", BigDecimal.TEN));
+    private static final PutInstrument UNTRADED_UNITS =
+            new PutInstrument(new Instrument(OPTION, "UNTRADED", BigDecimal.TEN));
 
     @Test
     void restoredStateRejectsNewUnits() {
@@ -35,9 +40,7 @@ class RetiredRowsTest {
         state.restartMachine(1);
 
         state.requireRejected(NEW_UNITS, Reason.INSTRUMENT_HAS_POSITIONS);
-        state.requireApplied(
-                createFill(createId(1, "c"), STOCK, "1", "9"),
-                new PutInstrument(new Instrument(OPTION, "UNTRADED", BigDecimal.TEN)));
+        state.requireApplied(createFill(createId(1, "c"), STOCK, "1", "9"), UNTRADED_UNITS);
         assertThat(state.getRows()).contains(createRow(STOCK, "1", "-9"));
         state.assertCutIsRebuiltExactly();
     }
@@ -120,6 +123,48 @@ class RetiredRowsTest {
                 .requireApplied(
                         new PutInstrument(new Instrument(9, "NEW", BigDecimal.ONE)),
                         new PutInstrument(new Instrument(9, "NEW", BigDecimal.TEN)));
+    }
+
+    @Test
+    void replayUnderVersion2AppliesNewUnitsOfAnInstrumentThatNeverTraded() {
+        createRestoredStateInLaterTerm().requireApplied(UNTRADED_UNITS);
+    }
+
+    @Test
+    void replayUnderVersion2FindsTheRetirementInAClosedDate() {
+        StateFixture state = createStateWithRetiredRow(2);
+        state.closeDatesBefore(2);
+        state.restartMachine(1);
+
+        state.requireRejected(NEW_UNITS, Reason.INSTRUMENT_HAS_POSITIONS);
+    }
+
+    @Test
+    void replayUnderVersion2DoesNotGuessWhatDeletedHistoryHeld() {
+        StateFixture state = createStateWithRetiredRow(2);
+        state.closeDatesBefore(2);
+        long position = state.machine.getPosition() - 1;
+        state.closeDatesBefore(3);
+        state.requireApplied(new DeleteHistory(position));
+        state.restartMachine(1);
+
+        assertThatThrownBy(() -> state.applyCommand(UNTRADED_UNITS)).isInstanceOf(UnknownResultException.class);
+    }
+
+    /** The configured result does what a restarted replica of release 0.2.0 did. */
+    @Test
+    @Tag("known-issue")
+    void checkpointWithWronglyReplayedUnitsIsRepaired() {
+        StateFixture state = createRestoredStateInLaterTerm();
+        Instrument original = state.machine.getReferenceData().findInstrument(STOCK);
+        state.machine.setUnitChangeResults(Map.of(STOCK, Status.APPLIED));
+        state.requireApplied(NEW_UNITS);
+        state.restartMachine(1);
+        Instrument restored = state.machine.getReferenceData().findInstrument(STOCK);
+
+        assertThatThrownBy(() -> assertThat(restored).isEqualTo(original))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining(NEW_UNITS.instrument().toString());
     }
 
     private static StateFixture createRestoredStateInLaterTerm() {

@@ -34,6 +34,7 @@ import io.ruthven.server.store.StoreHost;
 import io.ruthven.state.StateListener;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.StateSnapshot;
+import io.ruthven.state.booking.UnknownResultException;
 import io.ruthven.state.cut.CutSource;
 import io.ruthven.storage.log.SegmentedLog;
 import java.nio.ByteBuffer;
@@ -256,7 +257,7 @@ public final class Sequencer {
 
     private boolean poll() {
         long nowNs = clock.getMonotonicNs();
-        boolean madeProgress = applier.applyCommittedEntries();
+        boolean madeProgress = applyCommittedEntries();
         publishLeaderChange();
         madeProgress |= admission.admitBatches(nowNs);
         if (raft.canPropose()) {
@@ -273,6 +274,21 @@ public final class Sequencer {
         queries.releaseReads();
         feed.sendPages(nowNs);
         return madeProgress || raft.getCommitIndex() > commitIndex || hasLeaderChanged();
+    }
+
+    /** Skips an entry whose result this replica cannot derive, with a checkpoint of the voters that have applied it. */
+    private boolean applyCommittedEntries() {
+        try {
+            return applier.applyCommittedEntries();
+        } catch (UnknownResultException e) {
+            if (environment.voterIds().equals(List.of(environment.replicaId))) {
+                throw e;
+            }
+            LOG.warn("Requesting a checkpoint of the other voters, because {}", e.getMessage());
+            store.requirePeerCheckpoint(raft.getAppliedIndex(), String.valueOf(e.getMessage()));
+            raft.reloadCheckpoint();
+            return true;
+        }
     }
 
     /** Also ensures that an idle loop polls often enough for Raft's timeouts. */

@@ -68,6 +68,7 @@ final class FileRecovery {
     private long awaitedPosition;
     private int awaitedRetryCount;
     private int replacementRetryCount;
+    private @Nullable PeerCheckpointNeed peerCheckpointNeed;
     private volatile @Nullable Load load;
     private volatile long minLoadIndex;
     private volatile boolean isCheckpointLost;
@@ -131,6 +132,10 @@ final class FileRecovery {
     /** Takes effect at the next step or retry of the load. */
     void setMinLoadIndex(long minIndex) {
         minLoadIndex = minIndex;
+    }
+
+    void requirePeerCheckpoint(PeerCheckpointNeed need) {
+        updateState(() -> peerCheckpointNeed = need);
     }
 
     void retainCheckpoint(ColdFileSet files) {
@@ -205,6 +210,10 @@ final class FileRecovery {
         }
     }
 
+    private long getMinLoadIndex() {
+        return peerCheckpointNeed == null ? minLoadIndex : Math.max(minLoadIndex, peerCheckpointNeed.getMinIndex());
+    }
+
     private void continueLoad(Load request) {
         long position = catalog.findNewestCheckpoint();
         CheckpointHeader header = position > 0 ? checkpointFiles.readHeader(position) : CheckpointHeader.EMPTY;
@@ -226,7 +235,7 @@ final class FileRecovery {
             damageListener.accept(SealedFileNames.CHECKPOINTS);
         }
         isCheckpointLost = isLost;
-        if (index < minLoadIndex || !hotNames.stream().allMatch(catalog::isUsable)) {
+        if (index < getMinLoadIndex() || !hotNames.stream().allMatch(catalog::isUsable)) {
             collectOffers(offers -> repairOneFile(
                     offers,
                     () -> installNewerCheckpoint(request, position, offers, () -> retryLoad(request, header, offers))));
@@ -289,7 +298,8 @@ final class FileRecovery {
 
     /** If the start of the log is lost, the peers' checkpoints may be too old as well, and an idle cluster writes none. */
     private void retryLoad(Load request, CheckpointHeader local, Offers offers) {
-        if (isCheckpointLost && ++request.retryCount % RETRIES_PER_CHECKPOINT_REQUEST == 0) {
+        if ((isCheckpointLost && ++request.retryCount % RETRIES_PER_CHECKPOINT_REQUEST == 0)
+                || (peerCheckpointNeed != null && peerCheckpointNeed.isRequestDue())) {
             environment.sequencer().execute(host::requestCheckpoint);
         }
         if (!isCheckpointLost && canRegenerate(local, offers) && ++request.retryCount % RETRIES_BEFORE_RELOAD == 0) {
@@ -304,13 +314,16 @@ final class FileRecovery {
         CheckpointHeader offered = offers.findNewestCheckpoint(1);
         return offered.position() > 0
                 && offered.position() < local.position()
-                && offered.metadata().index() >= minLoadIndex
+                && offered.metadata().index() >= getMinLoadIndex()
                 && catalog.listCorruptFiles().stream()
                         .allMatch(name -> SealedFileNames.parseNumber(name) > offered.position());
     }
 
     private String describeLoadWait() {
         List<String> corruptNames = catalog.listCorruptFiles();
+        if (peerCheckpointNeed != null && corruptNames.isEmpty()) {
+            return peerCheckpointNeed.describeWait();
+        }
         return "waiting for a peer that has "
                 + (corruptNames.isEmpty()
                         ? "a checkpoint at index " + minLoadIndex + " or above"
@@ -345,6 +358,7 @@ final class FileRecovery {
                 new ColdFileSet(header, state.stateMachine().getCheckpoints().getFileList()));
         coldFiles.checkAllFiles();
         hasLoaded = true;
+        peerCheckpointNeed = null;
         load = null;
         environment.sequencer().execute(() -> request.callback.accept(state));
         catalog.deleteUnlistedFiles();
@@ -382,11 +396,13 @@ final class FileRecovery {
     }
 
     private void installNewerCheckpoint(Load request, long localPosition, Offers offers, Runnable onFailure) {
+        // A voter of release 0.2.0 may have replayed the skipped entry wrongly. A learner has only one source.
+        int minCopyCount = peerCheckpointNeed == null ? 1 : Math.min(peers.size(), environment.requiredReportCount());
         installAnyCheckpoint(
                 request,
-                offers.listCheckpoints(1)
+                offers.listCheckpoints(minCopyCount)
                         .filter(offered -> offered.position() > localPosition
-                                && offered.metadata().index() >= minLoadIndex)
+                                && offered.metadata().index() >= getMinLoadIndex())
                         .iterator(),
                 offers,
                 onFailure);

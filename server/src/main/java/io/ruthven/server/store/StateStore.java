@@ -119,6 +119,11 @@ public final class StateStore {
         });
     }
 
+    /** Makes later loads wait for a checkpoint at {@code minIndex} or above, on which the peers agree. */
+    public void requirePeerCheckpoint(long minIndex, String reason) {
+        recovery.requirePeerCheckpoint(new PeerCheckpointNeed(minIndex, reason));
+    }
+
     /** Lets the load in progress accept an older checkpoint. A download that has started continues. */
     public void lowerMinIndex(long minIndex) {
         recovery.setMinLoadIndex(minIndex);

@@ -3,10 +3,14 @@ package io.ruthven.state.booking;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.history.HistoryCursor;
+import io.ruthven.state.history.HistoryRecord;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * state must find out what the leader answered, and must never guess.
  */
 final class Version2Units {
+    /** Limits a scan of closed dates to some seconds. */
+    private static final long MAX_SCANNED_POSITION_COUNT = 100_000_000;
+
     private final BookingContext context;
 
     /** The instruments of the restored checkpoint, or none if it cannot follow a retirement. */
@@ -22,8 +29,11 @@ final class Version2Units {
 
     private Map<Integer, Status> configuredResults = Map.of();
 
-    /** By instrument, the last retirement of an open date. Read on first use. */
+    /** By instrument, the last retirement. Read on first use. */
     private @Nullable Map<Integer, Long> retirementPositions;
+
+    /** Whether {@link #retirementPositions} includes the closed dates. */
+    private boolean hasAllRetirements;
 
     /** {@code context} is the empty or the restored state. */
     Version2Units(BookingContext context) {
@@ -49,7 +59,7 @@ final class Version2Units {
     /**
      * Returns whether the leader rejected the new units of {@code instrument}, which has had no row since the restore.
      *
-     * @throws UnsupportedOperationException if neither the history nor the configuration tells
+     * @throws UnknownResultException if neither the history nor the configuration tells
      */
     boolean wasRejected(Instrument instrument) {
         if (!isActive() || !restoredReference.hasInstrument(instrument.id())) {
@@ -65,7 +75,10 @@ final class Version2Units {
         if (retirementPosition != null && log.getTermAt(retirementPosition) == log.getTermAt(log.getPosition())) {
             return true;
         }
-        throw new UnsupportedOperationException("release 0.2.0 did not record whether it applied " + instrument
+        if (retirementPosition == null && hasAllRetirements) {
+            return false;
+        }
+        throw new UnknownResultException("release 0.2.0 did not record whether it applied " + instrument
                 + " at position " + log.getPosition()
                 + "; if the cluster reported these units afterwards, set server.unit_change_results="
                 + instrument.id() + ":applied, and otherwise " + instrument.id()
@@ -75,14 +88,43 @@ final class Version2Units {
     private Map<Integer, Long> getRetirementPositions() {
         if (retirementPositions == null) {
             Map<Integer, Long> positions = new HashMap<>();
-            new OpenHistory(context, context.catalogs().copyWithoutClients(), context.getPosition() - 1)
-                    .readBackOfficeEntries(Long.MAX_VALUE, entry -> {
-                        if (entry.command() instanceof Retirement retirement) {
-                            positions.put(retirement.instrumentId(), entry.position());
-                        }
-                    });
+            Consumer<HistoryEntry> collector = entry -> {
+                if (entry.command() instanceof Retirement retirement
+                        && entry.result().status() == Status.APPLIED) {
+                    positions.merge(retirement.instrumentId(), entry.position(), Math::max);
+                }
+            };
+            hasAllRetirements = tryReadAllEntries(collector);
+            if (!hasAllRetirements) {
+                new OpenHistory(context, context.catalogs().copyWithoutClients(), context.getPosition() - 1)
+                        .readBackOfficeEntries(Long.MAX_VALUE, collector);
+            }
             retirementPositions = positions;
         }
         return retirementPositions;
+    }
+
+    /** Reads each entry of version 2 except the fills. Returns false if that history is too long, deleted or unreadable. */
+    private boolean tryReadAllEntries(Consumer<HistoryEntry> consumer) {
+        long activationPosition = context.catalogs().getLog().getActivationPosition();
+        long lastPosition = context.getPosition() - 1;
+        if (context.catalogs().getCheckpoints().getOldestPosition() > activationPosition + 1
+                || lastPosition - activationPosition > MAX_SCANNED_POSITION_COUNT) {
+            return false;
+        }
+        try {
+            // No row can be retired directly after the genesis, where an upgrade has its checkpoint.
+            for (HistoryCursor cursor : context.history().openParallelCursors(activationPosition + 2, lastPosition)) {
+                for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+                    HistoryEntry entry = HistoryRecorder.isFill(record) ? null : HistoryRecorder.decodeEntry(record);
+                    if (entry != null) {
+                        consumer.accept(entry);
+                    }
+                }
+            }
+            return true;
+        } catch (RuntimeException unreadableHistory) {
+            return false;
+        }
     }
 }
