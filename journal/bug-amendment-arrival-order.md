@@ -11,8 +11,9 @@ Each pending amendment is staged apart, and stays pending if it fails.
 
 **Tests.** `TradeDateRulesTest`, `BookingModelTest`.
 
-**Not fixed.** A pending correction that makes the sum of a row overflow still rejects its fill, with `overflow`, until it is
-dismissed.
+**A gap in the first fix.** A pending correction that made the sum of a row overflow still rejected its fill, because sums are
+checked at the commit. After such an overflow the command is now staged again with running totals, and the correction stays
+pending. Keeping totals always would cost a blocking row read per amendment. Test: `PendingAmendmentTest`.
 
 **A lead that does no harm.** An open date's amendment that changed no row does not prevent a retirement. By reading, such an
 amendment has lost for good, so nothing refers to its instrument again.

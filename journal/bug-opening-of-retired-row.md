@@ -11,5 +11,10 @@ would undo the purpose of retirement.
 **Test.** `TradeDateRulesTest.retiredRowDoesNotOpenAgain`.
 
 **Cost.** Such an account needs an adjustment instead of an opening, also for a row that it never had. After an upgrade
-with a closed date that holds for every older instrument. A retired row of an account without any retired cash can
-still be opened.
+with a closed date that holds for every older instrument.
+
+**A gap in the first fix**, reasoned by its author and then reproduced by `rowThatWasRetiredWithoutCashDoesNotOpenAgain`: a row
+with no cash creates no cash row. The checkpoint now also lists the accounts that have lost a row, at one bit each.
+
+**Not fixed.** Version 2 kept no trace of such a row, so only refusing every opening after an upgrade would protect it. The row
+had no quantity and no cash, so nothing counts twice. `StateKnownIssuesTest.rowThatVersion2RetiredWithoutCashDoesNotOpenAgain`.

@@ -18,5 +18,9 @@ leaves the history of version 2 wrong.
 
 **Tests.** `TradeDateRulesTest`, `ArrivalOrderTest`, `BookingModelTest`.
 
-**Cost.** Up to one small record per continuation. If the history of version 2 since the ex-date's first booking exceeds
-10 million commands, its backdated amendments are not searched for.
+**Cost.** Up to one small record per continuation.
+
+**A gap in the first fix**, reasoned by its author: beyond 10 million commands it skipped the backdated amendments of version 2.
+`SplitScanTest.splitFindsADistantBackdatedCancelOfVersion2` got 195 for 200. The scan now reads, without a limit, the positions
+where earlier versions logged an earlier date after the first booking from the ex-date on. A refusal would leave the split
+unbookable. The range is empty once the dates that had bookings before the upgrade are past.

@@ -16,4 +16,4 @@ in between keep the new units while their late fills are no longer converted.
 model. `TradeDateRulesTest` has the expiries.
 
 **Cost.** An expiry of an instrument with later-dated bookings scans their history, within the limit of a split. A fill's
-amendments may span 16 trade dates. Of a chain amended under version 2, only the winning correction's date is known.
+amendments may span 16 trade dates.

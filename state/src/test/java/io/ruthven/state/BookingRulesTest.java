@@ -17,6 +17,7 @@ import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.OpeningPosition;
@@ -29,6 +30,7 @@ import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Int128;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class BookingRulesTest {
@@ -125,15 +127,16 @@ class BookingRulesTest {
 
     @Test
     void longChainsResolveInEitherOrder() {
+        StateFixture upgraded = new StateFixture(2);
         for (int depth = 20_000; depth > 0; depth--) {
-            state.requireApplied(createCorrection("c" + depth, "c" + (depth - 1), Integer.toString(depth), "1"));
+            upgraded.requireApplied(createCorrection("c" + depth, "c" + (depth - 1), Integer.toString(depth), "1"));
         }
-        state.requireApplied(createFill("c0", "7", "1"));
+        upgraded.requireApplied(new Genesis(new UUID(1, 2), 0, 3), createFill("c0", "7", "1"));
         for (int depth = 20_001; depth <= 21_000; depth++) {
-            state.requireApplied(createCorrection("c" + depth, "c" + (depth - 1), Integer.toString(depth), "1"));
+            upgraded.requireApplied(createCorrection("c" + depth, "c" + (depth - 1), Integer.toString(depth), "1"));
         }
 
-        assertThat(state.getRows()).containsExactly(createRow(STOCK, "21000", "-21000"));
+        assertThat(upgraded.getRows()).containsExactly(createRow(STOCK, "21000", "-21000"));
     }
 
     @Test

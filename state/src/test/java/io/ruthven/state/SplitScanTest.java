@@ -10,19 +10,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** What a split and its reversal read must not depend on the number of other commands. */
 class SplitScanTest {
     private static final Split SPLIT = new Split(createBackOfficeId(1, "split"), STOCK, 2, 1, "2 for 1");
 
-    private final StateFixture state = new StateFixture();
+    private StateFixture state = new StateFixture();
 
     @Test
     void cancelledFillOfAFutureDateDoesNotBlockASplit() throws IOException {
@@ -44,6 +46,17 @@ class SplitScanTest {
                 createFill("late", "5", "0"), new Reversal(createBackOfficeId(1, "undo"), SPLIT.id(), "error"));
 
         assertThat(state.getRows()).containsExactly(createRow(STOCK, "105", "0"));
+    }
+
+    @Test
+    void splitFindsADistantBackdatedCancelOfVersion2() throws IOException {
+        state = new StateFixture(2);
+        state.requireApplied(createFill("held", "100", "0"), createFill(createId(365, "typo"), STOCK, "5", "0"));
+        exceedScanLimit();
+        state.requireApplied(
+                new Cancel(createId("bust"), createId(365, "typo")), new Genesis(new UUID(1, 2), 0, 3), SPLIT);
+
+        assertThat(state.getRows()).containsExactly(createRow(STOCK, "200", "0"));
     }
 
     /** Continues from a checkpoint that lies 10 million positions later, in a segment of the first date. */

@@ -1,17 +1,23 @@
 package io.ruthven.state;
 
-import static io.ruthven.state.Commands.createCorrection;
+import static io.ruthven.state.Commands.STOCK;
+import static io.ruthven.state.Commands.createBackOfficeId;
 import static io.ruthven.state.Commands.createFill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.client.ClientTable;
 import io.ruthven.state.client.SequenceRange;
+import java.math.BigDecimal;
+import java.util.UUID;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -48,14 +54,19 @@ class StateKnownIssuesTest {
     }
 
     @Test
-    void pendingCorrectionThatOverflowsARowDoesNotRejectItsFill() {
-        StateFixture state = new StateFixture();
-        String maxQuantity = Long.toString(Long.MAX_VALUE);
-        state.requireApplied(createFill("held", "1", "0"), createCorrection("c", "a", maxQuantity, "0"));
+    void rowThatVersion2RetiredWithoutCashDoesNotOpenAgain() {
+        StateFixture state = new StateFixture(2);
+        state.requireApplied(createFill("a", "1", "5"), createFill("b", "-1", "5"));
+        state.closeDatesBefore(1);
+        state.requireApplied(
+                new Retirement(createBackOfficeId(1, "rows"), STOCK, false, "year end"),
+                new Genesis(new UUID(1, 2), 0, 3));
+        OpeningPosition opening = new OpeningPosition(
+                createBackOfficeId(2, "opening"), 1, STOCK, BigDecimal.ONE, BigDecimal.ZERO, "opening");
 
-        assertThatThrownBy(() -> state.requireApplied(createFill("a", "1", "0")))
+        assertThatThrownBy(() -> state.requireRejected(opening, Reason.ROW_HAS_BALANCE))
                 .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("OVERFLOW");
+                .hasMessageContaining("APPLIED");
     }
 
     private void logRejectedFill() {

@@ -27,6 +27,7 @@ import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Status;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -203,6 +204,50 @@ class TradeDateRulesTest {
                 new Reversal(createBackOfficeId(1, "undo"), repeat.id(), "error"));
 
         upgraded.requireRejected(createCancel("x", "a"), Reason.ORIGINAL_BEFORE_SPLIT_OR_EXPIRY);
+    }
+
+    @Test
+    void rowThatWasRetiredWithoutCashDoesNotOpenAgain() {
+        state.requireApplied(createFill("a", "1", "5"), createFill("b", "-1", "5"));
+        state.closeDatesBefore(1);
+        state.requireApplied(new Retirement(createBackOfficeId(1, "rows"), STOCK, false, "year end"));
+        state.restartMachine(1);
+
+        state.requireRejected(createOpening(1, 2), Reason.ROW_HAS_BALANCE);
+        state.requireApplied(createOpening(2, 2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void backdatedCancelRemovesEachDatesContentsOfVersion2(int fillIndex) {
+        StateFixture upgraded = new StateFixture(2);
+        List<Command> trades = new ArrayList<>(List.of(
+                createCorrection("first", "a", "70", "0"),
+                new Correction(createId(1, "second"), createId("first"), IN_ACCOUNT_2)));
+        trades.add(fillIndex, createFill("a", "100", "0"));
+        trades.forEach(upgraded::requireApplied);
+        upgraded.requireApplied(createGenesis(3));
+        upgraded.restartMachine(1);
+
+        upgraded.requireApplied(createCancel("x", "a"));
+
+        assertThat(upgraded.getRowsOfDate(0)).isEmpty();
+        assertThat(upgraded.getNonZeroRows()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void correctionHoldsUntilTheDateOfACancelFromBeforeTheUpgrade(int version) {
+        StateFixture upgraded = new StateFixture(version);
+        upgraded.requireApplied(
+                createFill("a", "100", "0"),
+                new Cancel(createId(1, "x"), createId("a")),
+                createGenesis(3),
+                new Checkpoint(),
+                createCorrection("c", "a", "70", "0"));
+
+        assertThat(upgraded.getRowsOfDate(0)).containsExactly(createRow(STOCK, "70", "0"));
+        assertThat(upgraded.getNonZeroRows()).isEmpty();
     }
 
     private static OpeningPosition createOpening(int accountId, int dayOffset) {

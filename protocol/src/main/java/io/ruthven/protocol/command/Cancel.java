@@ -45,8 +45,12 @@ public record Cancel(
     public boolean matchesExecution(Execution execution) {
         return (accountId == 0 || accountId == execution.accountId())
                 && (instrumentId == 0 || instrumentId == execution.instrumentId())
-                && (quantity.signum() == 0
-                        || quantity.compareTo(execution.quantity().abs()) == 0);
+                && matchesQuantity(execution);
+    }
+
+    /** Returns whether this cancel states no quantity or that of {@code execution}. */
+    public boolean matchesQuantity(Execution execution) {
+        return quantity.signum() == 0 || quantity.compareTo(execution.quantity().abs()) == 0;
     }
 
     @Override

@@ -26,7 +26,7 @@ public enum Reason {
     OVERFLOW("a quantity would exceed 64 bits, a cash amount 128 bits, or the amendments of a fill 16 trade dates"),
     ORIGINAL_DATE_CLOSED("the original's trade date is closed; book an adjustment"),
     ORIGINAL_BEFORE_SPLIT_OR_EXPIRY("the original precedes a split or expiry; book an adjustment"),
-    TOO_MANY_PENDING("the source's limit of pending amendments is reached"),
+    TOO_MANY_PENDING("the limit of pending amendments of the source or of one fill is reached"),
     PENDING_NOT_FOUND("no pending amendment has this identity"),
     ROW_HAS_BALANCE("an opening position and another balance of its row would cover the same dates"),
     INSTRUMENT_HAS_POSITIONS(

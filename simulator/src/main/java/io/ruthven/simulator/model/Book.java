@@ -61,6 +61,8 @@ final class Book {
     /** The instruments that may have lost rows to a retirement, from version 3 on. */
     final Set<Integer> lockedIds = new HashSet<>();
 
+    final Set<Integer> retiredRowAccountIds = new HashSet<>();
+
     private final Map<Row, OpeningPosition> importedOpenings = new TreeMap<>(Row.KEY_ORDER);
     private long version3Position = Long.MAX_VALUE;
     private long upgradePosition = Long.MAX_VALUE;

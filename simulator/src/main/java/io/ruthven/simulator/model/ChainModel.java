@@ -42,8 +42,11 @@ final class ChainModel {
     /** The attached amendments that a pending cancel names, from version 3 on. */
     private final Set<FillId> waitingIds = new HashSet<>();
 
-    /** By fill, the contents that the current command has seen. */
-    private final Map<Fill, List<Execution>> seenContents = new HashMap<>();
+    /** The amendments under whose identities versions 1 and 2 changed rows. */
+    private final Set<FillId> recordedIds = new HashSet<>();
+
+    /** By fill, the corrections that the current command has seen. */
+    private final Map<Fill, List<Correction>> seenCorrections = new HashMap<>();
 
     ChainModel(Book book) {
         this.book = book;
@@ -56,6 +59,7 @@ final class ChainModel {
         copy.version1Ids.addAll(version1Ids);
         copy.version3Ids.addAll(version3Ids);
         copy.waitingIds.addAll(waitingIds);
+        copy.recordedIds.addAll(recordedIds);
         return copy;
     }
 
@@ -167,6 +171,7 @@ final class ChainModel {
     /** Under version 3, replaces the changes of each date by those that the chain has with {@code amendment}. */
     private boolean tryAttach(Fill fill, Amendment amendment, Trade arrived) {
         Execution previous = findContents(fill);
+        Optional<Amendment> previousWinner = findWinner(fill, LocalDate.MAX);
         Set<LocalDate> dates = new TreeSet<>(Set.of(selectDate(fill, amendment)));
         findMembers(fill).forEach(member -> dates.add(selectDate(fill, member)));
         Map<Map.Entry<LocalDate, Execution>, Integer> counts = new LinkedHashMap<>();
@@ -177,7 +182,7 @@ final class ChainModel {
         counts.values().removeIf(count -> count == 0);
         Book.Booked root = Objects.requireNonNull(book.booked.get(fill.id()));
         boolean isRefused = (amendment instanceof Correction correction
-                        && !isCancelledBeforeVersion3(fill)
+                        && !hasUndatedCancel(fill)
                         && book.isRefused(
                                 () -> book.stageChange(
                                         correction,
@@ -203,10 +208,10 @@ final class ChainModel {
             attached.remove(amendment);
             return false;
         }
-        List<Execution> seen = seenContents.computeIfAbsent(fill, key -> new ArrayList<>());
-        Stream.of(previous, amendment instanceof Correction correction ? correction.execution() : null)
-                .filter(Objects::nonNull)
-                .forEach(seen::add);
+        Stream.concat(previousWinner.stream(), Stream.of(amendment))
+                .filter(Correction.class::isInstance)
+                .map(Correction.class::cast)
+                .forEach(seenCorrections.computeIfAbsent(fill, key -> new ArrayList<>())::add);
         return true;
     }
 
@@ -241,26 +246,43 @@ final class ChainModel {
                 : 1;
     }
 
-    private boolean isCancelledBeforeVersion3(Fill fill) {
-        return findMembers(fill).stream()
-                .anyMatch(member -> member instanceof Cancel && !version3Ids.contains(member.id()));
+    private boolean hasUndatedCancel(Fill fill) {
+        List<FillId> cancelIds = findMembers(fill).stream()
+                .filter(member -> member instanceof Cancel && !version3Ids.contains(member.id()))
+                .map(Amendment::id)
+                .toList();
+        return !cancelIds.isEmpty() && Collections.disjoint(cancelIds, recordedIds);
     }
 
     private boolean matchesFill(Amendment amendment, Fill fill) {
-        Execution contents = findContents(fill);
-        return !(amendment instanceof Cancel cancel)
-                || contents == null
-                || Stream.concat(
-                                Stream.of(contents, fill.execution()),
-                                seenContents.getOrDefault(fill, List.of()).stream())
-                        .anyMatch(execution -> (cancel.quantity().signum() == 0
-                                        || cancel.quantity()
-                                                        .compareTo(execution
-                                                                .quantity()
-                                                                .abs())
-                                                == 0)
-                                && List.of(0, execution.accountId()).contains(cancel.accountId())
-                                && List.of(0, execution.instrumentId()).contains(cancel.instrumentId()));
+        if (!(amendment instanceof Cancel cancel)
+                || findContents(fill) == null
+                || matchesExecution(cancel, fill.execution())) {
+            return true;
+        }
+        return Stream.concat(
+                        findWinner(fill, LocalDate.MAX).stream().map(Correction.class::cast),
+                        seenCorrections.getOrDefault(fill, List.of()).stream())
+                .filter(correction -> matchesExecution(cancel, correction.execution()))
+                .anyMatch(correction -> !pending.contains(cancel)
+                        || matchesQuantity(cancel, fill.execution())
+                        || cancel.originalId().equals(correction.id())
+                        || (!book.isClosed(correction.id()) && getPosition(correction) < getPosition(cancel)));
+    }
+
+    private long getPosition(Amendment amendment) {
+        return Objects.requireNonNull(book.booked.get(amendment.id())).position();
+    }
+
+    private static boolean matchesExecution(Cancel cancel, Execution execution) {
+        return matchesQuantity(cancel, execution)
+                && List.of(0, execution.accountId()).contains(cancel.accountId())
+                && List.of(0, execution.instrumentId()).contains(cancel.instrumentId());
+    }
+
+    private static boolean matchesQuantity(Cancel cancel, Execution execution) {
+        return cancel.quantity().signum() == 0
+                || cancel.quantity().compareTo(execution.quantity().abs()) == 0;
     }
 
     private boolean isBookedEarlier(FillId id) {
@@ -289,35 +311,55 @@ final class ChainModel {
         return findContents(fill, LocalDate.MAX);
     }
 
-    /** Any cancel yields null; otherwise the last of the deepest corrections counts. Before version 3 only the winner is kept. */
     private @Nullable Execution findContents(Fill fill, LocalDate date) {
-        if (isCancelledBeforeVersion3(fill)) {
+        Amendment winner = findWinner(fill, date).orElse(null);
+        if (winner instanceof Cancel || hasUndatedCancel(fill)) {
             return null;
         }
-        List<Amendment> members = findMembers(fill);
-        Optional<Correction> earlierWinner = members.stream()
-                .filter(member -> !version3Ids.contains(member.id()))
-                .map(Correction.class::cast)
-                .reduce(this::selectWinner);
-        List<Amendment> candidates = Stream.concat(
-                        earlierWinner.stream(), members.stream().filter(member -> version3Ids.contains(member.id())))
-                .filter(member -> !selectDate(fill, member).isAfter(date))
-                .toList();
-        return candidates.stream().anyMatch(Cancel.class::isInstance)
-                ? null
-                : candidates.stream()
-                        .map(Correction.class::cast)
-                        .reduce(this::selectWinner)
-                        .map(Correction::execution)
-                        .orElse(fill.execution());
+        return winner instanceof Correction correction ? correction.execution() : fill.execution();
     }
 
-    /** The version that attached {@code later} decides, because an upgrade changes no position. */
-    private Correction selectWinner(Correction earlier, Correction later) {
+    /** Any cancel wins, and otherwise the last of the deepest corrections. */
+    private Optional<Amendment> findWinner(Fill fill, LocalDate date) {
+        List<Amendment> members = findMembers(fill);
+        List<Amendment> candidates = Stream.concat(
+                        selectEarlierMembers(members),
+                        members.stream().filter(member -> version3Ids.contains(member.id())))
+                .filter(member -> !selectDate(fill, member).isAfter(date))
+                .toList();
+        return candidates.stream()
+                .filter(Cancel.class::isInstance)
+                .findAny()
+                .or(() -> candidates.stream()
+                        .map(Correction.class::cast)
+                        .reduce((first, second) -> selectWinner(first, second, false)));
+    }
+
+    /** Of the amendments before version 3, the winner counts, and so do those that changed rows and lose to it. */
+    private Stream<Amendment> selectEarlierMembers(List<Amendment> members) {
+        List<Amendment> earlier = members.stream()
+                .filter(member -> !version3Ids.contains(member.id()))
+                .toList();
+        Stream<Amendment> recorded = earlier.stream().filter(member -> recordedIds.contains(member.id()));
+        if (earlier.isEmpty() || earlier.stream().anyMatch(Cancel.class::isInstance)) {
+            return recorded;
+        }
+        // The version that attached the second correction decides, because an upgrade changes no position.
+        Correction winner = earlier.stream()
+                .map(Correction.class::cast)
+                .reduce((first, second) -> selectWinner(first, second, version1Ids.contains(second.id())))
+                .orElseThrow();
+        return Stream.concat(
+                recorded.filter(member ->
+                        selectWinner((Correction) member, winner, false).equals(winner)),
+                Stream.of(winner));
+    }
+
+    private Correction selectWinner(Correction earlier, Correction later, boolean isVersion1) {
         if (computeDepth(earlier) != computeDepth(later)) {
             return computeDepth(later) > computeDepth(earlier) ? later : earlier;
         }
-        int order = version1Ids.contains(later.id()) ? 0 : formatSortKey(later).compareTo(formatSortKey(earlier));
+        int order = isVersion1 ? 0 : formatSortKey(later).compareTo(formatSortKey(earlier));
         return (order == 0 ? later.id().compareTo(earlier.id()) : order) > 0 ? later : earlier;
     }
 
@@ -336,6 +378,7 @@ final class ChainModel {
     private void replaceContents(Trade cause, Fill fill, @Nullable Execution before) {
         Execution after = findContents(fill);
         if (before != null && !before.equals(after)) {
+            recordedIds.add(cause.id());
             book.stageChange(
                     cause, fill.id().tradeDate(), evaluateExecution(before).negate());
             if (after != null) {

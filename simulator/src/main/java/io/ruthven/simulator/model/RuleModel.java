@@ -58,11 +58,12 @@ final class RuleModel implements Booking.Visitor, CorporateAction.ActionVisitor 
                 && !book.hasChangeBefore(row, opening.id().tradeDate()));
         Instrument instrument = book.requireInstrument(opening.instrumentId());
         Book.require(!book.lockedIds.contains(instrument.id())
-                || book.getRowsAt(book.position).stream()
-                        .noneMatch(other -> other.accountId() == row.accountId()
-                                && book.requireInstrument(other.instrumentId())
-                                        .symbol()
-                                        .equals(formatCashSymbol(instrument))));
+                || (!book.retiredRowAccountIds.contains(row.accountId())
+                        && book.getRowsAt(book.position).stream()
+                                .noneMatch(other -> other.accountId() == row.accountId()
+                                        && book.requireInstrument(other.instrumentId())
+                                                .symbol()
+                                                .equals(formatCashSymbol(instrument)))));
         book.stageChange(opening, opening.id().tradeDate().minusDays(1), row);
     }
 
@@ -189,6 +190,7 @@ final class RuleModel implements Booking.Visitor, CorporateAction.ActionVisitor 
             Book.require(!removed.isEmpty());
             if (book.isAtLeastVersion3()) {
                 commitActions.add(() -> book.lockedIds.add(instrument.id()));
+                commitActions.add(() -> removed.forEach(row -> book.retiredRowAccountIds.add(row.accountId())));
             }
         }
         for (Row row : removed) {

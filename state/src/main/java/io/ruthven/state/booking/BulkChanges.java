@@ -5,9 +5,11 @@ import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.RowChange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,7 +93,12 @@ final class BulkChanges {
             context.recorder().recordCommand(new PutInstrument(generatedInstrument), result, principal);
         }
         deltasByInstrument.values().forEach(context.book()::addDeltas);
-        removals.flushTo(context.positions());
+        int[] removedAccountIds = removals.flushTo(context.positions());
+        if (context.isAtLeastVersion3()
+                && booking instanceof Retirement retirement
+                && !retirement.removesInstrument()) {
+            Arrays.stream(removedAccountIds).forEach(context.catalogs().getReference()::recordRetiredRow);
+        }
         context.recorder().recordAnnotation(booking, changes, unitsEpochDay, 0);
         context.recorder().recordBooking(booking, result, principal, changes);
         context.countEntry(booking, false);

@@ -12,6 +12,8 @@ import io.ruthven.protocol.command.FillId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,8 +86,8 @@ final class Chain {
     private final State storedState;
     private State state;
 
-    /** From version 3 on, the contents that a cancel may state besides the fill's own: those that this transaction has seen. */
-    private final List<Execution> seenContents = new ArrayList<>();
+    /** From version 3 on, a cancel may also state the contents of the corrections that this transaction has seen. */
+    private final List<Correction> seenCorrections = new ArrayList<>();
 
     Chain(Fill root, long rootPosition, int storedRevision, State storedState) {
         this.root = root;
@@ -118,37 +120,58 @@ final class Chain {
         return root.id().getEpochDay();
     }
 
-    /** Returns false for a cancel whose account, instrument or quantity is neither that first reported nor the current one. */
-    boolean acceptsAmendment(Amendment amendment) {
-        Execution contents = getContents();
+    /**
+     * Returns false for a cancel whose account, instrument or quantity is neither that first reported nor the current one.
+     *
+     * @param isEligible whether the cancel may state a quantity that only this correction gave the fill
+     */
+    boolean acceptsAmendment(Amendment amendment, Predicate<Correction> isEligible) {
         return !(amendment instanceof Cancel cancel)
-                || contents == null
-                || cancel.matchesExecution(contents)
+                || state.cancelled()
                 || cancel.matchesExecution(root.execution())
-                || seenContents.stream().anyMatch(cancel::matchesExecution);
+                || Stream.concat(Stream.ofNullable(state.winner()), seenCorrections.stream())
+                        .anyMatch(correction -> cancel.matchesExecution(correction.execution())
+                                && (cancel.matchesQuantity(root.execution()) || isEligible.test(correction)));
     }
 
-    /** Returns null if the fill was cancelled before version 3, which did not store the date of that. */
+    int getStoredRevision() {
+        return storedRevision;
+    }
+
+    /**
+     * Returns null if the fill was cancelled before version 3 and the history lacks the date of that.
+     *
+     * @param recordedSteps supplies the amendments that changed rows before version 3, which stored only their outcome
+     */
     @Nullable
-    ChainTimeline getTimeline() {
-        Correction winner = state.winner();
-        if (!state.steps().isEmpty()) {
-            return new ChainTimeline(root, state.steps());
+    ChainTimeline getTimeline(Supplier<List<ChainTimeline.Step>> recordedSteps) {
+        ChainTimeline timeline = new ChainTimeline(root, state.steps());
+        if (!state.steps().isEmpty() || storedRevision == 0) {
+            return timeline;
         }
-        return state.cancelled()
-                ? null
-                : new ChainTimeline(
-                        root,
-                        winner == null ? List.of() : List.of(new ChainTimeline.Step(winner, state.winnerDepth())));
+        Correction winner = state.winner();
+        ChainTimeline.Step last = winner == null ? null : new ChainTimeline.Step(winner, state.winnerDepth());
+        boolean hasCancel = false;
+        for (ChainTimeline.Step step : recordedSteps.get()) {
+            // Version 1 ordered siblings differently, and an upgrade changes no position.
+            if (last == null || ChainTimeline.PRECEDENCE.compare(step, last) < 0) {
+                timeline = timeline.withStep(step);
+                hasCancel |= step.amendment() instanceof Cancel;
+            }
+        }
+        if (last != null) {
+            return timeline.withStep(last);
+        }
+        return hasCancel ? timeline : null;
     }
 
     /** Adopts {@code timeline}, which is the current one with {@code amendment}. */
     void setTimeline(ChainTimeline timeline, Amendment amendment) {
-        if (seenContents.isEmpty() && getContents() != null) {
-            seenContents.add(getContents());
+        if (seenCorrections.isEmpty() && state.winner() != null) {
+            seenCorrections.add(state.winner());
         }
         if (amendment instanceof Correction correction) {
-            seenContents.add(correction.execution());
+            seenCorrections.add(correction);
         }
         state = State.ofSteps(timeline.steps(), state.waitingIds());
     }

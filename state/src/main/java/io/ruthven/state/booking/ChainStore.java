@@ -5,9 +5,11 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.state.history.HistoryRecord;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,15 @@ final class ChainStore {
 
     ChainStore(HistoryRecorder recorder) {
         this.recorder = recorder;
+    }
+
+    /** If the chain record {@code record} is a link, passes it to {@code consumer} with its amendment's identity. */
+    static void readLink(HistoryRecord record, BiConsumer<FillId, Link> consumer) {
+        ByteReader key = new ByteReader(record.getBuffer(), record.getKeyOffset(), record.getKeyLength());
+        FillId id = FillId.decode(key);
+        if (key.readVarLong() == LINK_REVISION) {
+            consumer.accept(id, Link.decode(HistoryRecorder.openChainValue(record)));
+        }
     }
 
     Chain createChain(Fill fill, long position) {

@@ -32,7 +32,7 @@ record ChainTimeline(Fill root, List<Step> steps) {
     /** Keeps the steps of a chain within one history record. */
     private static final int MAX_STEP_COUNT = 16;
 
-    private static final Comparator<Step> PRECEDENCE = (first, second) -> {
+    static final Comparator<Step> PRECEDENCE = (first, second) -> {
         if (first.amendment() instanceof Correction left && second.amendment() instanceof Correction right) {
             return first.depth() != second.depth()
                     ? Integer.compare(first.depth(), second.depth())

@@ -75,11 +75,7 @@ final class DatedChangeReader implements Consumer<HistoryRecord> {
             annotation = EntryAnnotation.decode(value);
             annotatedCount = 0;
         } else if (!amendmentEntries.isEmpty()) {
-            ByteReader key = new ByteReader(record.getBuffer(), record.getKeyOffset(), record.getKeyLength());
-            FillId id = FillId.decode(key);
-            if (key.readVarLong() == ChainStore.LINK_REVISION) {
-                rootIds.put(id, ChainStore.Link.decode(value).rootId());
-            }
+            ChainStore.readLink(record, (id, link) -> rootIds.put(id, link.rootId()));
         }
     }
 

@@ -167,6 +167,11 @@ public final class HistoryRecorder {
         return found == null ? null : decoder.apply(openChainValue(found));
     }
 
+    /** Requires that the revision exists. */
+    long getChainPosition(FillId id, int revision) {
+        return Objects.requireNonNull(findRecord(writeChainKey(id, revision))).getPosition();
+    }
+
     /** Loads, with overlapping misses, the index memory for the keys that the first amendment of a fill uses. */
     void prefetchKeys(Amendment amendment) {
         prefetchedHashes[0] = hashWrittenKey(writeBookingKey(amendment.id()));

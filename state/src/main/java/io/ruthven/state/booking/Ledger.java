@@ -28,12 +28,10 @@ import io.ruthven.state.prepare.PreparedBatch;
 import io.ruthven.state.prepare.ReferenceView;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -255,14 +253,7 @@ public final class Ledger {
 
     private Result applyNewBookings(Command command, List<? extends Booking> bookings, String principal) {
         try {
-            Transaction transaction = new Transaction(context, actions);
-            Set<FillId> ids = new HashSet<>();
-            for (Booking booking : bookings) {
-                RejectionException.rejectIf(
-                        bookings.size() > 1 && !ids.add(booking.id()), Reason.REPEATED_GROUP_MEMBER);
-                booking.accept(transaction);
-            }
-            return transaction.commit(principal);
+            return Transaction.applyBookings(context, actions, bookings, principal);
         } catch (RejectionException e) {
             context.recorder().recordCommand(command, e.getResult(), principal, EncodedChanges.of(e.getNamedRows()));
             return e.getResult();

@@ -121,16 +121,10 @@ final class OpenHistory {
     /** Under version 3, finds the changes that are in the new units or dated after the ex-date. See {@link #sumNewUnits}. */
     LaterQuantities findLaterQuantities(Split split, int lastEpochDay) {
         int exEpochDay = split.id().getEpochDay();
-        List<Range> dateRanges = findDateRanges(exEpochDay, lastEpochDay);
-        // Before version 3, an amendment's changes could have an earlier trade date than their units.
-        long firstPosition =
-                firstPositions.tailMap(exEpochDay, true).values().stream().reduce(Long.MAX_VALUE, Math::min);
-        List<Range> extendedRanges = mergeRanges(Stream.concat(
-                dateRanges.stream(),
-                Stream.of(new Range(firstPosition, catalogs.getLog().getVersion3Position()))));
+        List<Range> dateRanges = requireWithinLimit(findDateRanges(exEpochDay, lastEpochDay));
         LaterQuantities later = new LaterQuantities();
         scanChanges(
-                isWithinLimit(extendedRanges) ? extendedRanges : requireWithinLimit(dateRanges),
+                mergeRanges(Stream.concat(dateRanges.stream(), streamBackdatedRanges(exEpochDay))),
                 split.instrumentId(),
                 dated -> {
                     if (dated.unitsEpochDay() >= exEpochDay) {
@@ -152,6 +146,20 @@ final class OpenHistory {
             }
         });
         return later;
+    }
+
+    /**
+     * Before version 3, an amendment's changes could have an earlier trade date than their units. Returns where those
+     * versions logged a date before {@code epochDay} after the first booking from that day on.
+     */
+    private Stream<Range> streamBackdatedRanges(int epochDay) {
+        long minPosition =
+                firstPositions.tailMap(epochDay, true).values().stream().reduce(Long.MAX_VALUE, Math::min);
+        long maxPosition = catalogs.getLog().getVersion3Position();
+        return Stream.concat(
+                        Stream.of(new Range(0, catalogs.getClosedDates().position())),
+                        streamRanges(source -> source.tradeDate().toEpochDay() < epochDay))
+                .map(range -> new Range(Math.max(minPosition, range.first()), Math.min(maxPosition, range.last())));
     }
 
     private List<Range> findDateRanges(int firstEpochDay, int lastEpochDay) {
@@ -177,16 +185,12 @@ final class OpenHistory {
     }
 
     private List<Range> requireWithinLimit(List<Range> ranges) {
-        rejectIf(!isWithinLimit(ranges), Reason.SPLIT_TOO_LATE);
+        long positionCount = ranges.stream()
+                .flatMap(range -> selectOpenRanges(range).stream())
+                .mapToLong(range -> range.last() - range.first() + 1)
+                .sum();
+        rejectIf(positionCount > MAX_SCANNED_POSITION_COUNT, Reason.SPLIT_TOO_LATE);
         return ranges;
-    }
-
-    private boolean isWithinLimit(List<Range> ranges) {
-        return ranges.stream()
-                        .flatMap(range -> selectOpenRanges(range).stream())
-                        .mapToLong(range -> range.last() - range.first() + 1)
-                        .sum()
-                <= MAX_SCANNED_POSITION_COUNT;
     }
 
     /** Includes closed dates. An amendment shares a segment with its chain's state, which has the fill's open date. */

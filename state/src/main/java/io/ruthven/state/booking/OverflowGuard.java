@@ -110,16 +110,20 @@ final class OverflowGuard {
 
     /** Throws {@link RejectionException} if a row would be out of range after all of {@code deltas}. */
     void checkOverflow(List<Delta> deltas) {
-        if (areWithinBounds(deltas)) {
-            return;
+        if (!areWithinBounds(deltas)) {
+            sumDeltas(deltas, Map.of()).values().forEach(RowTotal::rejectIfOutOfRange);
         }
+    }
+
+    /** Returns by key the totals of the rows of {@code deltas}. Reads the rows that {@code baseTotals} lacks. */
+    Map<Long, RowTotal> sumDeltas(List<Delta> deltas, Map<Long, RowTotal> baseTotals) {
         Map<Long, RowTotal> totals = new HashMap<>();
         for (Delta delta : deltas) {
-            totals.compute(
-                    RowKey.pack(delta.accountId(), delta.instrumentId()),
-                    (key, total) -> (total != null ? total : readTotal(delta)).addDelta(delta));
+            long key = RowKey.pack(delta.accountId(), delta.instrumentId());
+            RowTotal total = totals.getOrDefault(key, baseTotals.get(key));
+            totals.put(key, (total != null ? total : readTotal(delta)).addDelta(delta));
         }
-        totals.values().forEach(RowTotal::rejectIfOutOfRange);
+        return totals;
     }
 
     /** Adds a checked delta. Shards add modulo 2^64 and 2^128, so only the net effect of a command must be in range. */

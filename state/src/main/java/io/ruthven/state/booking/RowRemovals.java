@@ -6,6 +6,8 @@ import java.util.stream.IntStream;
 
 /** The rows that one retirement removes. Removing them together visits the instrument's index only once. Reusable. */
 final class RowRemovals {
+    private static final int[] NO_ACCOUNT_IDS = {};
+
     private IntStream.Builder accountIds = IntStream.builder();
     private int instrumentId;
 
@@ -15,11 +17,15 @@ final class RowRemovals {
         accountIds.add(removal.accountId());
     }
 
-    void flushTo(PositionStore positions) {
-        if (instrumentId != 0) {
-            positions.removeRows(instrumentId, accountIds.build().toArray());
-            accountIds = IntStream.builder();
-            instrumentId = 0;
+    /** Removes the rows, and returns their account IDs. */
+    int[] flushTo(PositionStore positions) {
+        if (instrumentId == 0) {
+            return NO_ACCOUNT_IDS;
         }
+        int[] removedAccountIds = accountIds.build().toArray();
+        positions.removeRows(instrumentId, removedAccountIds);
+        accountIds = IntStream.builder();
+        instrumentId = 0;
+        return removedAccountIds;
     }
 }

@@ -43,6 +43,10 @@ final class TradeRules {
     private static final int SHARED_PENDING_COUNT = 250_000;
 
     private static final int RESERVED_PENDING_COUNT = 1000;
+
+    /** From version 3 on, bounds the amendments that one trade attaches, because later commands wait for that. */
+    private static final int MAX_CHAIN_PENDING_COUNT = 1000;
+
     private static final Comparator<Amendment> DATE_ORDER = Comparator.comparing(
             Amendment::id, Comparator.comparingInt(FillId::getEpochDay).thenComparing(FillId::text));
 
@@ -58,6 +62,8 @@ final class TradeRules {
 
     private PendingAmendments pending;
     private boolean correctsCancelledFill;
+    private boolean hasAttachedPending;
+    private @Nullable RunningTotals totals;
 
     TradeRules(BookingContext context, StagedChanges changes) {
         this.context = context;
@@ -92,6 +98,16 @@ final class TradeRules {
         return new Result(Status.DUPLICATE, position, reason);
     }
 
+    /** Leaves a pending amendment pending if it would overflow a row. This reads every row that the transaction changes. */
+    void enableOverflowChecks() {
+        totals = new RunningTotals(context.book(), changes.getDeltas());
+    }
+
+    /** Always false before version 3. */
+    boolean hasAttachedPending() {
+        return hasAttachedPending;
+    }
+
     void stageFill(Fill fill) {
         stagedIds.add(fill.id());
         RowChange change = context.evaluateExecution(fill.execution());
@@ -121,7 +137,7 @@ final class TradeRules {
         }
         context.rejectIfClosed(parent.rootId());
         Chain chain = chains.getChain(parent.rootId());
-        if (!chain.acceptsAmendment(amendment)) {
+        if (!chain.acceptsAmendment(amendment, correction -> true)) {
             throw new RejectionException(Reason.ORIGINAL_MISMATCH, chain.getRootPosition());
         }
         Execution previous = chain.getContents();
@@ -152,6 +168,9 @@ final class TradeRules {
                     ? totalCount
                     : pending.countAmendments(amendment.id().source());
             rejectIf(count > limit, Reason.TOO_MANY_PENDING);
+            rejectIf(
+                    context.isAtLeastVersion3() && pending.hasLongerChain(amendment.id(), MAX_CHAIN_PENDING_COUNT),
+                    Reason.TOO_MANY_PENDING);
         }
     }
 
@@ -239,8 +258,9 @@ final class TradeRules {
             Chain chain, Trade arrived, Queue<Amendment> attachable, Set<Amendment> waitingCancels) {
         boolean hasAttached = false;
         for (Amendment amendment = attachable.poll(); amendment != null; amendment = attachable.poll()) {
-            if (chain.acceptsAmendment(amendment) && tryStageOnTimeline(chain, amendment, arrived)) {
+            if (acceptsPending(chain, amendment) && tryStageOnTimeline(chain, amendment, arrived)) {
                 hasAttached = true;
+                hasAttachedPending = true;
                 pending = pending.withoutAmendment(amendment);
                 changedOriginalIds.add(amendment.originalId());
                 attachable.addAll(pending.getAmendmentsOf(amendment.id()));
@@ -249,6 +269,22 @@ final class TradeRules {
             }
         }
         return hasAttached;
+    }
+
+    /** A partial cancel is followed by a correction to the remaining quantity, which may equal the cancelled one. */
+    private boolean acceptsPending(Chain chain, Amendment amendment) {
+        return chain.acceptsAmendment(
+                amendment,
+                correction -> correction.id().equals(amendment.originalId()) || isLoggedBefore(correction, amendment));
+    }
+
+    private boolean isLoggedBefore(Correction correction, Amendment pendingAmendment) {
+        HistoryEntry entry =
+                context.catalogs().getClosedDates().isClosed(correction.id().getEpochDay())
+                        ? null
+                        : context.recorder().findBooking(correction.id());
+        PendingAmendment logged = pending.findAmendment(pendingAmendment.id());
+        return entry != null && logged != null && entry.position() < logged.position();
     }
 
     private boolean tryStageOnTimeline(Chain chain, Amendment amendment, Trade arrived) {
@@ -264,7 +300,7 @@ final class TradeRules {
     private void stageOnTimeline(Chain chain, Amendment amendment, Trade arrived) {
         int depth =
                 Objects.requireNonNull(chains.findLink(amendment.originalId())).depth() + 1;
-        ChainTimeline timeline = chain.getTimeline();
+        ChainTimeline timeline = chain.getTimeline(() -> RecordedSteps.readSteps(context, chain));
         ChainTimeline next = timeline == null ? null : timeline.withStep(new ChainTimeline.Step(amendment, depth));
         List<ChainTimeline.Replacement> replacements =
                 timeline == null || next == null ? List.of() : timeline.findReplacements(next);
@@ -282,8 +318,12 @@ final class TradeRules {
                             List.of(context.evaluateExecution(correction.execution())),
                             chain.getEpochDay());
         }
-        changes.addAll(
-                stageReplacements(replacements, amendment.equals(arrived) ? amendment : null, chain.getEpochDay()));
+        boolean isNew = amendment.equals(arrived);
+        StagedChanges staged = stageReplacements(replacements, isNew ? amendment : null, chain.getEpochDay());
+        if (totals != null && !isNew) {
+            totals.checkOverflow(staged.getDeltas());
+        }
+        changes.addAll(staged);
         if (next != null) {
             chain.setTimeline(next, amendment);
         }
@@ -340,7 +380,7 @@ final class TradeRules {
         Queue<Amendment> attachable = context.isVersion1() ? new ArrayDeque<>() : new PriorityQueue<>(DATE_ORDER);
         attachable.addAll(pending.getAmendmentsOf(arrived.id()));
         for (Amendment amendment = attachable.poll(); amendment != null; amendment = attachable.poll()) {
-            if (chain.acceptsAmendment(amendment)) {
+            if (acceptsPending(chain, amendment)) {
                 Execution previous = chain.getContents();
                 pending = pending.withoutAmendment(amendment);
                 changedOriginalIds.add(amendment.originalId());

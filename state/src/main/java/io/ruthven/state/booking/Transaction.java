@@ -25,12 +25,14 @@ import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.state.position.Balance;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The bookings of one command, whose identities are new. Staging, by a visit, changes no shared state, and a later
- * booking sees the earlier ones. Either a method throws {@link RejectionException} or {@link #commit} applies all.
+ * booking sees the earlier ones. Either a method throws {@link RejectionException} or {@link #stageAndCommit} applies all.
  */
 final class Transaction implements Booking.Visitor {
     /** The key of a reversed booking's identity and this revision holds the position of the reversal. */
@@ -45,11 +47,27 @@ final class Transaction implements Booking.Visitor {
     /** Present if the only booking is a corporate action or its reversal. */
     private @Nullable BulkChanges bulkChanges;
 
-    Transaction(BookingContext context, ActionRules actions) {
+    private Transaction(BookingContext context, ActionRules actions) {
         this.context = context;
         this.actions = actions;
         this.changes = new StagedChanges(context);
         this.trades = new TradeRules(context, changes);
+    }
+
+    /** Applies all of {@code bookings} or throws. After an overflow, it omits the pending amendments that cause one. */
+    static Result applyBookings(
+            BookingContext context, ActionRules actions, List<? extends Booking> bookings, String principal) {
+        Transaction transaction = new Transaction(context, actions);
+        try {
+            return transaction.stageAndCommit(bookings, principal);
+        } catch (RejectionException e) {
+            if (e.getResult().reason() != Reason.OVERFLOW || !transaction.trades.hasAttachedPending()) {
+                throw e;
+            }
+        }
+        Transaction retry = new Transaction(context, actions);
+        retry.trades.enableOverflowChecks();
+        return retry.stageAndCommit(bookings, principal);
     }
 
     @Override
@@ -121,7 +139,12 @@ final class Transaction implements Booking.Visitor {
                 .recordChain(originalId, REVERSAL_REVISION, writer -> writer.writeVarLong(context.getPosition())));
     }
 
-    Result commit(String principal) {
+    private Result stageAndCommit(List<? extends Booking> bookings, String principal) {
+        Set<FillId> ids = new HashSet<>();
+        for (Booking booking : bookings) {
+            rejectIf(bookings.size() > 1 && !ids.add(booking.id()), Reason.REPEATED_GROUP_MEMBER);
+            booking.accept(this);
+        }
         trades.checkPendingLimits();
         Result result = new Result(Status.APPLIED, context.getPosition(), trades.getReason());
         if (bulkChanges != null) {
@@ -139,19 +162,23 @@ final class Transaction implements Booking.Visitor {
         return context.recorder().findChain(id, REVERSAL_REVISION, ByteReader::readVarLong);
     }
 
-    /** A retired row leaves no trace but its cash, so every row of such an account and instrument counts as one. */
+    /**
+     * Only the instrument and the account of a retired row are kept, so each combination of those counts as one. Before
+     * version 3, the only trace of the account is its cash.
+     */
     private boolean mayHaveRetiredRow(OpeningPosition opening) {
         Catalogs catalogs = context.catalogs();
         if (!catalogs.getReference().hasLockedUnits(opening.instrumentId())) {
             return false;
         }
         Instrument instrument = CorporateActionPlan.requireInstrument(catalogs, opening.instrumentId());
-        return context.book()
-                        .findBalance(
-                                opening.accountId(),
-                                CorporateActionPlan.findCashInstrument(catalogs, instrument)
-                                        .id())
-                != null;
+        return catalogs.getReference().hasRetiredRows(opening.accountId())
+                || context.book()
+                                .findBalance(
+                                        opening.accountId(),
+                                        CorporateActionPlan.findCashInstrument(catalogs, instrument)
+                                                .id())
+                        != null;
     }
 
     private HistoryEntry findReversibleEntry(FillId id) {

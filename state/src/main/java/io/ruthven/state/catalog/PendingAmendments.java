@@ -6,8 +6,13 @@ import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.state.collection.PersistentMap;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable set of amendments whose chains do not reach a fill yet. */
@@ -54,6 +59,31 @@ public final class PendingAmendments {
     /** Returns the amendments that name {@code originalId} directly. */
     public Collection<Amendment> getAmendmentsOf(FillId originalId) {
         return getSiblings(originalId).values();
+    }
+
+    /** Returns whether more than {@code maxCount} amendments, including {@code id}, wait for the same missing booking. */
+    public boolean hasLongerChain(FillId id, int maxCount) {
+        // Amendments may name each other in a cycle.
+        Set<FillId> ancestorIds = new HashSet<>();
+        FillId rootId = id;
+        for (PendingAmendment ancestor = byId.get(id);
+                ancestor != null && ancestorIds.size() <= maxCount && ancestorIds.add(rootId);
+                ancestor = byId.get(rootId)) {
+            rootId = ancestor.amendment().originalId();
+        }
+        Set<FillId> memberIds = new HashSet<>();
+        Queue<FillId> parentIds = new ArrayDeque<>(List.of(rootId));
+        while (!parentIds.isEmpty()) {
+            for (Amendment child : getAmendmentsOf(parentIds.remove())) {
+                if (memberIds.add(child.id())) {
+                    parentIds.add(child.id());
+                }
+                if (memberIds.size() > maxCount) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     public PendingAmendments withAmendment(PendingAmendment pending) {

@@ -31,6 +31,9 @@ public final class ReferenceCatalog {
     /** The instruments that may have lost rows to a retirement. Empty before version 3. */
     private RetiredIds lockedUnitIds = RetiredIds.EMPTY;
 
+    /** The accounts that have lost a row of a live instrument to a retirement, from version 3 on. */
+    private RetiredIds retiredRowAccountIds = RetiredIds.EMPTY;
+
     /** Shared with copies. */
     private ScaleCache scaleCache;
 
@@ -51,6 +54,7 @@ public final class ReferenceCatalog {
         principals = original.principals;
         retiredIds = original.retiredIds;
         lockedUnitIds = original.lockedUnitIds;
+        retiredRowAccountIds = original.retiredRowAccountIds;
         scaleCache = original.scaleCache;
     }
 
@@ -122,6 +126,16 @@ public final class ReferenceCatalog {
         return lockedUnitIds.containsId(instrumentId);
     }
 
+    public void recordRetiredRow(int accountId) {
+        if (!hasRetiredRows(accountId)) {
+            retiredRowAccountIds = retiredRowAccountIds.withId(accountId);
+        }
+    }
+
+    public boolean hasRetiredRows(int accountId) {
+        return retiredRowAccountIds.containsId(accountId);
+    }
+
     public boolean isRetired(int instrumentId) {
         return retiredIds.containsId(instrumentId);
     }
@@ -191,6 +205,7 @@ public final class ReferenceCatalog {
         }
         if (version >= 3) {
             lockedUnitIds.encode(writer);
+            retiredRowAccountIds.encode(writer);
         }
     }
 
@@ -216,6 +231,7 @@ public final class ReferenceCatalog {
         }
         if (version >= 3) {
             catalog.lockedUnitIds = RetiredIds.decode(reader);
+            catalog.retiredRowAccountIds = RetiredIds.decode(reader);
         }
         return catalog;
     }

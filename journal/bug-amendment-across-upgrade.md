@@ -1,0 +1,14 @@
+# A backdated amendment misread a chain from before the upgrade
+
+**Found by** the model that wrote the trade-date rules, by reasoning; then reproduced in `TradeDateRulesTest`. Under version 2 a fill
+of 100 was corrected to 70 on its date and again the next day. After the upgrade, a cancel of the first date left -30 in that
+date's positions. A correction of a fill that version 1 or 2 had cancelled under a later date changed nothing. Live rows were right.
+
+**Cause.** Those versions store only a chain's outcome, so version 3 assumed that the fill had its first contents until the winner's date.
+
+**Fix.** `RecordedSteps` reads the amendments that changed rows from the log positions of the chain's revisions. The winners of
+the revisions would not do: one revision can cover several pending amendments. Refusing a backdated amendment would also need the
+dates, or else refuse ordinary ones.
+
+**Cost.** One history read per revision on the sequencer, at the first amendment of such a chain after the upgrade, and only if it is
+cancelled or its source has a later date. A date that the earlier version itself recorded wrongly keeps that error.

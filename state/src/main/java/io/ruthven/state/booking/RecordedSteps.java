@@ -1,0 +1,53 @@
+package io.ruthven.state.booking;
+
+import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.state.history.HistoryCursor;
+import io.ruthven.state.history.HistoryRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Recovers the steps of a chain that was last amended before version 3, from the log positions of its revisions. */
+final class RecordedSteps {
+    private RecordedSteps() {}
+
+    /** Returns the amendments of {@code chain} that changed rows, or none if its winner holds on every trade date. */
+    static List<ChainTimeline.Step> readSteps(BookingContext context, Chain chain) {
+        FillId rootId = chain.getRootId();
+        List<ChainTimeline.Step> steps = new ArrayList<>();
+        if (chain.getContents() != null
+                && context.counters().getEpochDays(rootId.source()).stream()
+                        .allMatch(epochDay -> epochDay <= rootId.getEpochDay())) {
+            return steps;
+        }
+        for (int revision = 1; revision <= chain.getStoredRevision(); revision++) {
+            long position = context.recorder().getChainPosition(rootId, revision);
+            steps.addAll(readPosition(context.history().openCursor(position, position), rootId));
+        }
+        return steps;
+    }
+
+    /** The links come from the cursor, because no lookup finds those of closed dates. */
+    private static List<ChainTimeline.Step> readPosition(HistoryCursor cursor, FillId rootId) {
+        Map<FillId, Amendment> amendments = new HashMap<>();
+        List<ChainTimeline.Step> steps = new ArrayList<>();
+        for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+            HistoryEntry entry = HistoryRecorder.decodeEntry(record);
+            if (entry == null) {
+                ChainStore.readLink(record, (id, link) -> {
+                    Amendment amendment = amendments.get(id);
+                    if (amendment != null && link.rootId().equals(rootId)) {
+                        steps.add(new ChainTimeline.Step(amendment, link.depth()));
+                    }
+                });
+            } else if (entry.command() instanceof Amendment amendment
+                    && !entry.changes().isEmpty()) {
+                amendments.put(amendment.id(), amendment);
+            }
+        }
+        return steps;
+    }
+}

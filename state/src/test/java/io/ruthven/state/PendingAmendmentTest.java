@@ -1,0 +1,86 @@
+package io.ruthven.state;
+
+import static io.ruthven.state.Commands.STOCK;
+import static io.ruthven.state.Commands.createCancel;
+import static io.ruthven.state.Commands.createCorrection;
+import static io.ruthven.state.Commands.createFill;
+import static io.ruthven.state.Commands.createId;
+import static io.ruthven.state.Commands.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.Reason;
+import java.math.BigDecimal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An amendment that precedes its fill has the effect that it would have had directly after the fill. */
+class PendingAmendmentTest {
+    private static final Fill FILL = createFill("a", "100", "0");
+    private static final Correction CORRECTION = createCorrection("c", "a", "50", "0");
+    private static final Cancel PARTIAL_CANCEL = createQuantityCancel("a");
+
+    private final StateFixture state = new StateFixture();
+
+    @Test
+    void partialCancelDoesNotMatchALaterCorrection() {
+        for (List<Command> order : List.<List<Command>>of(
+                List.of(PARTIAL_CANCEL, FILL, CORRECTION), List.of(PARTIAL_CANCEL, CORRECTION, FILL))) {
+            StateFixture ordered = new StateFixture();
+            order.forEach(ordered::requireApplied);
+            ordered.requireApplied(createCorrection("price", "c", "50", "1"));
+
+            assertThat(ordered.getRows()).containsExactly(createRow(STOCK, "50", "-50"));
+            assertThat(ordered.machine.getPendingAmendments()).hasSize(1);
+        }
+    }
+
+    @Test
+    void cancelMatchesTheQuantityOfAnEarlierCorrection() {
+        state.requireApplied(CORRECTION, PARTIAL_CANCEL, FILL);
+
+        assertThat(state.getNonZeroRows()).isEmpty();
+    }
+
+    @Test
+    void cancelMatchesTheQuantityOfTheCorrectionThatItNames() {
+        state.requireApplied(createQuantityCancel("c"), FILL, CORRECTION);
+
+        assertThat(state.getNonZeroRows()).isEmpty();
+    }
+
+    @Test
+    void correctionThatOverflowsARowDoesNotRejectItsFill() {
+        state.requireApplied(
+                createFill("held", "1", "0"),
+                createCorrection("huge", "a", Long.toString(Long.MAX_VALUE), "0"),
+                CORRECTION,
+                FILL);
+
+        assertThat(state.getRows()).containsExactly(createRow(STOCK, "51", "0"));
+        assertThat(state.machine.getPendingAmendments()).hasSize(1);
+        state.assertCutIsRebuiltExactly();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 1000})
+    void oneFillAwaitsAtMostAThousandAmendments(int childCount) {
+        for (int index = 1000; index > 0; index--) {
+            state.requireApplied(createCorrection("n" + index, "n" + (index - 1) / childCount, "7", "0"));
+        }
+
+        state.requireRejected(createCancel("x", "n1000"), Reason.TOO_MANY_PENDING);
+        state.requireApplied(CORRECTION, createFill("n0", "1", "0"));
+        assertThat(state.getRows()).containsExactly(createRow(STOCK, "7", "0"));
+        state.requireApplied(createCancel("x", "n1000"));
+    }
+
+    private static Cancel createQuantityCancel(String originalText) {
+        return new Cancel(createId("x"), createId(originalText), 0, 0, false, BigDecimal.valueOf(50));
+    }
+}
