@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,19 @@ class RetentionTest {
         assertThat(state.listRetainedCheckpoints()).containsAll(pins).hasSize(5);
         assertThat(state.machine.getHotSegments()).hasSize(1);
         assertThat(state.machine.getOldestPosition()).isZero();
+    }
+
+    /** A replay cannot repeat an upgrade, because that reads earlier history. */
+    @Test
+    void noCutIsRebuiltAcrossTheUpgradeToVersion3() {
+        state = new StateFixture(1);
+        state.requireApplied(new Genesis(new UUID(1, 2), 0, 2), new Checkpoint());
+        long upgradeCheckpoint = state.requireApplied(new Genesis(new UUID(1, 2), 0, 3), new Checkpoint());
+        long cutPosition = state.requireApplied(new CreateCut("cut", ""));
+        state.restartMachine(1);
+
+        assertThat(state.machine.getCheckpoints().getBaseCheckpoint(cutPosition))
+                .isEqualTo(upgradeCheckpoint);
     }
 
     /** F36 and F44. */

@@ -138,7 +138,10 @@ public final class CheckpointCatalog {
 
     void addCheckpoint(LogState log, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates) {
         long previousPosition = getBaseCheckpoint(log.getPosition());
-        if (isRedundant(previousPosition)) {
+        // A replay cannot repeat the upgrade to version 3 either.
+        boolean followsUpgrade = log.getVersion3Position() > log.getActivationPosition()
+                && previousPosition == log.getVersion3Position() + 1;
+        if (!followsUpgrade && isRedundant(previousPosition)) {
             checkpoints = checkpoints.remove(previousPosition);
         }
         for (Entry entry : entries.values()) {
