@@ -4,7 +4,6 @@ import io.ruthven.eod.DateLocator;
 import io.ruthven.eod.JobContext;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Cancel;
@@ -17,6 +16,7 @@ import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.RebookedIds;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
@@ -26,11 +26,9 @@ import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.history.HistoryFilter;
 import java.io.IOException;
 import java.time.LocalDate;
-import java.time.format.DateTimeFormatter;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,7 +44,6 @@ import java.util.stream.Stream;
  * either have the same identities as this run's, or precede the closing of their date and are in the scanned history.
  */
 final class ClosedDateRebooker implements CommandSpool.Visitor {
-    private static final String ID_PREFIX = "late-";
 
     /** A trade's source and its ID under any open date. */
     private record Key(int source, String text) {
@@ -56,13 +53,7 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
         }
 
         static Key of(FillId id) {
-            String prefix = ID_PREFIX + id.tradeDate().format(DateTimeFormatter.BASIC_ISO_DATE);
-            String text = prefix + ":" + id.text();
-            if (text.length() > FillId.MAX_TEXT_LENGTH) {
-                String digest = HexFormat.of().formatHex(Sha256.createDigest().digest(id.toBytes()));
-                text = (prefix + "#" + digest).substring(0, FillId.MAX_TEXT_LENGTH);
-            }
-            return new Key(id.source(), text);
+            return new Key(id.source(), RebookedIds.formatText(id));
         }
     }
 

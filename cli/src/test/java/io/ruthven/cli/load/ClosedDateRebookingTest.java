@@ -1,7 +1,6 @@
 package io.ruthven.cli.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
@@ -10,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -91,7 +89,6 @@ class ClosedDateRebookingTest {
     }
 
     @Test
-    @Tag("known-issue")
     void splitThatIsBookedAfterARebookingConvertsTheFill() {
         runEndOfDay("2026-03-03");
         loadFills("2026-03-02,1,late,1,1,4,10,,,\n", OPTION).assertExitStatus(0);
@@ -99,11 +96,8 @@ class ClosedDateRebookingTest {
                         "splits",
                         "trade_date,booking_id,instrument_id,numerator,denominator,reason\n2026-03-03,s,1,2,1,ratio\n")
                 .assertExitStatus(0);
-        String quantity = getQuantity();
 
-        assertThatThrownBy(() -> assertThat(quantity).isEqualTo("12"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("\"8\"");
+        assertThat(getQuantity()).isEqualTo("12");
     }
 
     @Test

@@ -19,7 +19,7 @@ public final class FillId implements Comparable<FillId> {
     public static final int MAX_SOURCE = 65_535;
     public static final int MAX_TEXT_LENGTH = 64;
 
-    private static final int TEXT_OFFSET = 2 * Short.BYTES;
+    static final int TEXT_OFFSET = 2 * Short.BYTES;
 
     private final byte[] encoding;
 

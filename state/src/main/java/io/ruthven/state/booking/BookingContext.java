@@ -9,6 +9,7 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.InstrumentUnits;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.RebookedIds;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.catalog.ActionCatalog;
 import io.ruthven.state.catalog.Catalogs;
@@ -110,6 +111,11 @@ record BookingContext(
 
     boolean isAtLeastVersion3() {
         return catalogs.getLog().getVersion() >= 3;
+    }
+
+    /** Returns the trade date of {@code id} or, from version 3 on, the closed date from which it was rebooked. */
+    int getOriginalEpochDay(FillId id) {
+        return isAtLeastVersion3() ? RebookedIds.getOriginalEpochDay(id) : id.getEpochDay();
     }
 
     long getPosition() {

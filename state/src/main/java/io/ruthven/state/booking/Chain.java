@@ -115,11 +115,6 @@ final class Chain {
         return winner == null ? root.execution() : winner.execution();
     }
 
-    /** Returns the fill's trade date, in whose units all contents are. */
-    int getEpochDay() {
-        return root.id().getEpochDay();
-    }
-
     /**
      * Returns false for a cancel whose account, instrument or quantity is neither that first reported nor the current one.
      *

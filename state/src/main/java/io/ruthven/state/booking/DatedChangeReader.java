@@ -5,6 +5,7 @@ import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.RebookedIds;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
@@ -63,7 +64,8 @@ final class DatedChangeReader implements Consumer<HistoryRecord> {
         if (!amendmentEntries.isEmpty()) {
             for (HistoryEntry entry : amendmentEntries) {
                 FillId id = ((Booking) entry.command()).id();
-                emitChanges(entry, rootIds.getOrDefault(id, id).getEpochDay(), 0);
+                FillId rootId = rootIds.get(id);
+                emitChanges(entry, rootId == null ? id.getEpochDay() : RebookedIds.getOriginalEpochDay(rootId), 0);
             }
             amendmentEntries.clear();
             rootIds.clear();
@@ -99,7 +101,7 @@ final class DatedChangeReader implements Consumer<HistoryRecord> {
             openingIds.add(booking.id());
         }
         FillId id = booking instanceof Reversal reversal ? reversal.originalId() : booking.id();
-        return id.getEpochDay() - (openingIds.contains(id) ? 1 : 0);
+        return RebookedIds.getOriginalEpochDay(id) - (openingIds.contains(id) ? 1 : 0);
     }
 
     private void emitChanges(HistoryEntry entry, int unitsEpochDay, long actionPosition) {

@@ -8,6 +8,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.RowChange;
+import io.ruthven.protocol.number.Int128;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,10 +74,15 @@ final class StagedChanges {
 
     private void addEntry(Booking booking, List<RowChange> changes, int unitsEpochDay, boolean isContinuation) {
         entries.add(new Entry(booking, changes, isContinuation, unitsEpochDay, 0));
+        int epochDay = booking.id().getEpochDay();
+        int firstEpochDay = Math.min(epochDay, Math.max(unitsEpochDay, context.getOriginalEpochDay(booking.id())));
         for (RowChange change : changes) {
             deltas.add(context.convertToDelta(change, booking));
-            context.rejectIfOpenedAfter(
-                    change.accountId(), change.instrumentId(), booking.id().getEpochDay());
+            if (firstEpochDay < epochDay) {
+                // The row's first trade date keeps an opening position from repeating the rebooked trade.
+                deltas.add(new Delta(change.accountId(), change.instrumentId(), firstEpochDay, 0, Int128.ZERO));
+            }
+            context.rejectIfOpenedAfter(change.accountId(), change.instrumentId(), firstEpochDay);
             applySplits(booking, change, unitsEpochDay);
         }
     }

@@ -116,9 +116,9 @@ final class TradeRules {
             attachDescendants(chain, fill, (amendment, previous) -> {});
             List<RowChange> netChanges = replaceContents(fill.execution(), chain.getContents());
             netChanges.add(0, change);
-            changes.addBooking(fill, netChanges, chain.getEpochDay());
+            changes.addBooking(fill, netChanges, context.getOriginalEpochDay(chain.getRootId()));
         } else {
-            changes.addBooking(fill, List.of(change), chain.getEpochDay());
+            changes.addBooking(fill, List.of(change), context.getOriginalEpochDay(chain.getRootId()));
             stageDescendants(chain, fill);
         }
     }
@@ -155,7 +155,10 @@ final class TradeRules {
         }
         rejectIfSuperseded(chain, previous);
         rejectIfSuperseded(chain, chain.getContents());
-        changes.addBooking(amendment, replaceContents(previous, chain.getContents()), chain.getEpochDay());
+        changes.addBooking(
+                amendment,
+                replaceContents(previous, chain.getContents()),
+                context.getOriginalEpochDay(chain.getRootId()));
         stageDescendants(chain, amendment);
         rejectIfSuperseded(chain, chain.getContents());
     }
@@ -316,10 +319,11 @@ final class TradeRules {
                     .addContinuation(
                             timeline.getDatedBooking(correction),
                             List.of(context.evaluateExecution(correction.execution())),
-                            chain.getEpochDay());
+                            context.getOriginalEpochDay(chain.getRootId()));
         }
         boolean isNew = amendment.equals(arrived);
-        StagedChanges staged = stageReplacements(replacements, isNew ? amendment : null, chain.getEpochDay());
+        StagedChanges staged = stageReplacements(
+                replacements, isNew ? amendment : null, context.getOriginalEpochDay(chain.getRootId()));
         if (totals != null && !isNew) {
             totals.checkOverflow(staged.getDeltas());
         }
@@ -367,7 +371,7 @@ final class TradeRules {
             changes.addContinuation(
                     isClosed ? arrived : amendment,
                     replaceContents(previous, chain.getContents()),
-                    chain.getEpochDay());
+                    context.getOriginalEpochDay(chain.getRootId()));
         });
     }
 
@@ -394,7 +398,7 @@ final class TradeRules {
     private void attachAmendment(Chain chain, Amendment amendment) {
         int depth =
                 Objects.requireNonNull(chains.findLink(amendment.originalId())).depth() + 1;
-        chain.addAmendment(amendment, depth, context.isVersion1() ? SiblingOrder.VERSION_1 : SiblingOrder.CURRENT);
+        chain.addAmendment(amendment, depth, context.isVersion1() ? SiblingOrder.VERSION_1 : SiblingOrder.VERSION_2);
         chains.addLink(amendment.id(), new ChainStore.Link(chain.getRootId(), depth));
     }
 
@@ -411,7 +415,8 @@ final class TradeRules {
 
     private void rejectIfSuperseded(Chain chain, @Nullable Execution contents) {
         if (contents != null) {
-            context.rejectIfSuperseded(contents.instrumentId(), chain.getRootPosition(), chain.getEpochDay());
+            context.rejectIfSuperseded(
+                    contents.instrumentId(), chain.getRootPosition(), context.getOriginalEpochDay(chain.getRootId()));
         }
     }
 

@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.FillView;
 import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.RebookedIds;
 import org.jspecify.annotations.Nullable;
 
 /** The first stage of the pipeline, which needs no state. Allocates nothing for commands that have only fills. Not thread-safe. */
@@ -58,21 +59,21 @@ public final class BatchParser {
 
     private boolean tryParseFills(CommandType type, FillList fills) {
         if (type == CommandType.FILL) {
-            parseFill(fills);
-            return true;
+            return tryParseFill(fills);
         }
         int memberCount = type == CommandType.GROUP ? body.readVarInt(Group.MAX_MEMBER_COUNT) : 0;
         for (int member = 0; member < memberCount; member++) {
-            if (body.readUnsignedByte() != CommandType.FILL.getCode()) {
+            if (body.readUnsignedByte() != CommandType.FILL.getCode() || !tryParseFill(fills)) {
                 return false;
             }
-            parseFill(fills);
         }
         return memberCount > 0;
     }
 
-    private void parseFill(FillList fills) {
+    /** Returns false for a fill that may be rebooked, because the fast path knows only its trade date. */
+    private boolean tryParseFill(FillList fills) {
         fill.readBody(body);
         fills.addFill(fill);
+        return !RebookedIds.mayBeRebooked(body.getArray(), fill.getKeyOffset(), fill.getKeyLength());
     }
 }
