@@ -169,7 +169,7 @@ public final class HistoryRecorder {
 
     /** Requires that the revision exists. */
     long getChainPosition(FillId id, int revision) {
-        return Objects.requireNonNull(findRecord(writeChainKey(id, revision))).getPosition();
+        return Objects.requireNonNull(findRecord(id, revision)).getPosition();
     }
 
     /** Loads, with overlapping misses, the index memory for the keys that the first amendment of a fill uses. */
