@@ -17,3 +17,4 @@ pending. Keeping totals always would cost a blocking row read per amendment. Tes
 
 **A lead that does no harm.** An open date's amendment that changed no row does not prevent a retirement. By reading, such an
 amendment has lost for good, so nothing refers to its instrument again.
+`TradeDateRulesTest.retiringTheInstrumentOfALosingCorrectionChangesNoPosition` confirms it.

@@ -1,6 +1,7 @@
 package io.ruthven.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.protocol.command.Account;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A second gateway repeats the fills of the first. */
@@ -64,7 +66,8 @@ class CopyScenarioTest extends ThreeReplicaFixture {
     }
 
     @Test
-    void copyOfAFillThatAConcurrentOpeningRejectsIsUnknownUntilSubmittedAgain() {
+    @Tag("known-issue")
+    void copyOfAFillThatAConcurrentOpeningRejectsIsRejected() {
         scenario.submitCommand(new PutAccount(new Account(999, "opened-tomorrow", "")));
         FillId id = fills.get(3).id();
         int instrumentId = fills.get(3).execution().instrumentId();
@@ -81,7 +84,10 @@ class CopyScenarioTest extends ThreeReplicaFixture {
         resumeCommits();
 
         assertThat(cluster.awaitResult(originals.get(3)).reason()).isEqualTo(Reason.ROW_HAS_BALANCE);
-        assertThat(cluster.awaitResult(copies.get(3))).isEqualTo(Result.ofUnknown(Reason.OUT_OF_ORDER));
+        Result copyResult = cluster.awaitResult(copies.get(3));
+        assertThatThrownBy(() -> assertThat(copyResult).isEqualTo(Result.ofRejected(Reason.ROW_HAS_BALANCE)))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining(Result.ofUnknown(Reason.OUT_OF_ORDER).toString());
         assertThat(cluster.awaitResult(copies.get(4)).position())
                 .isEqualTo(cluster.awaitResult(originals.get(4)).position());
         assertThat(cluster.awaitResult(dropCopy.submitCommand(fills.get(3))).reason())

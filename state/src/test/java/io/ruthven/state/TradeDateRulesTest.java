@@ -26,6 +26,7 @@ import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.history.RowChange;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -248,6 +249,26 @@ class TradeDateRulesTest {
 
         assertThat(upgraded.getRowsOfDate(0)).containsExactly(createRow(STOCK, "70", "0"));
         assertThat(upgraded.getNonZeroRows()).isEmpty();
+    }
+
+    @Test
+    void retiringTheInstrumentOfALosingCorrectionChangesNoPosition() {
+        state.requireApplied(
+                new Expiry(createBackOfficeId("expiry"), OPTION, BigDecimal.ZERO, "final"),
+                createFill(createId(1, "a"), STOCK, "100", "0"),
+                new Correction(createId(1, "2"), createId(1, "a"), IN_ACCOUNT_2),
+                new Correction(
+                        createId(1, "1"),
+                        createId(1, "a"),
+                        new Execution(1, OPTION, BigDecimal.TEN, BigDecimal.ONE, 0)));
+        List<RowChange> rows = state.getRows();
+        state.closeDatesBefore(1);
+
+        state.requireApplied(new Retirement(createBackOfficeId(1, "retire"), OPTION, true, "expired"));
+
+        assertThat(state.getRows()).isEqualTo(rows);
+        state.requireApplied(new Cancel(createId(1, "x"), createId(1, "1")));
+        assertThat(state.getNonZeroRows()).isEmpty();
     }
 
     private static OpeningPosition createOpening(int accountId, int dayOffset) {

@@ -25,7 +25,7 @@ public final class Catalogs {
     private static final int MAX_EVICTION_COUNT = 4096;
 
     private final LogState log;
-    private final ClientCatalog clients = new ClientCatalog();
+    private final ClientCatalog clients;
     private final ReferenceCatalog reference;
     private final MarksCatalog marks;
     private final CutCatalog cuts;
@@ -55,6 +55,7 @@ public final class Catalogs {
             CutCatalog cuts,
             CheckpointCatalog checkpoints) {
         this.log = log;
+        this.clients = new ClientCatalog(log::getVersion);
         this.reference = reference;
         this.marks = marks;
         this.cuts = cuts;
@@ -91,6 +92,7 @@ public final class Catalogs {
 
     public void setClosedDates(ClosedDates closedDates) {
         this.closedDates = closedDates;
+        clients.closeDatesBefore(closedDates.firstOpenEpochDay());
     }
 
     public PendingAmendments getPending() {

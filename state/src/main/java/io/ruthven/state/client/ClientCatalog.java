@@ -9,6 +9,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +29,17 @@ public final class ClientCatalog {
     private static final Comparator<ClientRecord> ACTIVITY_ORDER =
             Comparator.comparingLong(ClientRecord::getLastPosition);
 
-    private final ClientTable<ClientRecord> clients = new ClientTable<>(ClientRecord::new, ACTIVITY_ORDER);
+    private final ClientTable<ClientRecord> clients =
+            new ClientTable<>(ClientRecord::new, ACTIVITY_ORDER, this::addTombstone);
+    private final Tombstones tombstones = new Tombstones();
+    private final IntSupplier version;
     private final SequenceRange entryRanges = new SequenceRange();
     private int additionCount;
+
+    /** {@code version} returns the active state machine version. */
+    public ClientCatalog(IntSupplier version) {
+        this.version = version;
+    }
 
     /** Starts a log entry with commands from {@code position}. Its ranges extend from {@code offset} to its end. */
     public void beginEntry(byte[] payload, int offset, long position) {
@@ -39,7 +48,11 @@ public final class ClientCatalog {
         }
         entryRanges.wrap(payload, offset, position);
         while (entryRanges.advance()) {
-            ClientRecord client = clients.getOrAdd(entryRanges.clientId);
+            ClientRecord client = clients.find(entryRanges.clientId);
+            if (client == null) {
+                client = ClientRecord.fromTombstone(tombstones.removeTombstone(entryRanges.clientId));
+                clients.add(entryRanges.clientId, client);
+            }
             client.discardResultsBefore(entryRanges.oldestPending);
             do {
                 additionCount += client.recordCommands(entryRanges) ? 1 : 0;
@@ -55,9 +68,19 @@ public final class ClientCatalog {
         }
         ClientRecord client = clients.find(entryRanges.clientId);
         if (client != null) {
-            client.recordResult(entryRanges.firstSequence + position - entryRanges.firstPosition, result);
-            additionCount++;
+            retainResult(client, position, command, result);
+        } else if (version.getAsInt() >= 3) {
+            // Later clients of the same entry have evicted this one.
+            ClientRecord evicted = ClientRecord.fromTombstone(tombstones.removeTombstone(entryRanges.clientId));
+            evicted.recordCommands(entryRanges);
+            retainResult(evicted, position, command, result);
+            addTombstone(evicted, entryRanges.clientId);
         }
+    }
+
+    /** Lets the tombstones expire that only a rejected booking before {@code epochDay} has kept. */
+    public void closeDatesBefore(int epochDay) {
+        tombstones.closeDatesBefore(epochDay);
     }
 
     /** Returns whether only a rejection of {@code command} is retained, because its identity determines other results. */
@@ -67,37 +90,74 @@ public final class ClientCatalog {
 
     /** Returns the number after that of the client's last logged command. */
     public long getNextSequence(long clientId) {
-        ClientRecord client = clients.find(clientId);
+        ClientRecord client = findClient(clientId);
         return client == null ? 0 : client.getNextSequence();
     }
 
     /** Returns the result for a retry that is no duplicate booking, or null if the command may enter the log. */
     public @Nullable Result findResult(long clientId, long sequence) {
-        ClientRecord client = clients.find(clientId);
+        ClientRecord client = findClient(clientId);
         return client == null ? null : client.findResult(sequence);
     }
 
     /** Copies all clients to the empty {@code target}. */
     public void copyTo(ClientCatalog target) {
         target.additionCount = additionCount;
+        tombstones.copyTo(target.tombstones);
         clients.forEach((client, clientId) -> target.clients.add(clientId, client.copy()));
     }
 
     public void encode(ByteWriter writer) {
         writer.writeVarLong(additionCount).writeVarLong(clients.getValues().size());
-        clients.forEach((client, clientId) -> client.encode(writer.writeLong(clientId)));
+        clients.forEach((client, clientId) -> client.encode(writer.writeLong(clientId), version.getAsInt()));
+        if (version.getAsInt() >= 3) {
+            tombstones.encode(writer);
+        }
     }
 
     /** Loads this empty catalog. */
     public void decode(ByteReader reader) {
         additionCount = reader.readVarInt(Integer.MAX_VALUE);
         for (int count = reader.readVarInt(ClientTable.MAX_CLIENT_COUNT); count > 0; count--) {
-            clients.add(reader.readLong(), ClientRecord.decode(reader));
+            clients.add(reader.readLong(), ClientRecord.decode(reader, version.getAsInt()));
+        }
+        if (version.getAsInt() >= 3) {
+            tombstones.decode(reader);
+        }
+    }
+
+    private @Nullable ClientRecord findClient(long clientId) {
+        ClientRecord client = clients.find(clientId);
+        Tombstones.Tombstone tombstone = client == null ? tombstones.findTombstone(clientId) : null;
+        return tombstone == null ? client : ClientRecord.fromTombstone(tombstone);
+    }
+
+    private void retainResult(ClientRecord client, long position, Command command, Result result) {
+        client.recordResult(entryRanges.firstSequence + position - entryRanges.firstPosition, result);
+        additionCount++;
+        // One closed date suffices to keep a group from applying.
+        Command firstMember = command instanceof Group group ? group.members().get(0) : command;
+        if (version.getAsInt() >= 3 && firstMember instanceof Booking booking) {
+            client.recordRejectedDate(booking.id().getEpochDay());
+        }
+    }
+
+    private void addTombstone(ClientRecord client, long clientId) {
+        Tombstones.Tombstone tombstone = version.getAsInt() >= 3 ? client.createTombstone(clientId) : null;
+        if (tombstone != null) {
+            tombstones.addTombstone(tombstone);
         }
     }
 
     private void enforceLimit() {
         additionCount = 0;
+        if (version.getAsInt() >= 3
+                && clients.getValues().stream()
+                                .mapToLong(ClientRecord::getRangeCount)
+                                .sum()
+                        > MAX_RANGE_COUNT) {
+            clients.getValues().forEach(ClientRecord::mergeSkippedRanges);
+        }
         long rangeCount = 0;
         List<ClientRecord> newestFirst = clients.getValues().stream()
                 .filter(client -> client.getRangeCount() > 0)

@@ -36,6 +36,9 @@ final class ClientRecord {
     private long nextSequence;
     private long lastPosition;
 
+    /** See {@link Tombstones.Tombstone}. Always 0 before version 3. */
+    private int endEpochDay;
+
     long getLastPosition() {
         return lastPosition;
     }
@@ -88,23 +91,57 @@ final class ClientRecord {
         }
     }
 
+    void recordRejectedDate(int epochDay) {
+        endEpochDay = Math.max(endEpochDay, epochDay + 1);
+    }
+
+    /**
+     * Treats the logged commands between skipped ones as skipped. Those without a retained result are bookings whose
+     * identities answer a retry, so no result is lost.
+     */
+    void mergeSkippedRanges() {
+        skipped.mergeRanges();
+    }
+
+    /** Returns null if all commands of the client are bookings whose identities answer a retry. */
+    Tombstones.@Nullable Tombstone createTombstone(long clientId) {
+        return getRangeCount() == 0 && firstRetainedSequence == 0
+                ? null
+                : new Tombstones.Tombstone(clientId, nextSequence, endEpochDay);
+    }
+
+    /** Returns the record of a new client, or of one that has lost its results and left {@code tombstone}. */
+    static ClientRecord fromTombstone(Tombstones.@Nullable Tombstone tombstone) {
+        ClientRecord client = new ClientRecord();
+        if (tombstone != null) {
+            client.firstRetainedSequence = tombstone.nextSequence();
+            client.nextSequence = tombstone.nextSequence();
+            client.endEpochDay = tombstone.endEpochDay();
+        }
+        return client;
+    }
+
     ClientRecord copy() {
         ClientRecord copy = new ClientRecord();
         copy.firstRetainedSequence = firstRetainedSequence;
         copy.nextSequence = nextSequence;
         copy.lastPosition = lastPosition;
+        copy.endEpochDay = endEpochDay;
         copy.ranges.putAll(ranges);
         skipped.copyTo(copy.skipped);
         return copy;
     }
 
-    void encode(ByteWriter writer) {
+    void encode(ByteWriter writer, int version) {
         writer.writeVarLong(firstRetainedSequence).writeVarLong(nextSequence).writeVarLong(lastPosition);
         writer.writeList(ranges.values(), ResultRange::encode);
         skipped.encode(writer);
+        if (version >= 3) {
+            writer.writeVarLong(endEpochDay);
+        }
     }
 
-    static ClientRecord decode(ByteReader reader) {
+    static ClientRecord decode(ByteReader reader, int version) {
         ClientRecord client = new ClientRecord();
         client.firstRetainedSequence = reader.readVarLong();
         client.nextSequence = reader.readVarLong();
@@ -112,6 +149,7 @@ final class ClientRecord {
         reader.readList(input -> new ResultRange(input.readVarLong(), input.readVarLong(), Result.decode(input)))
                 .forEach(client::addRange);
         client.skipped.decode(reader);
+        client.endEpochDay = version >= 3 ? reader.readVarInt(Integer.MAX_VALUE) : 0;
         return client;
     }
 

@@ -15,11 +15,17 @@ public final class ClientTable<T> {
 
     private final Supplier<T> factory;
     private final Comparator<T> activityOrder;
+    private final ObjLongConsumer<T> evictionListener;
     private final List<T> values = new ArrayList<>();
     private long[] clientIds = new long[16];
 
     /** A full table evicts the value that is first in {@code activityOrder}. */
     public ClientTable(Supplier<T> factory, Comparator<T> activityOrder) {
+        this(factory, activityOrder, (value, clientId) -> {});
+    }
+
+    ClientTable(Supplier<T> factory, Comparator<T> activityOrder, ObjLongConsumer<T> evictionListener) {
+        this.evictionListener = evictionListener;
         this.factory = factory;
         this.activityOrder = activityOrder;
     }
@@ -43,7 +49,7 @@ public final class ClientTable<T> {
     void add(long clientId, T value) {
         if (values.size() == MAX_CLIENT_COUNT) {
             int evictedIndex = values.indexOf(Collections.min(values, activityOrder));
-            values.remove(evictedIndex);
+            evictionListener.accept(values.remove(evictedIndex), clientIds[evictedIndex]);
             System.arraycopy(clientIds, evictedIndex + 1, clientIds, evictedIndex, values.size() - evictedIndex);
         } else if (values.size() == clientIds.length) {
             clientIds = Arrays.copyOf(clientIds, 2 * clientIds.length);

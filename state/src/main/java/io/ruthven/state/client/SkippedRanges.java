@@ -48,6 +48,15 @@ final class SkippedRanges {
         }
     }
 
+    /** Replaces all ranges by one that spans them. */
+    void mergeRanges() {
+        if (head < tail) {
+            bounds = new long[] {bounds[head], bounds[tail - 1]};
+            head = 0;
+            tail = bounds.length;
+        }
+    }
+
     void copyTo(SkippedRanges target) {
         for (int index = head; index < tail; index += 2) {
             target.addRange(bounds[index], bounds[index + 1]);
