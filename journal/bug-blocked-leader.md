@@ -20,3 +20,9 @@ No election or rejoin rule changes: a leader may step down at any time in the mo
 
 **Cost.** One more thread, and one handshake per peer every 2 s, which briefly counts as a connection. About 40 more bytes in each status.
 Earlier releases ignore them, and do not probe.
+
+## A hung read of the history
+
+A model tester of this fix blocked the leader's history reads. A resent fill then waited in its session loop, where admission never saw it, and
+its connection stopped for good. `LookupMonitor` now lets admission time each loop's oldest lookup, with the same 10 s limit.
+Test: `BlockedLeaderScenarioTest.leaderWhoseLookupOfARetryHangsHandsOver`.

@@ -5,7 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.ClusterStatus;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.ClusterHealth.Condition;
 import io.ruthven.protocol.wire.ClusterHealth.Voter;
@@ -49,6 +55,35 @@ class BlockedLeaderScenarioTest {
         scenario.commitFills(6 * Scenario.CHECKPOINT_COMMAND_COUNT);
 
         assertThat(a.getLeaderTerm()).isZero();
+    }
+
+    @Test
+    void leaderWhoseLookupOfARetryHangsHandsOver() {
+        Fill fill = scenario.commitFills(10 * Scenario.CHECKPOINT_COMMAND_COUNT).get(0);
+        cluster.runFor(Duration.ofSeconds(5));
+        a.getProcess().stallThreads("history-reader", PERMANENT_STALL_NS);
+
+        assertThat(scenario.submitCommand(fill).status()).isEqualTo(Status.DUPLICATE);
+
+        assertThat(a.getLeaderTerm()).isZero();
+    }
+
+    @Test
+    void isolatedLeaderAnswersNoRetry() {
+        Fill fill = scenario.commitFills(1).get(0);
+        Set<String> minority = Set.of(a.getHost(), scenario.client.getHost());
+        cluster.getNetwork()
+                .setPartition((sender, recipient) -> minority.contains(sender) != minority.contains(recipient));
+        cluster.runUntil("an election", () -> b.getLeaderTerm() + c.getLeaderTerm() > 0);
+        int newLeaderId = b.getLeaderTerm() > 0 ? b.getId() : c.getId();
+        Cancel cancel = new Cancel(new FillId(fill.id().tradeDate(), fill.id().source(), "cancel"), fill.id());
+        SimulatedClient other = cluster.startClient(ClientSettings.DEFAULT.withReplica(newLeaderId));
+        assertThat(cluster.awaitResult(other.submitCommand(cancel)).status()).isEqualTo(Status.APPLIED);
+        assertThat(a.getLeaderTerm()).isPositive();
+
+        Result result = scenario.submitCommand(fill);
+
+        assertThat(result).matches(answer -> answer.status() == Status.UNKNOWN || answer.reason() == Reason.CANCELLED);
     }
 
     @Test

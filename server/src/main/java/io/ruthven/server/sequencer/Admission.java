@@ -107,6 +107,9 @@ final class Admission {
     /** Adds {@code elapsedNs} to each connection's wait, and returns whether one has waited far longer than any turn takes. */
     boolean advanceWaits(long elapsedNs) {
         boolean isStalled = false;
+        for (SubmissionCodec codec : codecs) {
+            isStalled |= codec.lookups.advanceWait(elapsedNs) > STALL_TIMEOUT_NS;
+        }
         for (SubmissionQueue queue : activeQueues) {
             if (queue.hasBatch()) {
                 queue.waitNs += elapsedNs;

@@ -1,6 +1,7 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.RaftNode;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.Response.Failure;
@@ -10,6 +11,7 @@ import io.ruthven.server.copy.CopyTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ final class Proposals {
     private final RecentAmendments amendments = new RecentAmendments();
     private Proposal open = new Proposal(new ArrayList<>());
     private long openEntryNumber;
+    private long committedEntryNumber;
     private long outstandingBytes;
     private long upgradeIndex;
     private long restoredMarksIndex;
@@ -176,7 +179,7 @@ final class Proposals {
 
     /** Returns whether the next committed entry was made from submissions to this replica. */
     boolean isOwnEntry(LogEntry entry) {
-        Proposal first = outstanding.peek();
+        Proposal first = findFirstLogged();
         return first != null && first.index == entry.index() && first.term == entry.term();
     }
 
@@ -194,14 +197,34 @@ final class Proposals {
         if (!isOwnEntry(entry)) {
             return List.of();
         }
-        Proposal first = outstanding.element();
+        Proposal first = Objects.requireNonNull(findFirstLogged());
         first.isDecided = true;
+        committedEntryNumber = first.entryNumber;
         return first.batches;
+    }
+
+    /** Returns whether {@link #completeDecided} has work. A commit also confirms the leadership for earlier proposals. */
+    boolean hasDecidedEntry() {
+        Proposal first = outstanding.peek();
+        return first != null && (first.isDecided || first.entryNumber < committedEntryNumber);
+    }
+
+    private @Nullable Proposal findFirstLogged() {
+        Proposal first = outstanding.peek();
+        if (first == null || first.byteCount > 0) {
+            return first;
+        }
+        for (Proposal proposal : outstanding) {
+            if (proposal.byteCount > 0) {
+                return proposal;
+            }
+        }
+        return null;
     }
 
     /** Answers, in order, the submissions whose commands are all decided. */
     void completeDecided(Watermark applied) {
-        while (!outstanding.isEmpty() && outstanding.element().isDecided) {
+        while (hasDecidedEntry()) {
             Proposal proposal = outstanding.remove();
             outstandingBytes -= proposal.byteCount;
             amendments.recordDecision(proposal.entryNumber, applied.position());
@@ -250,10 +273,10 @@ final class Proposals {
 
     private void proposeOpenEntry() {
         byte[] bytes = payload.finishEntry(logTimeMicros.getAsLong());
+        open.term = raft.getTerm();
         if (open.byteCount == 0) {
-            open.isDecided = true;
+            confirmLeadership(open);
         } else {
-            open.term = raft.getTerm();
             open.index = raft.propose(bytes);
         }
         open.entryNumber = openEntryNumber;
@@ -261,6 +284,20 @@ final class Proposals {
         outstandingBytes += open.byteCount;
         outstanding.add(open);
         openNextEntry();
+    }
+
+    /** A deposed leader's state may be stale, so early results that no entry accompanies wait for a read index. */
+    private void confirmLeadership(Proposal proposal) {
+        raft.requestReadIndex(readIndex -> {
+            if (proposal.isDecided || !raft.isLeader() || raft.getTerm() != proposal.term) {
+                return;
+            }
+            if (readIndex == RaftNode.NO_INDEX) {
+                confirmLeadership(proposal);
+            } else {
+                proposal.isDecided = true;
+            }
+        });
     }
 
     private void openNextEntry() {

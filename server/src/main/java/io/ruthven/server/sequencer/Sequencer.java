@@ -273,7 +273,7 @@ public final class Sequencer {
         }
         queries.releaseReads();
         feed.sendPages(nowNs);
-        return madeProgress || raft.getCommitIndex() > commitIndex || hasLeaderChanged();
+        return madeProgress || raft.getCommitIndex() > commitIndex || hasLeaderChanged() || proposals.hasDecidedEntry();
     }
 
     /** Skips an entry whose result this replica cannot derive, with a checkpoint of the voters that have applied it. */

@@ -30,6 +30,7 @@ public final class SubmissionCodec {
     final Executor toSequencer;
     final CopyFilter copyFilter;
     final PreparationBudget budget = new PreparationBudget(Runtime.getRuntime().maxMemory());
+    final LookupMonitor lookups = new LookupMonitor();
     int replayLookupCount;
 
     private final Admission admission;

@@ -81,6 +81,7 @@ public final class SubmissionPipeline {
 
     void completeLookup(SubmittedBatch batch) {
         countLookups(batch, -1);
+        codec.lookups.removeLookup(batch);
         batch.publishFills(codec.copyFilter);
         advanceSubmissions();
     }
@@ -159,6 +160,7 @@ public final class SubmissionPipeline {
         SubmittedBatch batch = codec.prepareBatch(unprepared.element());
         if (batch != null) {
             countLookups(batch, 1);
+            codec.lookups.addLookup(batch);
         }
         if (unprepared.element().isPrepared()) {
             prepared.add(unprepared.remove());

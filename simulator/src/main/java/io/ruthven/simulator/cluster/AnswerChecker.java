@@ -130,7 +130,6 @@ final class AnswerChecker {
     /** The row changes in the history must explain the difference between the portfolios at its two ends. */
     void checkHistory(long firstPosition, HistoryPage page) {
         List<RowChange> changes = page.entries().stream()
-                .filter(entry -> entry.position() != page.nextPosition() || page.nextRecordIndex() == 0)
                 .flatMap(entry -> entry.changes().stream())
                 .toList();
         checkRows(
@@ -142,7 +141,8 @@ final class AnswerChecker {
 
     /** A released cut may be retained again while a download that began at {@code startPosition} fails. */
     void checkFetchFailure(long position, long startPosition, Throwable failure) {
-        if (model.getRequestPosition(position) > Math.max(position, startPosition)) {
+        if (model.getRequestPosition(position) > Math.max(position, startPosition)
+                && RequestFailedException.fromCause(failure).getCode() == ErrorCode.CUT_EXPIRED) {
             checkFailure(failure);
         } else {
             checkCutFailure(position, failure);

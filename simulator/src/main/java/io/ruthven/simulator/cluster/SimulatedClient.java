@@ -16,6 +16,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -25,6 +26,7 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.simulator.platform.SimulatedProcess;
 import io.ruthven.simulator.trace.Counter;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -48,6 +50,7 @@ public final class SimulatedClient {
     private long minReadPosition;
     private long lastReadPosition;
     private int pendingCallCount;
+    private @Nullable ErrorCode lastErrorCode;
 
     SimulatedClient(SimulatedCluster cluster, AnswerChecker checker, String host, ClientSettings settings) {
         this.cluster = cluster;
@@ -75,6 +78,10 @@ public final class SimulatedClient {
     /** Returns the client itself, whose answers the caller checks. */
     public RuthvenClient getUncheckedClient() {
         return client;
+    }
+
+    public @Nullable ErrorCode getLastErrorCode() {
+        return lastErrorCode;
     }
 
     public boolean isIdle() {
@@ -198,13 +205,23 @@ public final class SimulatedClient {
         return trackCall(client.listCuts(), checker::checkFailure, checker::checkCutList);
     }
 
-    /** Reads the first page of the fill history in an inclusive range of committed positions. */
-    public CompletableFuture<Optional<Versioned<byte[]>>> readHistory(long firstPosition, long lastPosition) {
-        Query query = new Query.History(firstPosition, lastPosition, HistoryFilter.ofRows(0, 0, false));
+    /** Reads every page of the fill history in an inclusive range of committed positions. */
+    public CompletableFuture<Optional<HistoryPage>> readHistory(long firstPosition, long lastPosition) {
+        Query.History query = new Query.History(firstPosition, lastPosition, HistoryFilter.ofRows(0, 0, false));
         return trackCall(
-                client.query(query),
+                readPages(query, new ArrayList<>()),
                 checker::checkFailure,
-                answer -> checker.checkHistory(firstPosition, HistoryPage.decode(answer.value())));
+                page -> checker.checkHistory(firstPosition, page));
+    }
+
+    private CompletableFuture<HistoryPage> readPages(Query.History query, List<HistoryEntry> entries) {
+        return client.query(query).thenCompose(answer -> {
+            HistoryPage page = HistoryPage.decode(answer.value());
+            entries.addAll(page.entries());
+            return page.nextPosition() > query.toPosition()
+                    ? CompletableFuture.completedFuture(new HistoryPage(entries, page.nextPosition(), 0))
+                    : readPages(query.resumeAt(page.nextPosition(), page.nextRecordIndex()), entries);
+        });
     }
 
     /** Returns a context for blocking library code, whose calls the caller checks. */
@@ -241,6 +258,8 @@ public final class SimulatedClient {
                     } else {
                         cluster.getTrace().printEvent(() -> host + " got " + failure);
                         failureCheck.accept(failure);
+                        lastErrorCode =
+                                RequestFailedException.fromCause(failure).getCode();
                     }
                     checked.complete(Optional.ofNullable(value));
                 }));

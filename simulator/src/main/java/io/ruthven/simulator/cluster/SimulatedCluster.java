@@ -7,6 +7,7 @@ import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.history.HistorySettings;
+import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalRegistry;
@@ -191,6 +192,9 @@ public final class SimulatedCluster {
 
     /** Lets the scrub find what no read has found, and waits for every repair. */
     public void awaitRepairs() {
+        if (replicas.stream().anyMatch(SimulatedReplica::hasCorruptUnsealedFile)) {
+            awaitResult(startClient(ClientSettings.DEFAULT).submitCommand(new Checkpoint()));
+        }
         if (replicas.stream().anyMatch(SimulatedReplica::hasBadDisk)) {
             runFor(Duration.ofNanos(2 * StoreSettings.TINY.scrubIntervalNs()));
             replicas.forEach(replica -> runUntil("the repair of " + replica.getHost(), replica::isRepaired));

@@ -67,8 +67,8 @@ public final class SimulatedReplica {
 
     private @Nullable Replica replica;
 
-    /** How often the current process may still reload an earlier state: once for each corrupt block that it can read. */
-    private int allowedReloadCount;
+    /** How often the current process may still reload an earlier state: once for each corrupt block outside the log. */
+    private long allowedReloadCount;
 
     SimulatedReplica(SimulatedCluster cluster, int id) {
         this.cluster = cluster;
@@ -138,14 +138,22 @@ public final class SimulatedReplica {
         return pendingRecovery != null;
     }
 
-    /** Returns whether injected corruption remains at most in unused blocks of the log and in unsealed files. */
+    /** Returns whether injected corruption remains at most in unused blocks of the log and in abandoned scratch files. */
     boolean isRepaired() {
         return !hasBadDisk()
                 || (isHealthy()
                         && disk.listAllFiles().stream()
                                 .filter(this::isCorruptFile)
                                 .allMatch(name -> name.startsWith("log/0") || name.startsWith(MemoryDirectory.SCRATCH))
+                        && !hasCorruptUnsealedFile()
                         && isLogIntact());
+    }
+
+    /** The scrub reads the open history segment and its index only after a checkpoint has sealed them. */
+    boolean hasCorruptUnsealedFile() {
+        return disk.listFiles(MemoryDirectory.SCRATCH).stream()
+                .filter(name -> name.startsWith("scratch/history") || name.startsWith("scratch/index"))
+                .anyMatch(this::isCorruptFile);
     }
 
     /** A corrupt last batch looks like a torn write, so only the missing entries reveal it. */
@@ -238,8 +246,9 @@ public final class SimulatedReplica {
 
     private void recordCorruption(String fileName, long blockIndex) {
         corruptBlocks.add(new CorruptBlock(disk.openFile(fileName), blockIndex * DataFile.BLOCK_BYTES));
-
-        allowReload();
+        if (!fileName.startsWith("log/")) {
+            allowReload();
+        }
         expectRepair(fileName);
     }
 
@@ -270,7 +279,9 @@ public final class SimulatedReplica {
         status = null;
         replica = null;
         appliedIndex = RaftNode.NO_INDEX;
-        allowedReloadCount = corruptBlocks.size();
+        allowedReloadCount = corruptBlocks.stream()
+                .filter(block -> disk.listFiles("log").stream().noneMatch(name -> block.isPresent(disk, name)))
+                .count();
         process = new SimulatedProcess(cluster.getNetwork(), getHost(), this::onFatalError);
         try {
             replica = new Replica(

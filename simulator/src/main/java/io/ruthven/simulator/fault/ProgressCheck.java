@@ -3,18 +3,18 @@ package io.ruthven.simulator.fault;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
-import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.platform.Network;
 import io.ruthven.simulator.trace.Counter;
 import io.ruthven.simulator.workload.Workload;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Keeps one voter of a healthy cluster slow, partly reachable or down, and requires normal service in spite of it. */
 public final class ProgressCheck {
@@ -25,6 +25,14 @@ public final class ProgressCheck {
     private static final Duration MAX_LATENCY = Duration.ofMillis(100);
 
     private static final int PROBE_COUNT = 5;
+    private static final int MAX_ATTEMPT_COUNT = 50;
+
+    private enum Outcome {
+        EFFECTIVE,
+        /** The model confirms that a command of the workload, such as an end of day or a release, has prevented the effect. */
+        PREVENTED,
+        FAILED
+    }
 
     private enum LastingFault {
         SLOW_DISK,
@@ -58,33 +66,44 @@ public final class ProgressCheck {
         cluster.awaitResult(submitFill(probe));
         cluster.getTrace().printEvent(() -> "LASTING FAULT " + fault + " at " + target);
         Runnable undo = injectFault();
-        // Whatever a slow link has queued until the fault is detected must drain before a handover can arrive.
-        Duration adaptationTime = ADAPTATION_TIME.multipliedBy(fault == LastingFault.SLOW_LINK ? 4 : 1);
-        long endNs = cluster.getScheduler().getNowNs() + adaptationTime.toNanos();
+
+        long endNs = cluster.getScheduler().getNowNs() + ADAPTATION_TIME.toNanos();
         while (cluster.getScheduler().getNowNs() < endNs) {
-            requireSuccess("a fill", submitFill(probe), adaptationTime);
+            requireAnswer("a fill", submitFill(probe), ADAPTATION_TIME);
             cluster.awaitResult(probe.readPositions(1, 0, 0));
             cluster.runFor(MAX_LATENCY);
         }
         for (int count = 0; count < PROBE_COUNT; count++) {
-            requireSuccess("a fill", submitFill(probe), MAX_LATENCY);
-            requireSuccess("a read", probe.readPositions(1, 0, 0).thenApply(Optional::isPresent), MAX_LATENCY);
+            repeatUntilEffective("a fill", () -> submitFill(probe), MAX_LATENCY);
+            requireAnswer(
+                    "a read",
+                    probe.readPositions(1, 0, 0)
+                            .thenApply(rows -> rows.isPresent() ? Outcome.EFFECTIVE : Outcome.FAILED),
+                    MAX_LATENCY);
         }
-        requireSuccess("a cut", createCut(probe), MAX_LATENCY.multipliedBy(3));
+        repeatUntilEffective("a cut", () -> createCut(probe), MAX_LATENCY.multipliedBy(3));
         undo.run();
         cluster.getTrace().countEvent(Counter.PROGRESS_VERIFIED);
     }
 
-    private CompletableFuture<Boolean> submitFill(SimulatedClient probe) {
-        return probe.submitCommand(workload.getGenerator().createFill())
-                .thenApply(result -> result.status() != Status.UNKNOWN || result.reason() == Reason.DATE_CLOSED);
+    private CompletableFuture<Outcome> submitFill(SimulatedClient probe) {
+        return probe.submitCommand(workload.getGenerator().createFill()).thenApply(result -> {
+            if (result.isSuccess()) {
+                return Outcome.EFFECTIVE;
+            }
+            return result.status() != Status.UNKNOWN || result.reason() == Reason.DATE_CLOSED
+                    ? Outcome.PREVENTED
+                    : Outcome.FAILED;
+        });
     }
 
-    /** The workload may release the cut before its download. */
-    private CompletableFuture<Boolean> createCut(SimulatedClient probe) {
-        ReferenceModel model = cluster.getModel();
-        return probe.createCut("progress")
-                .thenApply(cut -> cut.isPresent() || model.mayBeExpired(model.findCutPosition("progress")));
+    private CompletableFuture<Outcome> createCut(SimulatedClient probe) {
+        return probe.createCut("progress-" + cluster.getModel().getPosition()).thenApply(cut -> {
+            if (cut.isPresent()) {
+                return Outcome.EFFECTIVE;
+            }
+            return probe.getLastErrorCode() == ErrorCode.CUT_EXPIRED ? Outcome.PREVENTED : Outcome.FAILED;
+        });
     }
 
     /** Returns the action that ends the fault. */
@@ -124,14 +143,26 @@ public final class ProgressCheck {
         return network::healPartition;
     }
 
-    private void requireSuccess(String subject, CompletableFuture<Boolean> call, Duration maxLatency) {
+    private void repeatUntilEffective(String subject, Supplier<CompletableFuture<Outcome>> call, Duration maxLatency) {
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+            if (requireAnswer(subject, call.get(), maxLatency) == Outcome.EFFECTIVE) {
+                return;
+            }
+        }
+        throw new AssertionError(
+                "no progress under " + fault + ": " + subject + " had no effect in " + MAX_ATTEMPT_COUNT + " attempts");
+    }
+
+    private Outcome requireAnswer(String subject, CompletableFuture<Outcome> call, Duration maxLatency) {
         long startNs = cluster.getScheduler().getNowNs();
-        boolean succeeded = cluster.awaitResult(call);
+        Outcome outcome = cluster.awaitResult(call);
+        boolean succeeded = outcome != Outcome.FAILED;
         Duration latency = Duration.ofNanos(cluster.getScheduler().getNowNs() - startNs);
         if (!succeeded || latency.compareTo(maxLatency) > 0) {
             throw new AssertionError("slow progress under " + fault + ": " + subject
                     + (succeeded ? " took " : " failed after ") + latency.toMillis() + " ms; expected success within "
                     + maxLatency.toMillis() + " ms. The fault is at " + target.getHost());
         }
+        return outcome;
     }
 }
