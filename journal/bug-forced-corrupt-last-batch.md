@@ -13,8 +13,9 @@
 2. For a later batch, any remains of a write set a flag in the hard state. Until the replica has rejoined or resumed, it refuses `force-quorum`,
    and its offline backup needs `--allow-damaged-log`. This only adds a refusal, so the Spin model's runs still include the product's.
 3. `force-quorum` skips a recovering voter that refuses, if a majority remains.
+4. An offline backup also compares the log with this machine's resume record.
 
-Tests: `LastBatchScenarioTest`, `LogTailLossTest`.
+Tests: `LastBatchScenarioTest`, `ResumeMemoryTest`, `LogTailLossTest`.
 
 **Rejected.** Calling a torn write damage would stop the cluster for good after a power loss that tears the writes of a majority.
 

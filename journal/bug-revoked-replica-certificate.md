@@ -9,3 +9,6 @@ The security page stated it as a limit. Whoever had a revoked key and that repli
 a firm's own authority does not supply. Tests: `RevokedReplicaTest`, `test_refuses_a_revoked_replica`.
 
 **Cost.** One more file to distribute. Earlier revocations are not in it, and Python checks only new connections.
+
+**A gap in the fix.** A model tester of security registered a revoked certificate again. The peers accepted it and every client refused it, without naming
+the cause. `credential issue` and `rotate` now refuse a certificate that `revoked.conf` lists. Test: `CertificateChecksTest.refusesToRegisterARevokedReplicaCertificate`.

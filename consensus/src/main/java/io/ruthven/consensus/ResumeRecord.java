@@ -17,6 +17,11 @@ public final class ResumeRecord {
 
     private static final int SLOT_BYTES = 128;
     private static final int LOCATION_OFFSET = 16;
+
+    // Within a slot.
+    private static final int CLUSTER_ID_OFFSET = 16;
+    private static final int ENTRY_INDEX_OFFSET = 56;
+
     private static final int NO_RECORD = 0;
 
     /** Added to the selector of a record whose promises a disk has broken. */
@@ -41,8 +46,8 @@ public final class ResumeRecord {
         this.memory = memory;
         this.log = log;
         int selector = memory.get(0);
-        int slot = selector > BROKEN ? selector - BROKEN : selector;
-        if (slot == 1 || slot == 2) {
+        int slot = getSelectedSlot(memory);
+        if (slot != NO_RECORD) {
             memory.position(slot * SLOT_BYTES);
             joinId = readUuid();
             clusterId = readUuid();
@@ -58,6 +63,20 @@ public final class ResumeRecord {
             joinId = null;
             selectSlot(slot + BROKEN);
         }
+    }
+
+    /** Returns the index of the last entry that {@code memory} records as acknowledged in {@code clusterId}, or 0. */
+    public static long readAcknowledgedIndex(ByteBuffer memory, UUID clusterId) {
+        int offset = getSelectedSlot(memory) * SLOT_BYTES;
+        UUID recordedId = new UUID(
+                memory.getLong(offset + CLUSTER_ID_OFFSET), memory.getLong(offset + CLUSTER_ID_OFFSET + Long.BYTES));
+        return offset > 0 && recordedId.equals(clusterId) ? memory.getLong(offset + ENTRY_INDEX_OFFSET) : 0;
+    }
+
+    private static int getSelectedSlot(ByteBuffer memory) {
+        int selector = memory.get(0);
+        int slot = selector > BROKEN ? selector - BROKEN : selector;
+        return slot == 1 || slot == 2 ? slot : NO_RECORD;
     }
 
     /** Returns whether a process has found that the disk lacks a recorded vote or entry. It holds until {@link #erase}. */

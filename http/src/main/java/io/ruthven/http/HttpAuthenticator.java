@@ -1,5 +1,6 @@
 package io.ruthven.http;
 
+import io.ruthven.client.config.TlsCredentials;
 import io.ruthven.http.transport.Exchange;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.server.security.Acceptor;
@@ -13,13 +14,19 @@ import java.util.Base64;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Authenticates every request anew, so a revocation also applies to a connection that is kept alive. */
-record HttpAuthenticator(Supplier<PrincipalRegistry> registry, Acceptor acceptor) {
+record HttpAuthenticator(
+        Supplier<PrincipalRegistry> registry,
+        Acceptor acceptor,
+        @Nullable TlsCredentials tls) {
     private static final Pattern AUTHORIZATION = Pattern.compile("(?i)(Bearer|Basic) +(\\S+)");
 
     Principal authenticateRequest(Exchange exchange) {
-        X509Certificate certificate = exchange.findPeerCertificate().orElse(null);
+        X509Certificate certificate = tls == null
+                ? null
+                : exchange.findPeerCertificate(tls::getAuthorities).orElse(null);
         Credential credential = certificate != null
                 ? registry.get().findCertificate(certificate)
                 : registry.get().findToken(new Token(extractSecret(exchange)).computeFingerprint());

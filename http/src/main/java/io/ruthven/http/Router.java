@@ -46,7 +46,9 @@ final class Router {
         this.requestThreads = requestThreads;
         this.process = process;
         this.authenticator = new HttpAuthenticator(
-                PrincipalFile.watch(process.getConfig()), process.getReplica().getAcceptor());
+                PrincipalFile.watch(process.getConfig()),
+                process.getReplica().getAcceptor(),
+                process.getConfig().getTlsCredentials());
     }
 
     Router addRoute(String method, String path, Endpoint endpoint, String... parameterNames) {

@@ -15,6 +15,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
 import io.ruthven.server.backup.OfflineBackup;
+import io.ruthven.server.process.ResumeMemory;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.store.Backup;
 import io.ruthven.server.store.BackupDownload;
@@ -202,8 +203,9 @@ public final class BackupCommand extends BaseCommand {
         try (DataDirectory source = DiskDirectory.open(disk);
                 DataDirectory target = DiskDirectory.open(outputDirectory)) {
             LogReader log = new LogReader(source);
-            if (log.describePossibleLoss() != null && !allowsDamagedLog) {
-                throw new CommandFailedException(log.describePossibleLoss() + ", so --data-directory " + disk
+            String possibleLoss = ResumeMemory.describePossibleLoss(disk, log);
+            if (possibleLoss != null && !allowsDamagedLog) {
+                throw new CommandFailedException(possibleLoss + ", so --data-directory " + disk
                         + " can lack acknowledged fills; use another replica's disk, or pass --allow-damaged-log");
             }
             Archive archive = archiveDirectory == null
@@ -226,9 +228,8 @@ public final class BackupCommand extends BaseCommand {
             }
             Backup backup = new Backup(target, position, this::printMessage);
             backup.verifyFiles();
-            if (log.describePossibleLoss() != null) {
-                printMessage(
-                        "ruthven: warning: " + log.describePossibleLoss() + ", so the backup lacks the later entries");
+            if (possibleLoss != null) {
+                printMessage("ruthven: warning: " + possibleLoss + ", so the backup lacks the later entries");
             }
             return completeBackup(backup);
         }

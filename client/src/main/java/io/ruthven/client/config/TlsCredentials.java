@@ -1,5 +1,6 @@
 package io.ruthven.client.config;
 
+import io.ruthven.runtime.nio.CertificatePath;
 import io.ruthven.runtime.nio.TlsEngine;
 import io.ruthven.runtime.nio.TlsEngineFactory;
 import java.net.InetSocketAddress;
@@ -12,7 +13,6 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
-import javax.security.auth.x500.X500Principal;
 
 /** A principal's key and the trusted authorities. Each new connection uses the current contents of their files. */
 public final class TlsCredentials implements TlsEngineFactory {
@@ -46,6 +46,11 @@ public final class TlsCredentials implements TlsEngineFactory {
         return loadContexts().getJdkContext();
     }
 
+    /** Returns the authorities that the latest connection trusts. */
+    public synchronized List<X509Certificate> getAuthorities() {
+        return material.authorities();
+    }
+
     /** Does the slow part of the first connection, which may load a native library. */
     public void prepareEngines() {
         loadContexts().getEngineFactory();
@@ -54,14 +59,10 @@ public final class TlsCredentials implements TlsEngineFactory {
     /** Returns when the first certificate of the chain expires, its trusted authority included. */
     public Instant loadExpiryTime() {
         KeyMaterial current = loader.get();
-        List<X509Certificate> chain = Stream.of(current.identity().getCertificateChain())
-                .map(X509Certificate.class::cast)
-                .toList();
-        X500Principal issuer = chain.get(chain.size() - 1).getIssuerX500Principal();
-        // During a rotation an authority may be listed twice, and either copy suffices.
-        Optional<X509Certificate> authority = current.authorities().stream()
-                .filter(candidate -> candidate.getSubjectX500Principal().equals(issuer))
-                .max(Comparator.comparing(X509Certificate::getNotAfter));
+        List<X509Certificate> chain =
+                CertificatePath.selectPath(current.identity().getCertificateChain(), current.authorities());
+        Optional<X509Certificate> authority =
+                CertificatePath.findIssuer(chain.get(chain.size() - 1), current.authorities());
         return Stream.concat(chain.stream(), authority.stream())
                 .map(certificate -> certificate.getNotAfter().toInstant())
                 .min(Comparator.naturalOrder())
@@ -70,12 +71,12 @@ public final class TlsCredentials implements TlsEngineFactory {
 
     @Override
     public TlsEngine createClientEngine(InetSocketAddress server) {
-        return loadContexts().getEngineFactory().createClientEngine(server);
+        return loadContexts().getEngineFactory().createClientEngine(server).withAuthorities(getAuthorities());
     }
 
     @Override
     public TlsEngine createServerEngine() {
-        return loadContexts().getEngineFactory().createServerEngine();
+        return loadContexts().getEngineFactory().createServerEngine().withAuthorities(getAuthorities());
     }
 
     private synchronized TlsContexts loadContexts() {

@@ -22,11 +22,13 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
@@ -77,12 +79,12 @@ public final class Exchange {
     }
 
     /** Returns the client's certificate, which every TLS connection has. */
-    public Optional<X509Certificate> findPeerCertificate() {
+    public Optional<X509Certificate> findPeerCertificate(Supplier<List<X509Certificate>> authorities) {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         Attribute<X509Certificate> certificate = channel.attr(PEER_CERTIFICATE);
         if (tls != null && certificate.get() == null) {
             try {
-                certificate.set(TlsEngine.verifyPeerCertificate(tls.engine().getSession()));
+                certificate.set(TlsEngine.verifyPeerCertificate(tls.engine().getSession(), authorities.get()));
             } catch (SSLPeerUnverifiedException e) {
                 throw new UncheckedIOException(e);
             }

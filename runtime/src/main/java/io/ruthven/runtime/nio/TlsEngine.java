@@ -3,6 +3,7 @@ package io.ruthven.runtime.nio;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -13,22 +14,26 @@ import javax.net.ssl.SSLSession;
  * @param usesDirectBuffers true for a native engine, which copies heap buffers; the JDK's copies direct ones
  * @param releaseAction frees the engine's native memory
  */
-public record TlsEngine(SSLEngine sslEngine, boolean usesDirectBuffers, Runnable releaseAction) {
+public record TlsEngine(
+        SSLEngine sslEngine, boolean usesDirectBuffers, Runnable releaseAction, List<X509Certificate> authorities) {
+    public TlsEngine(SSLEngine sslEngine, boolean usesDirectBuffers, Runnable releaseAction) {
+        this(sslEngine, usesDirectBuffers, releaseAction, List.of());
+    }
+
+    public TlsEngine withAuthorities(List<X509Certificate> trusted) {
+        return new TlsEngine(sslEngine, usesDirectBuffers, releaseAction, trusted);
+    }
+
     /**
      * Returns the peer's certificate, once per connection. A resumed session skips the validation of the chain, so this
      * checks its expiry again.
      */
-    public static X509Certificate verifyPeerCertificate(SSLSession session) throws SSLPeerUnverifiedException {
+    public static X509Certificate verifyPeerCertificate(SSLSession session, List<X509Certificate> authorities)
+            throws SSLPeerUnverifiedException {
         Certificate[] chain = session.getPeerCertificates();
-        for (int index = 0; index < chain.length; index++) {
-            X509Certificate certificate = (X509Certificate) chain[index];
-            // The trusted copy of an authority counts, not one that the peer presents.
-            boolean isAuthority =
-                    index > 0 && certificate.getSubjectX500Principal().equals(certificate.getIssuerX500Principal());
+        for (X509Certificate certificate : CertificatePath.selectPath(chain, authorities)) {
             try {
-                if (!isAuthority) {
-                    certificate.checkValidity();
-                }
+                certificate.checkValidity();
             } catch (CertificateException e) {
                 throw new SSLPeerUnverifiedException("the certificate of " + certificate.getSubjectX500Principal()
                         + " is not valid now: " + e.getMessage());

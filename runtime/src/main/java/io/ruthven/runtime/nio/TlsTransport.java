@@ -6,6 +6,7 @@ import java.nio.channels.SocketChannel;
 import java.security.Security;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -29,6 +30,7 @@ final class TlsTransport implements Transport {
     private final SSLEngine engine;
     private final boolean usesDirectBuffers;
     private final Runnable releaseAction;
+    private final List<X509Certificate> authorities;
 
     /** An incomplete record, or the records that wait for a handshake task. */
     private final ByteQueue encryptedInput = new ByteQueue();
@@ -44,6 +46,7 @@ final class TlsTransport implements Transport {
         engine = tls.sslEngine();
         usesDirectBuffers = tls.usesDirectBuffers();
         releaseAction = tls.releaseAction();
+        authorities = tls.authorities();
         engine.setUseClientMode(isClient);
         engine.setEnabledProtocols(PROTOCOLS);
         if (isClient) {
@@ -114,7 +117,7 @@ final class TlsTransport implements Transport {
     @Override
     public @Nullable X509Certificate getPeerCertificate() {
         try {
-            return TlsEngine.verifyPeerCertificate(engine.getSession());
+            return TlsEngine.verifyPeerCertificate(engine.getSession(), authorities);
         } catch (SSLPeerUnverifiedException e) {
             return null;
         }

@@ -6,7 +6,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.ResumeRecord;
+import io.ruthven.storage.log.LogReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -15,8 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +33,26 @@ public final class ResumeMemory {
 
     public static Path getPath(Path dataDirectory, int replicaId) throws IOException {
         return DIRECTORY.resolve("ruthven-" + replicaId + "-" + UUID.nameUUIDFromBytes(encodePath(dataDirectory)));
+    }
+
+    /** Returns why the stopped replica's {@code log} may lack acknowledged entries, or null. Changes no file. */
+    public static @Nullable String describePossibleLoss(Path dataDirectory, LogReader log) {
+        HardState state = log.getHardState();
+        if (log.describePossibleLoss() != null || state == null || state.clusterId() == null) {
+            return log.describePossibleLoss();
+        }
+        try {
+            Path path = getPath(dataDirectory, state.nodeId());
+            byte[] bytes =
+                    Arrays.copyOf(Files.exists(path) ? Files.readAllBytes(path) : new byte[0], ResumeRecord.SIZE_BYTES);
+            long index = ResumeRecord.readAcknowledgedIndex(ByteBuffer.wrap(bytes), state.clusterId());
+            return index > log.getLastIndex()
+                    ? "the log ends at index " + log.getLastIndex() + ", but " + path
+                            + " records the acknowledgement of index " + index
+                    : null;
+        } catch (IOException e) {
+            return "the resume record is unreadable (" + e + ")";
+        }
     }
 
     /** Returns private memory if shared memory is unavailable. Each process then rejoins through the log. */

@@ -194,7 +194,7 @@ public final class CredentialStore implements Closeable {
         }
     }
 
-    private NewCredential importCertificate(Principal principal, Path file) {
+    private NewCredential importCertificate(Principal principal, Path file) throws IOException {
         if (!properties.tls()) {
             throw new ConfigException("a certificate requires a cluster with tls=true");
         }
@@ -203,6 +203,12 @@ public final class CredentialStore implements Closeable {
         if (principal.role().isServer() && !Dialer.namesReplica(certificate, principal.getReplicaId())) {
             throw new ConfigException(file + ": the subject must contain CN=" + principal.name());
         }
-        return new NewCredential(Credential.ofCertificate(principal, certificate), null);
+        Credential credential = Credential.ofCertificate(principal, certificate);
+        Path revocationFile = directory.getRevocationFile();
+        if (Files.exists(revocationFile) && Files.readString(revocationFile).contains(credential.fingerprint())) {
+            throw new ConfigException(
+                    file + ": " + revocationFile + " lists this certificate as revoked; pass a new one");
+        }
+        return new NewCredential(credential, null);
     }
 }

@@ -41,23 +41,48 @@ class CertificateChecksTest {
 
     @Test
     void refusesASessionWhoseCertificateHasExpired() throws Exception {
-        PrivateKeyEntry identity = CertificateAuthority.generate().identity();
-        X500Principal name = new X500Principal("CN=expired");
-        X509Certificate expired = new JcaX509CertificateConverter()
-                .getCertificate(new JcaX509v3CertificateBuilder(
-                                name,
-                                BigInteger.ONE,
-                                Date.from(Instant.EPOCH),
-                                Date.from(Instant.ofEpochSecond(1)),
-                                name,
-                                identity.getCertificate().getPublicKey())
-                        .build(new JcaContentSignerBuilder("SHA256withECDSA").build(identity.getPrivateKey())));
-        SSLSession resumed = (SSLSession) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {SSLSession.class}, (proxy, method, arguments) ->
-                        new Certificate[] {expired});
+        PrivateKeyEntry root = CertificateAuthority.generate().identity();
+        SSLSession resumed = createSession(issueExpiredCertificate(new X500Principal("CN=expired"), root, root));
 
-        assertThatThrownBy(() -> TlsEngine.verifyPeerCertificate(resumed))
+        assertThatThrownBy(() -> TlsEngine.verifyPeerCertificate(resumed, List.of(getCertificate(root))))
                 .hasMessageContaining("CN=expired is not valid now");
+    }
+
+    @Test
+    void expiredCrossCertificateMattersOnlyIfThePathNeedsIt() throws Exception {
+        PrivateKeyEntry formerRoot = CertificateAuthority.generate().identity();
+        CertificateAuthority authority = CertificateAuthority.generate();
+        X509Certificate root = getCertificate(authority.identity());
+        PrivateKeyEntry leaf = authority.issueIdentity("risk", List.of());
+        Certificate[] chain = {
+            leaf.getCertificate(),
+            issueExpiredCertificate(root.getSubjectX500Principal(), authority.identity(), formerRoot)
+        };
+        PrivateKeyEntry identity = new PrivateKeyEntry(leaf.getPrivateKey(), chain);
+        List<X509Certificate> formerAuthorities = List.of(getCertificate(formerRoot));
+
+        assertThat(TlsEngine.verifyPeerCertificate(createSession(chain), List.of(root)))
+                .isEqualTo(chain[0]);
+        assertThat(new TlsCredentials(identity, List.of(root)).loadExpiryTime())
+                .isEqualTo(getCertificate(leaf).getNotAfter().toInstant());
+
+        assertThatThrownBy(() -> TlsEngine.verifyPeerCertificate(createSession(chain), formerAuthorities))
+                .hasMessageContaining("is not valid now");
+        assertThat(new TlsCredentials(identity, formerAuthorities).loadExpiryTime())
+                .isEqualTo(Instant.ofEpochSecond(1));
+    }
+
+    @Test
+    void refusesToRegisterARevokedReplicaCertificate(@TempDir Path directory) throws Exception {
+        List<ReplicaAddress> replicas =
+                List.of(new ReplicaAddress(1, ReplicaAddress.parseAddress("127.0.0.1:1"), null));
+        try (CredentialStore store =
+                new CredentialStore(ClusterInitializer.createCluster(directory, replicas, true, Map.of()))) {
+            store.revokeCredentials("replica-1", false);
+
+            assertThatThrownBy(() -> store.issueCredential(Principal.ofReplica(1), store.getSecretFile("replica-1")))
+                    .hasMessageContaining("revoked.conf");
+        }
     }
 
     @Test
@@ -79,19 +104,6 @@ class CertificateChecksTest {
         }
     }
 
-    @Test
-    void expiryTimeIsTheEarliestOfTheChain() throws Exception {
-        CertificateAuthority authority = CertificateAuthority.generate();
-        X509Certificate later = (X509Certificate) authority.identity().getCertificate();
-        X509Certificate earlier = (X509Certificate)
-                authority.issueIdentity("intermediate", List.of()).getCertificate();
-        PrivateKeyEntry identity =
-                new PrivateKeyEntry(authority.identity().getPrivateKey(), new Certificate[] {later, earlier});
-
-        assertThat(new TlsCredentials(identity, List.of(later)).loadExpiryTime())
-                .isEqualTo(earlier.getNotAfter().toInstant());
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"a.test.", "replica_a.test"})
     void refusesAHostNameThatTlsCannotVerify(String host, @TempDir Path directory) {
@@ -100,5 +112,27 @@ class CertificateChecksTest {
         assertThatThrownBy(() -> ClusterInitializer.createCluster(directory, replicas, true, Map.of()))
                 .hasMessageContaining(host);
         assertThat(directory).isEmptyDirectory();
+    }
+
+    private static X509Certificate issueExpiredCertificate(
+            X500Principal name, PrivateKeyEntry subject, PrivateKeyEntry issuer) throws Exception {
+        return new JcaX509CertificateConverter()
+                .getCertificate(new JcaX509v3CertificateBuilder(
+                                getCertificate(issuer).getSubjectX500Principal(),
+                                BigInteger.ONE,
+                                Date.from(Instant.EPOCH),
+                                Date.from(Instant.ofEpochSecond(1)),
+                                name,
+                                subject.getCertificate().getPublicKey())
+                        .build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuer.getPrivateKey())));
+    }
+
+    private static X509Certificate getCertificate(PrivateKeyEntry identity) {
+        return (X509Certificate) identity.getCertificate();
+    }
+
+    private SSLSession createSession(Certificate... chain) {
+        return (SSLSession) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {SSLSession.class}, (proxy, method, arguments) -> chain);
     }
 }
