@@ -132,6 +132,26 @@ class BackupScenarioTest {
                 .isTrue();
     }
 
+    /** The disk of a new learner, which serves before it has copied any cold file. */
+    @Test
+    void offlineBackupNeedsOnlyTheNewestCheckpoint() {
+        Scenario scenario = new Scenario(3);
+        cluster = scenario.cluster;
+        for (int count = 0; count < 3; count++) {
+            scenario.runEndOfDay(scenario.commitFills(30).get(0).id().tradeDate());
+            scenario.workload.getGenerator().advanceTradeDate();
+        }
+        Fill fill = scenario.createFill();
+        acknowledgedPositions.put(fill, scenario.submitCommand(fill).position());
+        long newestPosition = scenario.submitCommand(new Checkpoint()).position();
+        DataDirectory survivor = stopCluster();
+        survivor.listFiles(SealedFileNames.CHECKPOINTS).stream()
+                .filter(name -> SealedFileNames.parseNumber(name) < newestPosition)
+                .forEach(survivor::deleteFile);
+
+        assertRestores(takeOfflineBackup(survivor, true));
+    }
+
     @Test
     void offlineBackupOfALostLogDoesNotFallBackToAnOlderCheckpoint() {
         Scenario scenario = new Scenario(3);

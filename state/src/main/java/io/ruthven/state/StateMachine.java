@@ -112,6 +112,14 @@ public final class StateMachine {
         state.getLedger().setUnitChangeResults(results);
     }
 
+    /**
+     * Deletes history like the logged command, but also above the archived position, where the segments of open dates remain.
+     * Only for a state that starts a new cluster, under version 2 or later. A checkpoint must follow.
+     */
+    public void forceHistoryDeletion(long position) {
+        catalogs.deleteHistory(position);
+    }
+
     /** Sets the term and the leader's time for the commands that follow. */
     public void beginEntry(long term, long timestampMicros) {
         log.beginEntry(term, timestampMicros);

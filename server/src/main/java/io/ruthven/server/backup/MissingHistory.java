@@ -1,17 +1,20 @@
 package io.ruthven.server.backup;
 
 import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The cold files that a checkpoint lists and that cannot be read, as when other replicas have deleted them from the archive. */
 final class MissingHistory {
@@ -35,16 +38,34 @@ final class MissingHistory {
         }
     }
 
-    /** Returns the commands after which {@code state} needs none of the files. A deletion, which is a checkpoint, is the last. */
-    List<Command> createDeletions(StateMachine state) {
-        List<Command> commands = new ArrayList<>();
-        missingCheckpoints.stream()
-                .filter(position -> state.getCuts().findCut(position) != null)
-                .forEach(position -> commands.add(new ReleaseCut(position)));
-        if (!commands.isEmpty() || state.getOldestPosition() < minOldestPosition) {
-            commands.add(new DeleteHistory(Objects.requireNonNull(listedCheckpoints.ceiling(minOldestPosition))));
+    /** Returns whether {@code state} still retains one of the files. The log itself may have deleted them. */
+    boolean isRetainedBy(StateMachine state) {
+        return state.getOldestPosition() < minOldestPosition
+                || !listReleases(state).isEmpty();
+    }
+
+    /** Deletes the history that needs the files. Returns the commands that must apply before the next checkpoint. */
+    List<Command> deleteHistory(StateMachine state) {
+        if (state.getVersion() == 1) {
+            throw new RequestFailedException(
+                    ErrorCode.FAILED_PRECONDITION, "cannot omit history under state machine version 1");
         }
-        return commands;
+        // The replay of the log may have added checkpoints, and dropped listed ones.
+        CheckpointCatalog checkpoints = state.getCheckpoints();
+        state.forceHistoryDeletion(
+                Stream.concat(listedCheckpoints.stream(), checkpoints.getRecentCheckpoints().stream())
+                        .filter(position ->
+                                position >= minOldestPosition && checkpoints.getBaseCheckpoint(position) == position)
+                        .min(Comparator.naturalOrder())
+                        .orElseThrow());
+        return listReleases(state);
+    }
+
+    private List<Command> listReleases(StateMachine state) {
+        return missingCheckpoints.stream()
+                .filter(position -> state.getCuts().findCut(position) != null)
+                .<Command>map(ReleaseCut::new)
+                .toList();
     }
 
     private static boolean isCheckpoint(String name) {

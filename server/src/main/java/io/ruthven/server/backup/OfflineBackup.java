@@ -158,17 +158,21 @@ public final class OfflineBackup {
         checkpoint.copyFiles(target, source.archive, failures::add);
         MissingHistory missing = new MissingHistory(checkpoint.listFiles(), failures);
         return state -> {
-            // The log itself may have deleted the files.
-            List<Command> deletions = missing.createDeletions(state);
-            if (!deletions.isEmpty() && !source.omitsMissingHistory) {
+            if (!missing.isRetainedBy(state)) {
+                return List.of();
+            }
+            if (!source.omitsMissingHistory) {
                 throw new RequestFailedException(
                         ErrorCode.FAILED_PRECONDITION,
                         failures.get(0).getMessage()
                                 + ". It holds closed history: check --archive-directory, copy the file from an earlier backup,"
                                 + " or, if that history was deleted or is lost, pass --omit-missing-history");
             }
-            deletions.forEach(command -> progressListener.accept("omitting closed history: " + command));
-            return deletions;
+            List<Command> releases = missing.deleteHistory(state);
+            progressListener.accept(
+                    "omitting closed history and intraday cuts before position " + state.getOldestPosition());
+            releases.forEach(command -> progressListener.accept("omitting an end-of-day cut: " + command));
+            return releases;
         };
     }
 
@@ -252,20 +256,13 @@ public final class OfflineBackup {
 
         private void applyFinalCommands() {
             List<Command> commands = new ArrayList<>(deletionFactory.apply(state.stateMachine()));
-            if (commands.isEmpty()) {
-                commands.add(new Checkpoint());
-            }
+            commands.add(new Checkpoint());
             finalPosition = state.stateMachine().getPosition() + commands.size();
             applyEntry(new LogEntry(
                     lastIndex + 1,
                     applied.term(),
                     EntryType.COMMAND,
                     EntryPayload.encodeInternal(commands.toArray(Command[]::new))));
-            if (state.stateMachine().getCheckpoints().getBaseCheckpoint(finalPosition) != finalPosition) {
-                throw new RequestFailedException(
-                        ErrorCode.FAILED_PRECONDITION,
-                        "cannot omit history that no end of day has archived: " + commands);
-            }
         }
 
         @Override

@@ -3,8 +3,10 @@ package io.ruthven.server.store;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.sealed.Archive;
 import io.ruthven.storage.sealed.SealedFileInfo;
+import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.io.UncheckedIOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -49,7 +51,10 @@ final class ColdFiles {
     /** The files for which a reader waits. */
     private final NavigableSet<String> urgentNames = new ConcurrentSkipListSet<>();
 
-    private final NavigableSet<String> queuedNames = new ConcurrentSkipListSet<>();
+    /** Ordered by position, because a segment is of no use to a cut without the checkpoint before it. */
+    private final NavigableSet<String> queuedNames = new ConcurrentSkipListSet<>(
+            Comparator.comparingLong(SealedFileNames::parseNumber).thenComparing(Comparator.naturalOrder()));
+
     private final AtomicLong repairCount = new AtomicLong();
 
     // These belong to the executor's thread.
