@@ -24,6 +24,7 @@ final class ColumnScanner {
     private final Map<Integer, Boolean> trailingSeparatorsByFieldCount = new ConcurrentHashMap<>();
     private final Map<List<Integer>, Boolean> equalityByColumnPair = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> wordCountsByColumn = new ConcurrentHashMap<>();
+    private final Map<Function<List<String>, ?>, Set<Object>> keysByFunction = new ConcurrentHashMap<>();
     private volatile long truncatedLineNumber = -1;
 
     ColumnScanner(SourceFile file, Header header) {
@@ -74,6 +75,24 @@ final class ColumnScanner {
                 }
             }
             return false;
+        });
+    }
+
+    Set<Object> collectKeys(List<CsvField> fields, Function<List<String>, Optional<Object>> keyFunction) {
+        return keysByFunction.computeIfAbsent(keyFunction, unused -> {
+            Set<Object> keys = new HashSet<>();
+            try (RowReader scan = openRows()) {
+                while (scan.nextRow()) {
+                    if (!RowStructure.startsWithTotalLabel(scan.getRow())) {
+                        keyFunction
+                                .apply(fields.stream()
+                                        .map(field -> field.getRawText(scan.getRow()))
+                                        .toList())
+                                .ifPresent(keys::add);
+                    }
+                }
+            }
+            return keys;
         });
     }
 

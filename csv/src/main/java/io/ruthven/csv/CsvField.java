@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
@@ -39,6 +40,10 @@ public final class CsvField implements InputField {
     /** Treasuries are quoted in 32nds and their options in 64ths, with an optional digit for a further fraction. */
     private static final Pattern FRACTIONAL_PRICE =
             Pattern.compile("[-+(\u2212]?\\d{1,3}['\u2019-]([0-5]\\d|6[0-3])[\\d+]?[-)]?");
+
+    /** What databases, data frames and spreadsheets write instead of a value. */
+    private static final Set<String> MISSING_VALUE_MARKERS = Set.of(
+            "NULL null None NaN nan NA N/A n/a <NA> \\N #N/A #REF! #VALUE! #NAME? #DIV/0! #NUM! #NULL!".split(" "));
 
     private final CsvInput input;
     private final ColumnSelection.Source source;
@@ -160,12 +165,25 @@ public final class CsvField implements InputField {
                 : input.getScanner().hasValue(source.index(), predicate);
     }
 
+    /** Returns the unchecked text, which may be empty. */
+    public String getRawText() {
+        return getRawText(row);
+    }
+
+    String getRawText(RowBuffer fileRow) {
+        return isPresent() ? (source.constant() == null ? fileRow : row).getString(index) : "";
+    }
+
     @Override
     public String getIdText() {
         String text = getText();
         if (text.endsWith("\"") && (text.startsWith("\"") || text.startsWith("=\"")) && !hasExactIds()) {
             throw createError(
                     "the quotation marks would become part of this ID; remove the space or = before them, or pass --exact-ids if the ID is spelled that way");
+        }
+        if (MISSING_VALUE_MARKERS.contains(text) && !hasExactIds()) {
+            throw createError(
+                    "this marks a missing value, and rows that share it would count as one; supply the ID, or pass --exact-ids if the ID is spelled that way");
         }
         if (CsvOutput.isEscapedFormula(text) && !hasExactIds()) {
             throw createError(

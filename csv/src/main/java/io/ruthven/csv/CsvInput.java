@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -251,6 +252,11 @@ public final class CsvInput implements AutoCloseable {
 
     CsvOptions getOptions() {
         return options;
+    }
+
+    /** Returns the keys that {@code keyFunction} derives from the texts of {@code fields} in every row. It scans once per function instance. */
+    public Set<Object> collectKeys(List<CsvField> fields, Function<List<String>, Optional<Object>> keyFunction) {
+        return scanner.collectKeys(fields, keyFunction);
     }
 
     ColumnScanner getScanner() {

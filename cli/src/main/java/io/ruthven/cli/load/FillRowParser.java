@@ -12,13 +12,11 @@ import io.ruthven.csv.booking.UnknownNames;
 import io.ruthven.protocol.command.Command;
 import java.util.Optional;
 import java.util.function.IntSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Reads the rows of a file of fills, cancels and corrections. */
 final class FillRowParser implements RowParser {
     private static final int MAX_SEGMENT_COUNT = 16;
-    private static final Predicate<String> IS_AMENDMENT = Predicate.not("new"::equalsIgnoreCase);
 
     private final FillParser parser;
     private final Supplier<Command> placeholderFactory;
@@ -33,12 +31,8 @@ final class FillRowParser implements RowParser {
         if (!action.isPresent()) {
             input.requireColumns(FillParser.EXECUTION_COLUMNS);
         }
-        boolean hasAmendments = action.isPresent() && action.hasColumnValue(IS_AMENDMENT);
-        // An amendment may state the opposite sign of its original.
-        if (!hasAmendments) {
-            SideCheck.checkSaleSigns(input);
-        }
-        ColumnChecks.checkActions(input, action, hasAmendments);
+        SideCheck.checkSaleSigns(input);
+        ColumnChecks.checkActions(input);
         ExecutedAmountCheck.checkExecutedAmounts(input);
     }
 

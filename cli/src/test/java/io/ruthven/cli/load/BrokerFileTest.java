@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -86,6 +87,9 @@ class BrokerFileTest {
             fill_id,symbol,side,qty,price,Filled Amount / a,ACME,buy,4,0.5,2.00 | | 1 4 -2
             fill_id,symbol,qty,price,Note / a,ACME,1,1,checked / b,ACME,1,1, | | 1 2 -2
             fill_id,symbol,side,LastQty,LastPx,Avg Fill Price / a,ACME,buy,4,1,1.5 | | 1 4 -4
+            fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,5,1,new,,Cancelled / b,ACME,-7,1,new,,Filled / x,ACME,5,1,cancel,a,Cancelled | | 1 -7 7
+            fill_id,symbol,qty,price,action,original_fill_id,Status / x,ACME,-3,1,correct,a,Replaced / a,ACME,-5,1,new,,Corrected | | 1 -3 3
+            position,fill_id,symbol,quantity,price,quantity_change,cash_change,continuation / 7,a,ACME,4,1,4,-4,false | | 1 4 -4
             """)
     void booksWhatTheFileMeans(String lines, String options, String expectedRows) {
         loadFills(lines, options).assertExitStatus(0);
@@ -156,16 +160,36 @@ class BrokerFileTest {
             fill_id,symbol,side,qty,price / a,ACME,sell,-4,1 / b,ACME,sell,4,1 | | other sales
             fill_id,symbol,side,qty,price,Put/Call / a,ACME,buy,4,1,C | | underlying
             fill_id,symbol,qty,price / 1.23457E11,ACME,1,1 | | rounded this ID
+            fill_id,symbol,qty,price / NULL,ACME,1,1 / NULL,ACME,1,1 | | marks a missing value
             fill_id,symbol,qty,price / '-F7,ACME,1,1 | | --verbatim
             fill_id,symbol,Instrument,side,qty,price / a,ACME,Call,buy,1,1 | | underlying
             fill_id,symbol,qty,price,original_fill_id,exec_ref_id / a,ACME,-1,1,,b | | is read instead of this one
             fill_id,symbol,side,qty,price,action / a,ACME,sell,-4,1,new / b,ACME,sell,4,1, | | other sales
             fill_id,symbol,qty,price,action,Status / a,ACME,-1,1,new,Cancelled | | --ignore-column 'Status'
             fill_id,symbol,qty,price / ="0012",ACME,4,1 | | quotation marks would become part
+            fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,5,1,new,,Filled / b,ACME,-7,1,new,,Rejected / x,ACME,5,1,cancel,a,Cancelled | | --ignore-column 'Status'
+            fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,5,1,new,,Filled / b,ACME,-7,1,new,,Cancelled / x,ACME,5,1,cancel,a,Cancelled | | --ignore-column 'Status'
+            fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,-5,1,new,,Filled / x,ACME,-5,1,cancel,a,Cancel Rejected | | --ignore-column 'Status'
+            fill_id,symbol,side,qty,price,action,original_fill_id / a,ACME,sell,-4,1,new, / b,ACME,sell,4,1,new, / x,ACME,,,,cancel,c | | other sales
             """)
     void refusesWhatItCouldMisread(String lines, String options, String expectedMessage) {
         assertThat(loadFills(lines, options).assertExitStatus(2).err()).contains(expectedMessage);
         assertThat(readRows()).isEmpty();
+    }
+
+    @Test
+    void refusesANumberThatDiffersFromANameOrIdInLeadingZeros() {
+        loadLines("accounts", "account_id,name / 9000,000" + accountId).assertExitStatus(0);
+        for (String account : List.of("" + accountId, "0" + accountId)) {
+            String lines = "trade_date,source,fill_id,Account,symbol,qty,price / 2026-03-02,%d,a,%s,ACME,-4,1";
+            assertThat(loadLines("fills", lines.formatted(accountId, account))
+                            .assertExitStatus(2)
+                            .err())
+                    .contains("leading zeros");
+        }
+        assertThat(readRows()).isEmpty();
+        loadFills("fill_id,symbol,qty,price / a,ACME,-4,1", null).assertExitStatus(0);
+        assertThat(readRows()).isEqualTo("1 -4 4");
     }
 
     @Test

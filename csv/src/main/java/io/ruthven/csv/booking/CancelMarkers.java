@@ -23,6 +23,13 @@ final class CancelMarkers {
                                     .split(" ")))
             .collect(Collectors.toSet());
 
+    /** Includes the codes of ExecType, OrdStatus, ExecTransType and TradeReportTransType. */
+    private static final Set<String> AMENDED_STATUS_WORDS = Stream.concat(
+                    AMENDMENT_KEYWORDS.stream().filter(word -> !word.equals("rejected")),
+                    Stream.of("replace replaced modify modified update updated superseded inactive c x g h 1 2 4 5"
+                            .split(" ")))
+            .collect(Collectors.toSet());
+
     /** They negate a keyword, or precede "cancel" in a time in force: "Good Till Cancel", "Immediate or Cancel". */
     private static final Set<String> EXEMPTING_WORDS = Set.of("not", "non", "no", "till", "til", "until", "or");
 
@@ -77,7 +84,12 @@ final class CancelMarkers {
                 return true;
             }
         }
-        return keywords.contains(field.getKeyword()) || statusColumns.hasUnknownStatus(field);
+        return keywords.contains(field.getKeyword()) || statusColumns.hasUnknownStatus(field, Set.of());
+    }
+
+    /** Returns false for a status such as "Cancel Rejected", which says more than that a fill is amended. */
+    boolean isExplainedByAmendment(CsvField field) {
+        return !statusColumns.hasUnknownStatus(field, AMENDED_STATUS_WORDS);
     }
 
     private boolean isNegatedKeyword(List<String> words) {

@@ -107,11 +107,14 @@ public final class ColumnChecks {
         });
     }
 
-    /** Refuses a new fill that an ignored column marks as cancelled or corrected, unless it has an {@code action} and the file amends fills. */
-    public static void checkActions(CsvInput input, CsvField action, boolean hasAmendments) {
+    /** Refuses a row that an ignored column marks as unexecuted, or as amended although no amendment in the file explains that. */
+    public static void checkActions(CsvInput input) {
         CancelMarkers markers = CancelMarkers.ofFills(input);
+        AmendmentRows amendments = new AmendmentRows(input);
         input.addIgnoredFieldCheck(field -> {
-            if ((action.isEmpty() || !hasAmendments) && markers.isMarked(field)) {
+            if (markers.isMarked(field)
+                    && !(markers.isExplainedByAmendment(field)
+                            && (amendments.isAmendment() || amendments.isAmended()))) {
                 throw createRefusal(
                         field,
                         "cancels, corrections or unexecuted orders, which would be booked as new fills",

@@ -23,10 +23,10 @@ import java.util.function.IntSupplier;
 
 /** Parses a fill, a cancel or a correction from a CSV row or a JSON object. */
 public final class FillParser {
-    private static final CsvColumn SOURCE = CsvColumn.ofText("source");
-    private static final CsvColumn FILL_ID = CsvColumn.ofText("fill_id", "exec_id", "execution_id", "trade_id");
+    static final CsvColumn SOURCE = CsvColumn.ofText("source");
+    static final CsvColumn FILL_ID = CsvColumn.ofText("fill_id", "exec_id", "execution_id", "trade_id");
     private static final CsvColumn EXECUTION_TIME = CsvColumn.ofText("execution_time");
-    private static final CsvColumn ORIGINAL_FILL_ID =
+    static final CsvColumn ORIGINAL_FILL_ID =
             CsvColumn.ofText("original_fill_id", "exec_ref_id", "original_trade_id", "orig_trade_id");
 
     public static final CsvColumn ACTION = CsvColumn.ofText("action");

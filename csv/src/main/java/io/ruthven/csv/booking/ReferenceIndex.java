@@ -9,6 +9,9 @@ import io.ruthven.protocol.wire.ReferenceFilter;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,6 +36,7 @@ public final class ReferenceIndex {
             CsvColumn.ofText("instrument_id", "symbol", "ticker", "instrument", "trading_symbol");
 
     private static final Pattern DIGITS = Pattern.compile("\\d{1,10}");
+    private static final Pattern PADDED_NUMBER = Pattern.compile("0+\\d{1,10}");
     /** A symbol such as 5E2. Spreadsheets write an exponent with its sign. */
     private static final Pattern UNSIGNED_EXPONENT = Pattern.compile("\\d+[Ee]\\d+");
 
@@ -44,6 +48,7 @@ public final class ReferenceIndex {
         final int[] ids;
         final String[] currencies;
         final NameIndex names;
+        final Map<Long, Entry> paddedNamesByValue = new HashMap<>();
 
         Entries(String kind, Stream<Entry> entries) {
             values = entries.sorted(Comparator.comparingInt(Entry::id)).toArray(Entry[]::new);
@@ -56,6 +61,10 @@ public final class ReferenceIndex {
                 currencies[index] =
                         instrument == null ? "" : instrument.currency().intern();
                 names.addName(values[index].name(), ids[index]);
+                if (values[index].name().startsWith("0")
+                        && PADDED_NUMBER.matcher(values[index].name()).matches()) {
+                    paddedNamesByValue.put(Long.parseLong(values[index].name()), values[index]);
+                }
             }
         }
 
@@ -221,7 +230,11 @@ public final class ReferenceIndex {
             return findIdByName(field.getText());
         }
         if (field.getKeyKind() == KeyKind.ID_OR_NAME || !field.isNumber()) {
-            return findId(field.getText());
+            int id = findId(field.getText());
+            if (!isExactId && id != UNKNOWN && field.getKeyKind() == KeyKind.ID_OR_NAME) {
+                checkLeadingZeros(field, id);
+            }
+            return id;
         }
         if (field.isFormattedNumber()) {
             if (UNSIGNED_EXPONENT.matcher(field.getText()).matches()) {
@@ -239,6 +252,25 @@ public final class ReferenceIndex {
             return findId(field.getText());
         } catch (IllegalArgumentException e) {
             throw createAmbiguityError(field, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Refuses a number that is read as {@code id} but may be a name, from which a spreadsheet removes leading zeros. */
+    private void checkLeadingZeros(InputField field, int id) {
+        Map<Long, Entry> paddedNames = allEntries.get().paddedNamesByValue;
+        String text = field.getText();
+        if (paddedNames.isEmpty() || !DIGITS.matcher(text).matches() || findIdByName(text) != UNKNOWN) {
+            return;
+        }
+        Entry named = paddedNames.get((long) id);
+        if (named == null ? text.startsWith("0") : named.id() != id) {
+            throw createAmbiguityError(
+                    field,
+                    "the value is ambiguous: it is an ID, but " + kind + " names have leading zeros, as in '"
+                            + Objects.requireNonNullElse(
+                                            named,
+                                            paddedNames.values().iterator().next())
+                                    .name() + "'");
         }
     }
 

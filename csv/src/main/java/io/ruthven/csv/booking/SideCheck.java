@@ -7,8 +7,11 @@ import io.ruthven.csv.CsvException;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -39,6 +42,12 @@ public final class SideCheck {
             .negate();
     private static final Predicate<String> IS_NEGATIVE =
             Pattern.compile("(?<![eE])[-(\u2212].*[1-9]|[1-9].*-$").asPredicate();
+
+    private static final Function<List<String>, Optional<Object>> NEGATIVE_NEW_FILL = SideCheck::findNegativeNewFill;
+
+    /** Columns of {@code fills export}, whose quantities are signed. */
+    private static final Set<String> EXPORT_HEADERS = Set.of("quantity_change", "cash_change", "continuation");
+
     private static final Predicate<String> IS_NO_PURCHASE = Predicate.not(SideCheck::isPurchase);
     private static final Predicate<String> MENTIONS_SIDE = SideCheck::mentionsSide;
 
@@ -67,6 +76,9 @@ public final class SideCheck {
                 input,
                 Pattern.compile("contra(?!ct)|counterpart|aggressor|taker|maker")
                         .asPredicate());
+        if (input.getColumnNames().containsAll(EXPORT_HEADERS)) {
+            acceptedIndexes.set(0, input.getColumnNames().size());
+        }
         canReadSide = input.isRequested(SignedQuantity.SIDE);
         side = input.findRequestedField(SignedQuantity.SIDE).orElse(null);
     }
@@ -88,11 +100,19 @@ public final class SideCheck {
         if (side.getIndex() < 0 || quantity.getIndex() < 0) {
             return;
         }
+        CsvField action = input.getField(FillParser.ACTION);
+        List<CsvField> scannedFields = List.of(action, quantity);
         input.addRowCheck(() -> {
-            if (side.isEmpty() || quantity.isEmpty() || side.getChoice(SignedQuantity.SIGNS) > 0) {
+            // An amendment may state the opposite sign of its original.
+            if (side.isEmpty()
+                    || quantity.isEmpty()
+                    || AmendmentRows.isAmendment(action.getRawText())
+                    || side.getChoice(SignedQuantity.SIGNS) > 0) {
                 return;
             }
-            if (quantity.hasColumnValue(IS_NEGATIVE) && quantity.getDecimal().signum() > 0) {
+            if (quantity.hasColumnValue(IS_NEGATIVE)
+                    && quantity.getDecimal().signum() > 0
+                    && !input.collectKeys(scannedFields, NEGATIVE_NEW_FILL).isEmpty()) {
                 throw quantity.createError(
                         "this sale has no minus sign, but other sales or rows have one; write all sales alike, and a cancel with an action");
             }
@@ -189,6 +209,13 @@ public final class SideCheck {
                         || (isPurchase(field.getKeyword()) && field.computeShare(MENTIONS_SIDE) > MAJORITY);
             default -> false;
         };
+    }
+
+    /** {@code texts} holds an action and a quantity. */
+    private static Optional<Object> findNegativeNewFill(List<String> texts) {
+        return !AmendmentRows.isAmendment(texts.get(0)) && IS_NEGATIVE.test(texts.get(1))
+                ? Optional.of(true)
+                : Optional.empty();
     }
 
     private static boolean mayBeSale(String keyword) {

@@ -50,13 +50,18 @@ final class StatusColumns {
     }
 
     /** Requires a {@code field} that is not empty. */
-    boolean hasUnknownStatus(CsvField field) {
+    boolean hasUnknownStatus(CsvField field, Set<String> additionalValues) {
         Set<String> values = effectiveValuesByColumn.get(field.getIndex());
         if (values.isEmpty()) {
             return false;
         }
         List<String> words = field.getWords();
-        return !values.containsAll(words.isEmpty() ? List.of(field.getText()) : words);
+        for (String word : words.isEmpty() ? List.of(field.getText()) : words) {
+            if (!values.contains(word) && !additionalValues.contains(word)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static Set<String> splitWords(String words) {

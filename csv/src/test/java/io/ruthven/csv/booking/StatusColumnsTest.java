@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,7 +31,7 @@ class StatusColumnsTest {
         try (CsvInput input = CsvInput.open(file, CsvOptions.DEFAULT, List.of(Columns.QUANTITY))) {
             input.getField(Columns.QUANTITY);
             StatusColumns columns = new StatusColumns(input);
-            input.addIgnoredFieldCheck(field -> results.add(columns.hasUnknownStatus(field)));
+            input.addIgnoredFieldCheck(field -> results.add(columns.hasUnknownStatus(field, Set.of())));
             input.nextRow();
         }
         assertThat(results).containsExactly(isRefused);

@@ -1,0 +1,55 @@
+package io.ruthven.csv.booking;
+
+import io.ruthven.csv.CsvField;
+import io.ruthven.csv.CsvInput;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Relates the current row of a file of fills to that file's cancels and corrections. */
+final class AmendmentRows {
+    private static final Function<List<String>, Optional<Object>> ORIGINAL_IDENTITY =
+            AmendmentRows::findOriginalIdentity;
+
+    private final CsvInput input;
+    private final CsvField action;
+    private final List<CsvField> identityFields;
+    private final List<CsvField> originalFields;
+
+    AmendmentRows(CsvInput input) {
+        this.input = input;
+        action = input.getField(FillParser.ACTION);
+        identityFields = Stream.of(FillParser.SOURCE, Columns.TRADE_DATE, FillParser.FILL_ID)
+                .map(input::getField)
+                .toList();
+        originalFields = Stream.of(
+                        FillParser.SOURCE, Columns.TRADE_DATE, FillParser.ORIGINAL_FILL_ID, Columns.ORIGINAL_TRADE_DATE)
+                .map(input::getField)
+                .toList();
+    }
+
+    static boolean isAmendment(String action) {
+        return !action.isEmpty() && !action.equalsIgnoreCase("new");
+    }
+
+    boolean isAmendment() {
+        return isAmendment(action.getRawText());
+    }
+
+    /** Returns whether an amendment in the file names the row as its original. */
+    boolean isAmended() {
+        return !action.isEmpty()
+                && input.collectKeys(originalFields, ORIGINAL_IDENTITY)
+                        .contains(identityFields.stream()
+                                .map(CsvField::getRawText)
+                                .toList());
+    }
+
+    /** {@code texts} holds a source, a trade date, an original fill ID and an original trade date. */
+    private static Optional<Object> findOriginalIdentity(List<String> texts) {
+        return texts.get(2).isEmpty()
+                ? Optional.empty()
+                : Optional.of(List.of(texts.get(0), texts.get(texts.get(3).isEmpty() ? 1 : 3), texts.get(2)));
+    }
+}
