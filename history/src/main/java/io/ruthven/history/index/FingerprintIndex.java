@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The owner's view of the index: an active memtable, frozen memtables that await their merge, and the packed table. */
 public final class FingerprintIndex {
-    private static final int MAX_FROZEN_MEMTABLES = 4;
+    /** The limit of the entries that the packed table lacks, in full memtables. */
+    private static final double MAX_UNMERGED_MEMTABLES = 3.5;
+
+    /** Only checkpoints, which freeze a memtable before it is full, can reach this limit. */
+    private static final int MAX_FROZEN_MEMTABLES = 8;
+
     private static final int MAX_SPARE_MEMTABLES = 3;
 
     private final int memtableSlotCount;
@@ -29,6 +34,10 @@ public final class FingerprintIndex {
     private volatile IndexView view;
     private @Nullable KeyFilter previousKeyFilter;
     private boolean merging;
+
+    /** The entries that the current merge has freed capacity for, in proportion to the fingerprints that it has passed. */
+    private long mergedEntryCount;
+
     private boolean spareRequested;
     private volatile boolean mergeUrgent;
     private volatile int firstOpenDate = Integer.MIN_VALUE;
@@ -137,8 +146,15 @@ public final class FingerprintIndex {
         return firstOpenDate;
     }
 
+    /**
+     * Returns whether the owner must wait for the worker. Each merge step frees capacity, so a wait does not last for a
+     * whole merge, whose duration grows with the table.
+     */
     public boolean isBacklogged() {
-        return frozen.getMemtableCount() > MAX_FROZEN_MEMTABLES;
+        long unmergedCount = frozen.getMemtableEntryCount() + active.getEntryCount() - mergedEntryCount;
+        return merging
+                && (unmergedCount > MAX_UNMERGED_MEMTABLES * active.getCapacity()
+                        || frozen.getMemtableCount() > MAX_FROZEN_MEMTABLES);
     }
 
     /** Returns true while entries arrive about as fast as the worker merges them. Thread-safe. */
@@ -171,6 +187,7 @@ public final class FingerprintIndex {
         int closureDate = firstOpenDate;
         mergedFirstOpenDate = closureDate;
         List<Memtable> inputs = frozen.getMemtables();
+        recordMergeProgress(inputs, 0);
         worker.execute(() -> {
             merger.beginMerge(closureDate);
             runMergeStep(inputs);
@@ -181,19 +198,28 @@ public final class FingerprintIndex {
     private void runMergeStep(List<Memtable> inputs) {
         PackedTable updated = merger.runStep();
         boolean done = merger.isDone();
+        double progress = merger.getProgress();
         owner.execute(() -> {
             publishView(frozen.withTable(updated));
             if (done) {
                 finishMerge(inputs);
             } else {
+                recordMergeProgress(inputs, progress);
                 worker.execute(() -> runMergeStep(inputs));
             }
         });
     }
 
+    /** A merge that only closes dates takes as long as any other, so each holds back at least one memtable's capacity. */
+    private void recordMergeProgress(List<Memtable> inputs, double progress) {
+        long inputCount = inputs.stream().mapToLong(Memtable::getEntryCount).sum();
+        mergedEntryCount = inputCount - (long) (Math.max(inputCount, active.getCapacity()) * (1 - progress));
+    }
+
     private void finishMerge(List<Memtable> inputs) {
         publishView(frozen.withoutOldestMemtables(inputs.size()));
         merging = false;
+        mergedEntryCount = 0;
         mergeUrgent = frozen.getMemtableCount() > 0;
         worker.execute(() -> {
             merger.recycleRetiredChunks();

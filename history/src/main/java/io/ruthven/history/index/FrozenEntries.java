@@ -7,10 +7,13 @@ import java.util.List;
 final class FrozenEntries {
     private final Memtable[] memtables;
     private final PackedTable table;
+    private final long memtableEntryCount;
 
     FrozenEntries(Memtable[] memtables, PackedTable table) {
         this.memtables = memtables;
         this.table = table;
+        this.memtableEntryCount =
+                Arrays.stream(memtables).mapToLong(Memtable::getEntryCount).sum();
     }
 
     FrozenEntries withTable(PackedTable updated) {
@@ -37,6 +40,10 @@ final class FrozenEntries {
 
     Memtable getNewestMemtable() {
         return memtables[memtables.length - 1];
+    }
+
+    long getMemtableEntryCount() {
+        return memtableEntryCount;
     }
 
     int getMemtableCount() {

@@ -100,6 +100,10 @@ final class Memtable {
         return sum;
     }
 
+    int getCapacity() {
+        return capacity;
+    }
+
     int getEntryCount() {
         return entryCount;
     }

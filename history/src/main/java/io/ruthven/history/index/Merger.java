@@ -68,6 +68,14 @@ final class Merger {
         return builder == null;
     }
 
+    /** Returns the fraction of the fingerprints that the merge has passed. Follows {@link #runStep}. */
+    double getProgress() {
+        return isDone()
+                ? 1
+                : Math.scalb(
+                        (double) newChunks.get(newChunks.size() - 1).getLastFingerprint(), -Layout.FINGERPRINT_BITS);
+    }
+
     /** Builds one chunk and returns the table with it. The previous step's table must have replaced older ones. */
     PackedTable runStep() {
         recycleRetiredChunks();

@@ -81,6 +81,42 @@ class FingerprintIndexTest {
         }
     }
 
+    /**
+     * The owner inserts whenever it may. The table converts its pointers, doubles its buckets and drops a date, each in a
+     * merge of many steps.
+     */
+    @Test
+    void ownerWaitsForOnlyAFewStepsOfALongMerge() {
+        IndexFixture fixture = new IndexFixture(new IndexSettings(1 << 13, 4096, 50_000));
+        FingerprintIndex index = fixture.index;
+        long[] hashes = new SplittableRandom(4).longs(200_000).toArray();
+        int maxTaskCount = 0;
+        int maxUnmergedCount = 0;
+        for (int i = 0; i < hashes.length; i++) {
+            index.insert(hashes[i], i / 80, i < 20_000 ? 1 : 2);
+            if (i % 8000 == 0) {
+                index.freezeMemtable();
+            }
+            if (i == 160_000) {
+                fixture.scheduler.runUntilIdle();
+                index.closeDatesBefore(2);
+            }
+            int taskCount = 0;
+            for (; index.isBacklogged() && taskCount < 10_000; taskCount++) {
+                fixture.scheduler.runTasks(1);
+            }
+            maxTaskCount = Math.max(maxTaskCount, taskCount);
+            maxUnmergedCount =
+                    Math.max(maxUnmergedCount, index.getView().frozen().getMemtableCount());
+        }
+
+        assertThat(maxTaskCount).as("tasks of the longest wait").isBetween(1, 16);
+        assertThat(maxUnmergedCount).as("frozen memtables").isLessThanOrEqualTo(9);
+        for (int i = 20_000; i < hashes.length; i += 97) {
+            assertThat(fixture.findBlocks(hashes[i])).containsOnly(i / 80);
+        }
+    }
+
     @Test
     void findsFewEntriesThatSpanManyBlocks() {
         IndexFixture fixture = new IndexFixture(new IndexSettings(1 << 18, 1 << 16, Long.MAX_VALUE));
