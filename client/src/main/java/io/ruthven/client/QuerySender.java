@@ -182,7 +182,11 @@ final class QuerySender {
                 // Doubling lets a query that is slow on every replica finish.
                 pending.attemptTimeoutNs *= 2;
                 attempt.session.recordQueryTimeout();
-                abandonAttempt(attempt);
+                leaveSession(attempt.session);
+                // A replica completes an abandoned scan, so a second request to it would only double its work.
+                if (!isScan(pending.query) || selectSession() != attempt.session) {
+                    pending.attempt = null;
+                }
             }
         }
         completeOrderedAttempts();
@@ -363,6 +367,10 @@ final class QuerySender {
         return new Failure(
                 ErrorCode.UNAVAILABLE,
                 "no replica answered within " + timeoutNs / 1_000_000 + " ms" + (cause.isEmpty() ? "" : ": " + cause));
+    }
+
+    private static boolean isScan(Query query) {
+        return query instanceof Query.Changes || query instanceof Query.History || query instanceof Query.PositionAt;
     }
 
     private static boolean isPositionRead(Query query) {

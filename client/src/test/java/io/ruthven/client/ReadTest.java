@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class ReadTest {
@@ -236,9 +235,7 @@ class ReadTest {
         assertThat(read).isCompletedWithValue(new Versioned<>(4, List.of()));
     }
 
-    /** The abandoned scan still runs, so streams whose pages queue on one replica repeat each other's work. */
     @Test
-    @Tag("known-issue")
     void slowPageOfAStreamIsNotRequestedTwiceFromTheOnlyReplica() {
         RuthvenClient pinned = cluster.connectClient(ClientSettings.DEFAULT.withReplica(2));
         assertThat(pinned.query(new ChangeCursor(ChangeSubscription.after(0)).createQuery()))
@@ -246,10 +243,6 @@ class ReadTest {
         cluster.takeCall();
         cluster.advanceMs(300);
 
-        assertThatThrownBy(() -> assertThat(cluster.getReplica(2).hasCall())
-                        .as("second request")
-                        .isFalse())
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("second request");
+        assertThat(cluster.getReplica(2).hasCall()).as("second request").isFalse();
     }
 }

@@ -232,6 +232,16 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
                 .splitIntoRanges(environment.settings().getBlocksPerCursor());
     }
 
+    @Override
+    public long getClosedPosition() {
+        return segments.getClosedPosition();
+    }
+
+    @Override
+    public boolean isCached(long position) {
+        return position >= log.getFirstCachedPosition();
+    }
+
     /** Stops reading the sealed segment that ends at {@code endPosition}, so that the host may delete its files. */
     public void releaseSegment(long endPosition) {
         segments.removeSegment(endPosition);

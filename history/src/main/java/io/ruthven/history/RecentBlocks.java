@@ -36,6 +36,10 @@ final class RecentBlocks {
         window = new Window(firstBlock, buffers);
     }
 
+    long getFirstBlock() {
+        return window.firstBlock();
+    }
+
     boolean containsBlock(long block) {
         return block >= window.firstBlock();
     }

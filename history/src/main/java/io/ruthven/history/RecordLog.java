@@ -135,6 +135,12 @@ final class RecordLog {
         return recentBlocks.containsBlock(block);
     }
 
+    /** Returns the position of the first cached record, or {@code Long.MAX_VALUE} if there is none. */
+    long getFirstCachedPosition() {
+        long block = recentBlocks.getFirstBlock();
+        return block < getEndBlock() ? BlockParser.getFirstPosition(recentBlocks.getBuffer(block), 0) : Long.MAX_VALUE;
+    }
+
     /** Returns how many blocks from the uncached {@code firstBlock} on, up to the limit, one file holds. Thread-safe. */
     int countWrittenBlocks(long firstBlock, int maxBlockCount) {
         long writtenEnd = writtenEndBlock;

@@ -58,6 +58,10 @@ final class SegmentFiles {
         stored = storedSegments;
     }
 
+    long getClosedPosition() {
+        return stored.getClosedPosition();
+    }
+
     void setColdSegments(Set<Long> endPositions) {
         coldEndPositions = endPositions;
     }

@@ -8,4 +8,9 @@ import java.util.Optional;
 public interface StoredSegments {
     /** Returns the first that ends at or above {@code position}. May block, and throw a {@code CorruptFileException}. */
     Optional<StoredFile> findSegment(long position);
+
+    /** Implements {@link io.ruthven.state.history.FillHistory#getClosedPosition}. Does no I/O. */
+    default long getClosedPosition() {
+        return 0;
+    }
 }

@@ -168,6 +168,17 @@ class DiskFillHistoryTest {
         assertThat(fixture.history.isBacklogged()).isFalse();
     }
 
+    @Test
+    void reportsOnlyTheNewestPositionsAsCached() {
+        assertThat(fixture.history.isCached(1)).isFalse();
+        for (int position = 1; position <= 2000; position++) {
+            append(fixture.history, position, 1, "key-" + position, "value");
+            fixture.scheduler.runUntilIdle();
+            assertThat(fixture.history.isCached(position)).isTrue();
+        }
+        assertThat(fixture.history.isCached(1)).isFalse();
+    }
+
     private static void writeSegment(HistoryFixture target, int firstPosition, int lastPosition, String keyPrefix) {
         for (int position = firstPosition; position <= lastPosition; position++) {
             append(target.history, position, 1, keyPrefix + position, "value");

@@ -20,6 +20,7 @@ public final class TimeSearch {
     private final FillHistory history;
     private final List<TimeReset> resets;
     private final long oldestPosition;
+    private final long closedPosition;
     private final long appliedPosition;
     private final long logTimeMicros;
 
@@ -28,8 +29,23 @@ public final class TimeSearch {
         this.history = history;
         resets = state.getTimeResets();
         oldestPosition = state.getOldestPosition();
+        closedPosition = history.getClosedPosition();
         appliedPosition = state.getPosition();
         logTimeMicros = state.getTimestampMicros();
+    }
+
+    /** Returns whether {@link #findPosition} may read closed history. This method reads none. */
+    public boolean needsClosedHistory(long timeMicros) {
+        if (closedPosition <= oldestPosition) {
+            return false;
+        }
+        // Each range between two resets is searched from its end.
+        long firstRangeEnd = resets.stream()
+                .mapToLong(reset -> reset.position() - 1)
+                .filter(position -> position > oldestPosition)
+                .findFirst()
+                .orElse(appliedPosition);
+        return readTime(closedPosition + 1, firstRangeEnd) > timeMicros;
     }
 
     /** Throws {@link RequestFailedException} unless the result is final and unambiguous. */
@@ -66,12 +82,16 @@ public final class TimeSearch {
         return position;
     }
 
-    /** Returns {@code firstPosition - 1} if the whole range is later. Steps double from its end, so recent times read only hot files. */
+    /**
+     * Returns {@code firstPosition - 1} if the whole range is later. Steps double from its end, and enter
+     * the closed history only if the position after it is later.
+     */
     private long searchRange(long firstPosition, long lastPosition, long timeMicros) {
         long low = firstPosition - 1;
         long high = lastPosition;
         for (long step = 1; low < high; step = Math.min(2 * step, lastPosition)) {
-            long probe = Math.max((low + high + 1) >>> 1, high - step);
+            long minProbe = high > closedPosition ? Math.max(closedPosition + 1, high - step) : high - step;
+            long probe = Math.max((low + high + 1) >>> 1, minProbe);
             if (readTime(probe, lastPosition) <= timeMicros) {
                 low = probe;
             } else {

@@ -8,28 +8,42 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.Platform;
+import io.ruthven.server.cut.TimeSearch;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.history.FillHistory;
-import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryDeletedException;
-import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.storage.file.CorruptFileException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
-/** Answers {@link Query.Fill}, {@link Query.History} and {@link Query.Changes} with one page each. */
+/**
+ * Answers {@link Query.Fill}, {@link Query.History} and {@link Query.Changes} with one page each, and
+ * {@link Query.PositionAt}. The cache, the disk and the closed history, which may be in the archive, have their
+ * own threads, so no page waits for a slower medium.
+ */
 public final class HistoryService {
     private static final int SCAN_THREAD_COUNT = 2;
-    private static final int MAX_PENDING_SCANS = 32;
+    private static final int MAX_PENDING_SEARCHES = 8;
 
     private final Executor sequencer;
-    private final Executor scanners;
-    private final Semaphore scanPermits = new Semaphore(MAX_PENDING_SCANS);
+    private final Executor diskThreads;
+    private final Executor closedHistoryThreads;
+    private final ScanQueue cachedScans;
+    private final ScanQueue diskScans;
+    private final ScanQueue closedScans;
+    private final Semaphore diskSearchPermits = new Semaphore(MAX_PENDING_SEARCHES);
+    private final Semaphore closedSearchPermits = new Semaphore(MAX_PENDING_SEARCHES);
 
     public HistoryService(Platform platform, Executor sequencer) {
         this.sequencer = sequencer;
-        scanners = platform.startWorkerPool("history-scan", SCAN_THREAD_COUNT);
+        diskThreads = platform.startWorkerPool("history-disk", SCAN_THREAD_COUNT);
+        closedHistoryThreads = platform.startWorkerPool("history-closed", SCAN_THREAD_COUNT);
+        cachedScans = new ScanQueue(platform.startWorkerPool("history-scan", SCAN_THREAD_COUNT));
+        diskScans = new ScanQueue(diskThreads);
+        closedScans = new ScanQueue(closedHistoryThreads);
     }
 
     /** Runs on the sequencer. */
@@ -37,13 +51,17 @@ public final class HistoryService {
         if (query instanceof Query.Changes changes) {
             return scanChanges(changes, state, history);
         }
+        if (query instanceof Query.PositionAt time) {
+            return findPosition(time.timeMicros(), new TimeSearch(state, history));
+        }
         return query instanceof Query.History range
-                ? startScan(range, createRecordEncoder(range.protocolVersion(), state), state, history)
+                ? startScan(range, createEncoderFactory(range.protocolVersion(), state), false, state, history)
                 : findFill((Query.Fill) query, state, history);
     }
 
-    private static PageEncoder createRecordEncoder(int protocolVersion, StateMachine state) {
-        return new PageEncoder.Records(protocolVersion, state.getReferenceData().getPrincipals());
+    private static Supplier<PageEncoder> createEncoderFactory(int protocolVersion, StateMachine state) {
+        List<String> principals = state.getReferenceData().getPrincipals();
+        return () -> new PageEncoder.Records(protocolVersion, principals);
     }
 
     private static CompletableFuture<byte[]> findFill(Query.Fill query, StateMachine state, FillHistory history) {
@@ -56,12 +74,44 @@ public final class HistoryService {
                 .thenApply(record -> {
                     PageBuilder page = new PageBuilder(
                             HistoryFilter.ofRows(0, 0, false),
-                            createRecordEncoder(query.protocolVersion(), state),
+                            createEncoderFactory(query.protocolVersion(), state).get(),
                             0,
                             false);
                     record.ifPresent(page::offerRecord);
                     return page.finishPage(appliedPosition + 1);
                 });
+    }
+
+    private CompletableFuture<byte[]> findPosition(long timeMicros, TimeSearch search) {
+        Supplier<CompletableFuture<byte[]>> answer = () -> CompletableFuture.completedFuture(
+                new ByteWriter().writeVarLong(search.findPosition(timeMicros)).toByteArray());
+        return startSearch(
+                () -> search.needsClosedHistory(timeMicros)
+                        ? startSearch(answer, closedHistoryThreads, closedSearchPermits)
+                        : answer.get(),
+                diskThreads,
+                diskSearchPermits);
+    }
+
+    /** Holds a permit until {@code search} returns. If history is deleted meanwhile, the client asks again. */
+    private static CompletableFuture<byte[]> startSearch(
+            Supplier<CompletableFuture<byte[]>> search, Executor threads, Semaphore permits) {
+        if (!permits.tryAcquire()) {
+            return failRequest(
+                    ErrorCode.OVERLOADED, "the limit of " + MAX_PENDING_SEARCHES + " searches by time is reached");
+        }
+        return CompletableFuture.allOf()
+                .thenComposeAsync(
+                        unused -> {
+                            try {
+                                return search.get();
+                            } catch (CorruptFileException | HistoryDeletedException e) {
+                                return failRequest(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()));
+                            } finally {
+                                permits.release();
+                            }
+                        },
+                        threads);
     }
 
     private CompletableFuture<byte[]> scanChanges(Query.Changes query, StateMachine state, FillHistory history) {
@@ -76,13 +126,18 @@ public final class HistoryService {
         Query.History range = new Query.History(query.fromPosition(), lastPosition, query.filter());
         return startScan(
                 range.resumeAt(query.fromPosition(), query.fromRecordIndex()),
-                PageEncoder.Changes.of(query.filter()),
+                () -> PageEncoder.Changes.of(query.filter()),
+                true,
                 state,
                 history);
     }
 
     private CompletableFuture<byte[]> startScan(
-            Query.History query, PageEncoder encoder, StateMachine state, FillHistory history) {
+            Query.History query,
+            Supplier<PageEncoder> encoderFactory,
+            boolean isStream,
+            StateMachine state,
+            FillHistory history) {
         long appliedPosition = state.getPosition();
         if (query.fromPosition() < 1
                 || query.fromPosition() > query.toPosition()
@@ -92,47 +147,33 @@ public final class HistoryService {
                     "positions " + query.fromPosition() + " to " + query.toPosition() + " are not a range within 1 to "
                             + appliedPosition);
         }
-        if (!scanPermits.tryAcquire()) {
-            return failRequest(ErrorCode.OVERLOADED, "the limit of " + MAX_PENDING_SCANS + " history scans is reached");
-        }
         // Under version 1 the next page may come from a replica that cannot resume within a position.
         boolean splitsPositions = query.protocolVersion() >= 2 && state.getVersion() >= 2;
-        PageBuilder page = new PageBuilder(query.filter(), encoder, query.fromRecordIndex(), splitsPositions);
-        // A stream must read faster than the log grows, or it never returns to the cache.
-        boolean isPaced = !(encoder instanceof PageEncoder.Changes);
-        return CompletableFuture.completedFuture(page)
-                .thenComposeAsync(
-                        builder -> scanPage(query, builder, state, history, appliedPosition, isPaced), scanners)
-                .whenComplete((answer, failure) -> scanPermits.release());
+        PageRequest request = new PageRequest(
+                history,
+                query.fromPosition(),
+                query.toPosition(),
+                appliedPosition,
+                isStream,
+                () -> new PageBuilder(query.filter(), encoderFactory.get(), query.fromRecordIndex(), splitsPositions),
+                new CompletableFuture<>());
+        selectQueue(history, query.fromPosition()).addRequest(request);
+        return request.page().thenCompose(page -> {
+            HistoryDeletedException deletion = page.deletion();
+            return deletion == null
+                    ? CompletableFuture.completedFuture(page.bytes())
+                    : CompletableFuture.runAsync(
+                                    () -> requireUnarchivedDates(query.filter(), state, deletion), sequencer)
+                            .thenApply(unused -> page.bytes());
+        });
     }
 
-    /** Ends the page at the end of a deleted range, if it meets one. */
-    private CompletableFuture<byte[]> scanPage(
-            Query.History query,
-            PageBuilder page,
-            StateMachine state,
-            FillHistory history,
-            long appliedPosition,
-            boolean isPaced) {
-        try {
-            for (HistoryCursor cursor : isPaced
-                    ? List.of(history.openCursor(query.fromPosition(), query.toPosition()))
-                    : history.openParallelCursors(query.fromPosition(), query.toPosition())) {
-                for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-                    if (page.endsBefore(record.getPosition())) {
-                        return CompletableFuture.completedFuture(page.finishPage(record.getPosition()));
-                    }
-                    page.offerRecord(record);
-                    if (page.areDatesClosed()) {
-                        return CompletableFuture.completedFuture(page.finishPage(appliedPosition + 1));
-                    }
-                }
-            }
-        } catch (HistoryDeletedException e) {
-            return CompletableFuture.runAsync(() -> requireUnarchivedDates(query.filter(), state, e), sequencer)
-                    .thenApplyAsync(unused -> page.finishPage(e.getNextRetainedPosition()), scanners);
+    /** Later positions are never on a slower medium. */
+    private ScanQueue selectQueue(FillHistory history, long position) {
+        if (position <= history.getClosedPosition()) {
+            return closedScans;
         }
-        return CompletableFuture.completedFuture(page.finishPage(query.toPosition() + 1));
+        return history.isCached(position) ? cachedScans : diskScans;
     }
 
     /**

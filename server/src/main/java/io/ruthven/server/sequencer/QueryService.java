@@ -18,7 +18,6 @@ import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.UnlistedAction;
 import io.ruthven.protocol.wire.Watermark;
-import io.ruthven.server.cut.TimeSearch;
 import io.ruthven.server.history.HistoryService;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ActionCatalog;
@@ -133,13 +132,6 @@ final class QueryService {
             captureTable(table).accept(channel);
         } else if (query instanceof Query.Rows rows) {
             startScan(channel, () -> RowScanner.captureRows(rows, applier.getState()));
-        } else if (query instanceof Query.PositionAt time) {
-            TimeSearch search = new TimeSearch(applier.getState(), applier.getHistory());
-            startScan(
-                    channel,
-                    () -> CompletableFuture.completedFuture(() -> new ByteWriter()
-                            .writeVarLong(search.findPosition(time.timeMicros()))
-                            .toByteArray()));
         } else if (query instanceof Query.Cuts page) {
             CutCatalog cuts = applier.getState().getCuts();
             long oldestPosition = applier.getState().getOldestPosition();

@@ -96,6 +96,11 @@ final class ColdFileSet implements ColdFileLookup, StoredSegments {
         return StoredFile.findCeiling(fileList, Kind.SEGMENT, position);
     }
 
+    @Override
+    public long getClosedPosition() {
+        return openBasePosition;
+    }
+
     /** Returns whether a logged command has deleted the file, so that no later checkpoint needs it either. */
     boolean isDeleted(String name) {
         return SealedFileNames.parseNumber(name) <= header.getDeletionPosition()

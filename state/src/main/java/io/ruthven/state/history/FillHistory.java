@@ -92,6 +92,16 @@ public interface FillHistory extends KeyFilter {
         return List.of(openCursor(firstPosition, lastPosition));
     }
 
+    /** Returns the position up to which the records and checkpoints may be only in the archive. Thread-safe. */
+    default long getClosedPosition() {
+        return 0;
+    }
+
+    /** Returns whether the records from {@code position} on are in memory. */
+    default boolean isCached(long position) {
+        return true;
+    }
+
     /** Checks the arguments of {@link #append}, for implementations. */
     static void validateRecord(long position, long minNextPosition, int keyLength, int valueLength) {
         if (position < minNextPosition || keyLength > MAX_KEY_BYTES || keyLength + valueLength > MAX_RECORD_BYTES) {
