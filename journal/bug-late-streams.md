@@ -1,15 +1,21 @@
 # Change streams that started behind stayed behind
 
-A model tester of stalls showed it (`stalls/late-streams-stay-behind`).
+A model tester of stalls showed it (`stalls/late-streams-stay-behind`): 40 streams on a learner, 8 million positions behind at 250,000 fills/s.
 
-**One cause.** Each disk read of a stream was followed by the pause of the history writer's pacer, on one of two shared scan threads.
+**First attempt.** Each disk read of a stream was followed by the pause of the history writer's pacer. Without those pauses the lag
+still grew, to 13.6 and 14.1 million positions in 30 s.
 
-**Partial fix.** A page of changes uses the unpaced cursors of a rebuild, over at most 131,072 positions. Exports stay paced.
-Test: `HistoryServiceTest`, which checks the kind of cursor, because a rate is no subject for a test.
+**Cause.** In 27 of 40 thread dumps of the two scan threads they waited for a direct read, and together they used only 0.56 cores. Each stream read
+the same blocks for itself, so keeping up took 40 times the log's rate, about 500 MB/s. A page also waited longer than the client's first timeout
+of 250 ms, after which the client sent it again to the same replica, which then scanned it twice or more.
 
-**Cost.** A log sync may queue behind two reads of 128 KiB while streams catch up; not measured.
+**Fix.** One scan answers up to 16 waiting streams that start within its range, and leaves them at the same position. Every second scan
+serves the lowest stream, so distant streams merge too. The client repeats a scan only on another replica. Streams within the cache have their own threads.
 
-**Still open.** The case still fails: with 40 streams the lag grew from 8.0 to 13.6 million positions in 30 s, on a machine with a load
-average above 100, while the control passed. The tester had measured 15.0 million under another load, so no gain is shown. Each stream
-scans the same records on the two scan threads. A suspected second cause is that the client repeats a page after 250 ms while the first
-scan still runs (`ReadTest.slowPageOfAStreamIsNotRequestedTwiceFromTheOnlyReplica`, a known issue).
+**Rejected.** A block cache for cursors: the case's streams were 0.9 million positions apart, about 50 MB, and served in turn they never get closer.
+
+**Tests.** `HistoryServiceTest` counts scans, and `ReadTest.slowPageOfAStreamIsNotRequestedTwiceFromTheOnlyReplica` requests. In the case, the
+largest lag is now 6.4, 4.6, 1.5 and 0.01 million positions after 5, 10, 15 and 20 s, at a load average of 70. The parts were not measured separately.
+
+**Cost.** Four more threads, and a log sync may queue behind four reads of 128 KiB while streams catch up; not measured. Each stream still
+filters every record, so the CPU limits the number of streams on one replica.
